@@ -155,7 +155,7 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 		term.removeTenant(t, failure)
 	}
 	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(term.groupID), tenantID)
-	if term.state.Logs[logID] != nil && !awaitsEndOffset {
+	if term.state.Logs[logID] != nil && !awaitsEndOffset && !term.mayBeCurrentLog(logID) {
 		term.next.draft.Commands = term.enableDropRecords(term.next.draft.Commands).DropLog(logID).RequireMetadata(s.metadata.GetVersion())
 	}
 }

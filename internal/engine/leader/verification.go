@@ -35,7 +35,9 @@ func (term *Term) VerifyLogs(groupID uint32) (request *metadatapb.VerifyLogs, is
 	state := term.set.metadata
 	request = &metadatapb.VerifyLogs{GroupId: groupID, MetadataVersion: state.GetVersion()}
 	for _, record := range state.ListGroupTenants(groupID) {
-		if isNeeded = isNeeded || record.SurvivingVersion != 0; !term.mayHaveEnded(record) {
+		// A tenant with a running search stays in request, because a recovery can reset the search before request is applied.
+		isUnreported := record.SurvivingVersion != 0 && len(record.LogSearch.GetPendingGroupIds()) == 0
+		if isNeeded = isNeeded || isUnreported; !term.mayHaveEnded(record) {
 			continue
 		}
 		if term.awaitsTarget(record) {
@@ -51,6 +53,30 @@ func (term *Term) VerifyLogs(groupID uint32) (request *metadatapb.VerifyLogs, is
 		return nil, false
 	}
 	return request, true
+}
+
+// mayBeCurrentLog reports whether the group has the complete log logID, and a LogSearch can still choose it.
+func (term *Term) mayBeCurrentLog(logID uint64) bool {
+	log, state := term.state.Logs[logID], term.set.metadata
+	return log != nil && log.Phase != groupstate.Importing && metadata.MayContinueInLog(state.GetTenant(log.TenantID), term.groupID, logID)
+}
+
+// ReportUnlistedLogs calls done with the logs that a LogSearch can choose, once they cannot change. After a failure it does not call done.
+func (term *Term) ReportUnlistedLogs(done func(*metadatapb.ReportUnlistedLogs)) {
+	report := &metadatapb.ReportUnlistedLogs{GroupId: term.groupID, MetadataVersion: term.set.metadata.GetVersion()}
+	term.CommitMetadata(func(failure *fairlogv1.Failure) {
+		if failure != nil {
+			return
+		}
+		for _, logID := range term.state.ListLogIDs() {
+			if log := term.state.Logs[logID]; term.mayBeCurrentLog(logID) {
+				report.Logs = append(report.Logs, &metadatapb.FoundLog{
+					TenantId: log.TenantID, GroupId: term.groupID, LogId: logID, EndOffset: log.EndOffset, Sealed: log.Phase == groupstate.Sealed,
+				})
+			}
+		}
+		done(report)
+	})
 }
 
 func refuseAsUnverified(tenantID uint64) *fairlogv1.Failure {

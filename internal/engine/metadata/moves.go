@@ -189,6 +189,7 @@ func (s *State) endMove(tenant *metadatapb.Tenant, groupID uint32, logID uint64)
 	updated := proto.CloneOf(tenant)
 	if logID != tenant.LogId && s.HasFormatVersion(FormatVersion3) {
 		updated.SourceLogId = tenant.LogId
+		resetLogSearch(updated)
 		if epochs := updated.Epochs; len(epochs) > 0 { // Any version that has the epoch is an upper bound.
 			epochs[len(epochs)-1].MetadataVersion = cmp.Or(epochs[len(epochs)-1].MetadataVersion, s.version.Load())
 		}

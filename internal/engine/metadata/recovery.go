@@ -91,6 +91,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.setNode(updated)
 	}
 	s.markOmittedMembers(request)
+	s.excludeFromLogSearches(request.Groups)
 	groups := s.buildGroups(s.buildLayout())
 	for _, lost := range request.Groups {
 		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)
@@ -182,7 +183,7 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 		updated := proto.CloneOf(tenant)
 		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
 		epoch.LostFenceTime, epoch.MetadataVersion = lostFenceTimes[tenant.LogId], s.groups[request.GroupId].Recovery.MetadataVersion
-		updated.Epochs, updated.SurvivingVersion = append(updated.Epochs, epoch), 0
+		updated.Epochs, updated.SurvivingVersion, updated.LogSearch = append(updated.Epochs, epoch), 0, nil
 		s.replaceTenant(tenant, updated)
 		if tenant.TargetLogId != 0 && s.HasFormatVersion(FormatVersion3) {
 			s.restartMove(updated)

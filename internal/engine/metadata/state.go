@@ -51,9 +51,10 @@ type State struct {
 	tenantsByID        map[uint64]*metadatapb.Tenant
 	tenantsByName      map[string]*metadatapb.Tenant
 	tenantsByLog       map[uint64]*metadatapb.Tenant
-	movingTenants      []*metadatapb.Tenant      // Sorted by ID. Copied on write.
-	tombstones         []*metadatapb.Tombstone   // Copied on write.
-	deletedNames       []*metadatapb.DeletedName // Copied on write.
+	searchingTenants   map[uint64]*metadatapb.Tenant // By ID.
+	movingTenants      []*metadatapb.Tenant          // Sorted by ID. Copied on write.
+	tombstones         []*metadatapb.Tombstone       // Copied on write.
+	deletedNames       []*metadatapb.DeletedName     // Copied on write.
 	mayHaveLostTenants bool
 	revokedTokenIDs    *btree.BTreeG[string]
 	shares             shareTable
@@ -86,6 +87,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.tenantsByID = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.tenantsByName = make(map[string]*metadatapb.Tenant, len(cluster.Tenants))
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
+	s.searchingTenants = map[uint64]*metadatapb.Tenant{}
 	s.movingTenants, s.shares = nil, shareTable{}
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
 	s.archiveState = decodeArchiveState(cluster)
@@ -191,6 +193,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return nil
 	case *metadatapb.Command_VerifyLogs:
 		s.verifyLogs(operation.VerifyLogs)
+		return nil
+	case *metadatapb.Command_ReportUnlistedLogs:
+		s.reportUnlistedLogs(operation.ReportUnlistedLogs)
 		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)

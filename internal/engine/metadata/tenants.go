@@ -63,6 +63,9 @@ func (s *State) insertTenant(tenant *metadatapb.Tenant) {
 		index := s.searchMovingTenants(tenant.Id)
 		s.movingTenants = slices.Insert(slices.Clip(s.movingTenants), index, tenant)
 	}
+	if isSearching(tenant) {
+		s.searchingTenants[tenant.Id] = tenant
+	}
 	s.shares.countTenant(tenant, 1)
 }
 
@@ -72,6 +75,7 @@ func (s *State) removeTenant(tenant *metadatapb.Tenant) {
 	delete(s.tenantsByID, tenant.Id)
 	delete(s.tenantsByName, tenant.Name)
 	delete(s.tenantsByLog, tenant.LogId)
+	delete(s.searchingTenants, tenant.Id)
 	if tenant.TargetLogId != 0 {
 		delete(s.tenantsByLog, tenant.TargetLogId)
 		index := s.searchMovingTenants(tenant.Id)

@@ -16,6 +16,7 @@ func (s *State) requireLogVerification() {
 		for _, tenant := range s.listGroupTenants(group.Id) {
 			updated := proto.CloneOf(tenant)
 			updated.SurvivingVersion = cmp.Or(tenant.SurvivingVersion, s.version.Load())
+			updated.LogSearch = cmp.Or(updated.LogSearch, &metadatapb.LogSearch{})
 			s.replaceTenant(tenant, updated)
 		}
 	}
@@ -28,26 +29,47 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 		endedLogs[ended.Id] = ended
 	}
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
-		if tenant.SurvivingVersion == 0 || tenant.SurvivingVersion >= request.MetadataVersion {
+		if tenant.SurvivingVersion == 0 || tenant.SurvivingVersion >= request.MetadataVersion || isSearching(tenant) {
 			continue
 		}
-		updated, ended := proto.CloneOf(tenant), endedLogs[tenant.LogId]
-		// A replica that has missed the drop of a log has the discarded records under its ID.
-		needsNewIDs := ended != nil && s.HasFormatVersion(FormatVersion3)
-		if needsNewIDs && !ended.Sealed {
-			updated.LogId = s.allocateID()
+		ended := endedLogs[tenant.LogId]
+		listed := &metadatapb.FoundLog{
+			TenantId: tenant.Id, GroupId: tenant.GroupId, LogId: tenant.LogId, EndOffset: ended.GetEndOffset(), Sealed: ended.GetSealed(),
 		}
-		if updated.SurvivingVersion = 0; ended != nil {
-			epoch := &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: ended.EndOffset, LogId: updated.LogId}
-			updated.Epochs = append(updated.Epochs, epoch)
+		switch {
+		case ended == nil:
+			updated := proto.CloneOf(tenant)
+			updated.SurvivingVersion, updated.LogSearch = 0, nil
+			s.replaceTenant(tenant, updated)
+		case tenant.LogSearch != nil && s.HasFormatVersion(FormatVersion3):
+			s.startLogSearch(tenant, listed)
+		default:
+			s.continueInLog(tenant, listed)
 		}
-		s.replaceTenant(tenant, updated)
-		if needsNewIDs && updated.TargetLogId != 0 {
-			s.restartMove(updated)
-		}
-		if ended.GetSealed() {
-			s.moveSealedTenant(s.tenantsByID[tenant.Id])
-		}
+	}
+}
+
+// continueInLog ends the verification of a tenant whose listed log has ended, with an epoch at the end of log.
+func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLog) {
+	isDropped := log.LogId == tenant.LogId && !log.Sealed
+	if log.LogId != tenant.LogId {
+		s.endMove(tenant, log.GroupId, log.LogId)
+		tenant = s.tenantsByID[tenant.Id]
+	}
+	updated := proto.CloneOf(tenant)
+	// A replica that has missed the drop of a log has the discarded records under its ID.
+	needsNewIDs := s.HasFormatVersion(FormatVersion3)
+	if needsNewIDs && isDropped {
+		updated.LogId = s.allocateID()
+	}
+	updated.SurvivingVersion, updated.LogSearch = 0, nil
+	updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: log.EndOffset, LogId: updated.LogId})
+	s.replaceTenant(tenant, updated)
+	if needsNewIDs && updated.TargetLogId != 0 {
+		s.restartMove(updated)
+	}
+	if log.Sealed {
+		s.moveSealedTenant(s.tenantsByID[tenant.Id])
 	}
 }
 

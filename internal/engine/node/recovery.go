@@ -262,7 +262,7 @@ func (n *Node) listRecoveryProblems() (problems []*fairlogv1.Problem) {
 			problems = append(problems, &fairlogv1.Problem{Kind: "recovery_waiting", Severity: "critical", Message: message})
 		}
 	}
-	return problems
+	return append(problems, n.listLogSearchProblems()...)
 }
 
 func (g *group) salvageLogs(replicaID, metadataVersion uint64) {

@@ -14,9 +14,12 @@ func (p *Plan) RebuildsGroup(groupID uint32) bool {
 	return slices.ContainsFunc(p.Command.Groups, func(group *metadatapb.RecoverGroups_LostGroup) bool { return group.Id == groupID })
 }
 
-// IsFinished reports whether every tenant has its new epoch, if any, except in the remaining groups.
+// IsFinished reports whether every tenant has its new epoch, if any, unless it is in a remaining group or waits for one.
 func (p *Plan) IsFinished(state *metadata.State) bool {
-	isUnverified := func(tenant *metadatapb.Tenant) bool { return tenant.SurvivingVersion != 0 }
+	isUnverified := func(tenant *metadatapb.Tenant) bool {
+		isAwaited := func(lost *LostGroup) bool { return metadata.AwaitsLogReport(tenant, lost.ID) }
+		return tenant.SurvivingVersion != 0 && !slices.ContainsFunc(p.Remaining, isAwaited)
+	}
 	return !slices.ContainsFunc(state.GetGroups(), func(group *metadatapb.Group) bool {
 		isRemaining := slices.ContainsFunc(p.Remaining, func(lost *LostGroup) bool { return lost.ID == group.Id })
 		return !isRemaining && (group.Recovery != nil || slices.ContainsFunc(state.ListGroupTenants(group.Id), isUnverified))

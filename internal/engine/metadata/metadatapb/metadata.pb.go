@@ -724,7 +724,9 @@ type Tenant struct {
 	RetentionVersion uint64 `protobuf:"varint,22,opt,name=retention_version,json=retentionVersion,proto3" json:"retention_version,omitempty"`
 	// From a recovery of the metadata group until the tenant's log is verified: the last version that survived.
 	SurvivingVersion uint64 `protobuf:"varint,60,opt,name=surviving_version,json=survivingVersion,proto3" json:"surviving_version,omitempty"`
-	MaxKeyAgeNs      int64  `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
+	// Set with surviving_version by a recovery of the metadata group, which also raises the format version to 3.
+	LogSearch   *LogSearch `protobuf:"bytes,61,opt,name=log_search,json=logSearch,proto3" json:"log_search,omitempty"`
+	MaxKeyAgeNs int64      `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
 	// The highest end offset of the deleted tenants that had this name.
 	AmbiguousEndOffset uint64 `protobuf:"varint,31,opt,name=ambiguous_end_offset,json=ambiguousEndOffset,proto3" json:"ambiguous_end_offset,omitempty"`
 	// If set, the number by which clients know the first epoch. It differs from every epoch of a deleted tenant of this name.
@@ -893,6 +895,13 @@ func (x *Tenant) GetSurvivingVersion() uint64 {
 	return 0
 }
 
+func (x *Tenant) GetLogSearch() *LogSearch {
+	if x != nil {
+		return x.LogSearch
+	}
+	return nil
+}
+
 func (x *Tenant) GetMaxKeyAgeNs() int64 {
 	if x != nil {
 		return x.MaxKeyAgeNs
@@ -928,6 +937,155 @@ func (x *Tenant) GetMove() *MoveState {
 	return nil
 }
 
+// LogSearch finds the log in which a tenant has continued after moves that the metadata has lost.
+type LogSearch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups that were recovered meanwhile. Their unlisted logs can be incomplete, or have uncommitted records.
+	ExcludedGroupIds []uint32 `protobuf:"varint,1,rep,packed,name=excluded_group_ids,json=excludedGroupIds,proto3" json:"excluded_group_ids,omitempty"`
+	// The groups that have not sent ReportUnlistedLogs. Empty until VerifyLogs reports that the listed log has ended.
+	PendingGroupIds []uint32 `protobuf:"varint,2,rep,packed,name=pending_group_ids,json=pendingGroupIds,proto3" json:"pending_group_ids,omitempty"`
+	// The last metadata version in which pending_group_ids was empty.
+	StartVersion uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	// The reported log with the highest ID, or the listed one.
+	NewestLog     *FoundLog `protobuf:"bytes,4,opt,name=newest_log,json=newestLog,proto3" json:"newest_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSearch) Reset() {
+	*x = LogSearch{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSearch) ProtoMessage() {}
+
+func (x *LogSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSearch.ProtoReflect.Descriptor instead.
+func (*LogSearch) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LogSearch) GetExcludedGroupIds() []uint32 {
+	if x != nil {
+		return x.ExcludedGroupIds
+	}
+	return nil
+}
+
+func (x *LogSearch) GetPendingGroupIds() []uint32 {
+	if x != nil {
+		return x.PendingGroupIds
+	}
+	return nil
+}
+
+func (x *LogSearch) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *LogSearch) GetNewestLog() *FoundLog {
+	if x != nil {
+		return x.NewestLog
+	}
+	return nil
+}
+
+type FoundLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	GroupId       uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	LogId         uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	EndOffset     uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Sealed        bool                   `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundLog) Reset() {
+	*x = FoundLog{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundLog) ProtoMessage() {}
+
+func (x *FoundLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundLog.ProtoReflect.Descriptor instead.
+func (*FoundLog) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FoundLog) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *FoundLog) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FoundLog) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *FoundLog) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *FoundLog) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 type MoveState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in StartMoves; empty for an operator's move.
@@ -945,7 +1103,7 @@ type MoveState struct {
 
 func (x *MoveState) Reset() {
 	*x = MoveState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1115,7 @@ func (x *MoveState) String() string {
 func (*MoveState) ProtoMessage() {}
 
 func (x *MoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1128,7 @@ func (x *MoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
 func (*MoveState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveState) GetCause() string {
@@ -1020,7 +1178,7 @@ type KeyProgress struct {
 
 func (x *KeyProgress) Reset() {
 	*x = KeyProgress{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1190,7 @@ func (x *KeyProgress) String() string {
 func (*KeyProgress) ProtoMessage() {}
 
 func (x *KeyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1203,7 @@ func (x *KeyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProgress.ProtoReflect.Descriptor instead.
 func (*KeyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyProgress) GetTargetLogId() uint64 {
@@ -1081,7 +1239,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1251,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1264,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tombstone) GetTenantId() uint64 {
@@ -1143,7 +1301,7 @@ type DeletedName struct {
 
 func (x *DeletedName) Reset() {
 	*x = DeletedName{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1313,7 @@ func (x *DeletedName) String() string {
 func (*DeletedName) ProtoMessage() {}
 
 func (x *DeletedName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1326,7 @@ func (x *DeletedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
 func (*DeletedName) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeletedName) GetNameHash() uint64 {
@@ -1209,7 +1367,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1379,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1392,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -1296,6 +1454,7 @@ type Command struct {
 	//	*Command_FinishRecovery
 	//	*Command_AdoptLogs
 	//	*Command_VerifyLogs
+	//	*Command_ReportUnlistedLogs
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -1317,7 +1476,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1488,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1501,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1532,6 +1691,15 @@ func (x *Command) GetVerifyLogs() *VerifyLogs {
 	return nil
 }
 
+func (x *Command) GetReportUnlistedLogs() *ReportUnlistedLogs {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReportUnlistedLogs); ok {
+			return x.ReportUnlistedLogs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -1709,6 +1877,10 @@ type Command_VerifyLogs struct {
 	VerifyLogs *VerifyLogs `protobuf:"bytes,60,opt,name=verify_logs,json=verifyLogs,proto3,oneof"`
 }
 
+type Command_ReportUnlistedLogs struct {
+	ReportUnlistedLogs *ReportUnlistedLogs `protobuf:"bytes,61,opt,name=report_unlisted_logs,json=reportUnlistedLogs,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -1781,6 +1953,8 @@ func (*Command_AdoptLogs) isCommand_Operation() {}
 
 func (*Command_VerifyLogs) isCommand_Operation() {}
 
+func (*Command_ReportUnlistedLogs) isCommand_Operation() {}
+
 func (*Command_StartArchive) isCommand_Operation() {}
 
 func (*Command_StartRestore) isCommand_Operation() {}
@@ -1808,7 +1982,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1994,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2007,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -1860,7 +2034,7 @@ type StartMoves struct {
 
 func (x *StartMoves) Reset() {
 	*x = StartMoves{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2046,7 @@ func (x *StartMoves) String() string {
 func (*StartMoves) ProtoMessage() {}
 
 func (x *StartMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2059,7 @@ func (x *StartMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
 func (*StartMoves) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StartMoves) GetMoves() []*StartMoves_Move {
@@ -1913,7 +2087,7 @@ type UpdateMove struct {
 
 func (x *UpdateMove) Reset() {
 	*x = UpdateMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2099,7 @@ func (x *UpdateMove) String() string {
 func (*UpdateMove) ProtoMessage() {}
 
 func (x *UpdateMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2112,7 @@ func (x *UpdateMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
 func (*UpdateMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateMove) GetTargetLogId() uint64 {
@@ -2049,7 +2223,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2235,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2248,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -2104,7 +2278,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2290,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2303,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -2164,7 +2338,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2350,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2363,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -2218,7 +2392,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2404,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2417,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -2277,7 +2451,7 @@ type RecoverGroups struct {
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2463,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2476,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -2342,6 +2516,7 @@ func (x *RecoverGroups) GetMaxLogId() uint64 {
 
 // VerifyLogs follows a recovery of the metadata group, for a group that has kept its quorum. It begins an epoch for
 // each tenant whose log was sealed or dropped, because the tenant may have continued in a log that is lost.
+// For a tenant with a LogSearch it starts that search instead, whose end begins the epoch.
 type VerifyLogs struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -2354,7 +2529,7 @@ type VerifyLogs struct {
 
 func (x *VerifyLogs) Reset() {
 	*x = VerifyLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2541,7 @@ func (x *VerifyLogs) String() string {
 func (*VerifyLogs) ProtoMessage() {}
 
 func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2554,7 @@ func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
 func (*VerifyLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifyLogs) GetGroupId() uint32 {
@@ -2403,6 +2578,68 @@ func (x *VerifyLogs) GetEndedLogs() []*VerifyLogs_EndedLog {
 	return nil
 }
 
+// ReportUnlistedLogs answers each LogSearch that was waiting for group_id at metadata_version.
+type ReportUnlistedLogs struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The group has committed this version, so no leader changes the logs under the lost metadata.
+	MetadataVersion uint64      `protobuf:"varint,2,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
+	Logs            []*FoundLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReportUnlistedLogs) Reset() {
+	*x = ReportUnlistedLogs{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportUnlistedLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportUnlistedLogs) ProtoMessage() {}
+
+func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportUnlistedLogs.ProtoReflect.Descriptor instead.
+func (*ReportUnlistedLogs) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReportUnlistedLogs) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReportUnlistedLogs) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
+	}
+	return 0
+}
+
+func (x *ReportUnlistedLogs) GetLogs() []*FoundLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
 // AdoptLogs replaces the logs of tenants by others that a move has left on the survivor of a recovery.
 // It skips each one unless both groups are still being recovered.
 type AdoptLogs struct {
@@ -2414,7 +2651,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2663,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2676,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -2465,7 +2702,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2714,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2727,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -2544,7 +2781,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2793,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2806,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -2624,7 +2861,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2873,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2886,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -2703,7 +2940,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2952,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2965,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -2807,7 +3044,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +3056,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +3069,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -2867,7 +3104,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3116,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3129,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -2926,7 +3163,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3175,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3188,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -3010,7 +3247,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3259,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3272,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -3079,7 +3316,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3328,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3341,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -3135,7 +3372,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3384,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3397,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -3205,7 +3442,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3454,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3467,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -3266,7 +3503,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3515,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3528,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -3320,7 +3557,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3569,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3582,7 @@ func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
 func (*StartMoves_Move) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *StartMoves_Move) GetLogId() uint64 {
@@ -3380,7 +3617,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3629,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3642,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -3436,7 +3673,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3685,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3698,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -3503,7 +3740,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3752,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3765,7 @@ func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
 func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *VerifyLogs_EndedLog) GetId() uint64 {
@@ -3563,7 +3800,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3812,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3825,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -3627,7 +3864,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3876,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3889,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -3764,7 +4001,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10metadata_version\x18= \x01(\x04R\x0fmetadataVersion\"7\n" +
 	"\x06LogEnd\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd4\x06\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x90\a\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3785,12 +4022,27 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06epochs\x18\x14 \x03(\v2\x1a.fairlog.metadata.LogEpochR\x06epochs\x12\x12\n" +
 	"\x04hold\x18\x15 \x01(\bR\x04hold\x12+\n" +
 	"\x11retention_version\x18\x16 \x01(\x04R\x10retentionVersion\x12+\n" +
-	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12#\n" +
+	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12:\n" +
+	"\n" +
+	"log_search\x18= \x01(\v2\x1b.fairlog.metadata.LogSearchR\tlogSearch\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
-	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xc2\x01\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xc5\x01\n" +
+	"\tLogSearch\x12,\n" +
+	"\x12excluded_group_ids\x18\x01 \x03(\rR\x10excludedGroupIds\x12*\n" +
+	"\x11pending_group_ids\x18\x02 \x03(\rR\x0fpendingGroupIds\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x129\n" +
+	"\n" +
+	"newest_log\x18\x04 \x01(\v2\x1a.fairlog.metadata.FoundLogR\tnewestLog\"\x90\x01\n" +
+	"\bFoundLog\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\"\xc2\x01\n" +
 	"\tMoveState\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +
@@ -3821,7 +4073,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
-	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xa2\x10\n" +
+	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xfc\x10\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -3850,7 +4102,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"adopt_logs\x18\x19 \x01(\v2\x1b.fairlog.metadata.AdoptLogsH\x00R\tadoptLogs\x12?\n" +
 	"\vverify_logs\x18< \x01(\v2\x1c.fairlog.metadata.VerifyLogsH\x00R\n" +
-	"verifyLogs\x12E\n" +
+	"verifyLogs\x12X\n" +
+	"\x14report_unlisted_logs\x18= \x01(\v2$.fairlog.metadata.ReportUnlistedLogsH\x00R\x12reportUnlistedLogs\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -3927,7 +4180,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\bR\x06sealed\"\xb3\x01\n" +
+	"\x06sealed\x18\x03 \x01(\bR\x06sealed\"\x8a\x01\n" +
+	"\x12ReportUnlistedLogs\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12)\n" +
+	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\x12.\n" +
+	"\x04logs\x18\x03 \x03(\v2\x1a.fairlog.metadata.FoundLogR\x04logs\"\xb3\x01\n" +
 	"\tAdoptLogs\x12B\n" +
 	"\tadoptions\x18\x01 \x03(\v2$.fairlog.metadata.AdoptLogs.AdoptionR\tadoptions\x1ab\n" +
 	"\bAdoption\x12$\n" +
@@ -4030,7 +4287,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -4040,120 +4297,127 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*Recovery)(nil),                // 5: fairlog.metadata.Recovery
 	(*LogEnd)(nil),                  // 6: fairlog.metadata.LogEnd
 	(*Tenant)(nil),                  // 7: fairlog.metadata.Tenant
-	(*MoveState)(nil),               // 8: fairlog.metadata.MoveState
-	(*KeyProgress)(nil),             // 9: fairlog.metadata.KeyProgress
-	(*Tombstone)(nil),               // 10: fairlog.metadata.Tombstone
-	(*DeletedName)(nil),             // 11: fairlog.metadata.DeletedName
-	(*LogEpoch)(nil),                // 12: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 13: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 14: fairlog.metadata.CompleteMove
-	(*StartMoves)(nil),              // 15: fairlog.metadata.StartMoves
-	(*UpdateMove)(nil),              // 16: fairlog.metadata.UpdateMove
-	(*CompleteDeletions)(nil),       // 17: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 18: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 19: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 20: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 21: fairlog.metadata.RecoverGroups
-	(*VerifyLogs)(nil),              // 22: fairlog.metadata.VerifyLogs
-	(*AdoptLogs)(nil),               // 23: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 24: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 25: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 26: fairlog.metadata.ArchiveLocation
-	(*Origin)(nil),                  // 27: fairlog.metadata.Origin
-	(*LogState)(nil),                // 28: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 29: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 30: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 31: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 32: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 33: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 34: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 35: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 36: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 37: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 38: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 39: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 40: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 41: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 42: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 43: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 44: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 45: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 46: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 47: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 48: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 49: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 50: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 51: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 52: fairlog.v1.CancelMoveRequest
+	(*LogSearch)(nil),               // 8: fairlog.metadata.LogSearch
+	(*FoundLog)(nil),                // 9: fairlog.metadata.FoundLog
+	(*MoveState)(nil),               // 10: fairlog.metadata.MoveState
+	(*KeyProgress)(nil),             // 11: fairlog.metadata.KeyProgress
+	(*Tombstone)(nil),               // 12: fairlog.metadata.Tombstone
+	(*DeletedName)(nil),             // 13: fairlog.metadata.DeletedName
+	(*LogEpoch)(nil),                // 14: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 15: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 16: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 17: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 18: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 19: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 20: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 21: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 22: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 23: fairlog.metadata.RecoverGroups
+	(*VerifyLogs)(nil),              // 24: fairlog.metadata.VerifyLogs
+	(*ReportUnlistedLogs)(nil),      // 25: fairlog.metadata.ReportUnlistedLogs
+	(*AdoptLogs)(nil),               // 26: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 27: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 28: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 29: fairlog.metadata.ArchiveLocation
+	(*Origin)(nil),                  // 30: fairlog.metadata.Origin
+	(*LogState)(nil),                // 31: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 32: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 33: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 34: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 35: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 36: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 37: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 38: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 39: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 40: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 41: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 42: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 43: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 44: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 45: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 46: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 47: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 48: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 49: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 50: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 51: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 52: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 53: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 54: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 55: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	3,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
 	4,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
 	7,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	10, // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	11, // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	31, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	34, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	29, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	26, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	12, // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	13, // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
+	34, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	37, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	32, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	29, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
 	2,  // 9: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
 	0,  // 10: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
 	5,  // 11: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
 	6,  // 12: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	12, // 13: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	27, // 14: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	8,  // 15: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	9,  // 16: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	42, // 17: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	43, // 18: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	44, // 19: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	45, // 20: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	14, // 21: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	46, // 22: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	47, // 23: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	47, // 24: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	18, // 25: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	19, // 26: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	48, // 27: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	49, // 28: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	17, // 29: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	20, // 30: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	50, // 31: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	51, // 32: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	21, // 33: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	24, // 34: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	23, // 35: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	22, // 36: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	25, // 37: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	32, // 38: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	33, // 39: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	35, // 40: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	30, // 41: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	52, // 42: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	15, // 43: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	16, // 44: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	36, // 45: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	9,  // 46: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	37, // 47: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	38, // 48: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	2,  // 49: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	39, // 50: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	40, // 51: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	26, // 52: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	7,  // 53: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	28, // 54: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	11, // 55: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	2,  // 56: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	7,  // 57: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	41, // 58: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	41, // 59: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	35, // 60: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 61: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	14, // 13: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	8,  // 14: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
+	30, // 15: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	10, // 16: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	9,  // 17: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
+	11, // 18: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
+	45, // 19: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	46, // 20: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	47, // 21: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	48, // 22: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	16, // 23: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	49, // 24: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	50, // 25: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	50, // 26: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	20, // 27: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	21, // 28: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	51, // 29: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	52, // 30: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	19, // 31: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	22, // 32: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	53, // 33: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	54, // 34: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	23, // 35: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	27, // 36: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	26, // 37: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	24, // 38: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	25, // 39: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
+	28, // 40: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	35, // 41: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	36, // 42: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	38, // 43: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	33, // 44: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	55, // 45: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	17, // 46: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	18, // 47: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	39, // 48: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	11, // 49: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	40, // 50: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	41, // 51: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	2,  // 52: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	42, // 53: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	9,  // 54: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	43, // 55: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	29, // 56: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	7,  // 57: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	31, // 58: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	13, // 59: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	2,  // 60: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	7,  // 61: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	44, // 62: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	44, // 63: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	38, // 64: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	6,  // 65: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -4161,7 +4425,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -4182,6 +4446,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_FinishRecovery)(nil),
 		(*Command_AdoptLogs)(nil),
 		(*Command_VerifyLogs)(nil),
+		(*Command_ReportUnlistedLogs)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -4191,7 +4456,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17].OneofWrappers = []any{
 		(*UpdateMove_Commit)(nil),
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
@@ -4204,7 +4469,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,108 @@
+package metadata
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// MayContinueInLog reports whether a lost move can have made the log logID of groupID the current log of
+// tenant, which may be nil. Logs and epochs get their IDs from the same counter.
+func MayContinueInLog(tenant *metadatapb.Tenant, groupID uint32, logID uint64) bool {
+	search := tenant.GetLogSearch()
+	return search != nil && logID > max(tenant.LogId, GetLogEpoch(tenant)) && !slices.Contains(search.ExcludedGroupIds, groupID)
+}
+
+// AwaitsLogReport reports whether the LogSearch of tenant, which may be nil, is waiting for groupID.
+func AwaitsLogReport(tenant *metadatapb.Tenant, groupID uint32) bool {
+	return slices.Contains(tenant.GetLogSearch().GetPendingGroupIds(), groupID)
+}
+
+func isSearching(tenant *metadatapb.Tenant) bool {
+	return len(tenant.LogSearch.GetPendingGroupIds()) > 0
+}
+
+// ListSearchingTenants returns the tenants whose LogSearch is waiting for a group, in ID order.
+func (s *State) ListSearchingTenants() []*metadatapb.Tenant {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.listSearchingTenants()
+}
+
+func (s *State) listSearchingTenants() (tenants []*metadatapb.Tenant) {
+	for _, tenantID := range slices.Sorted(maps.Keys(s.searchingTenants)) {
+		tenants = append(tenants, s.searchingTenants[tenantID])
+	}
+	return tenants
+}
+
+// resetLogSearch discards the reports in the LogSearch of updated, if it has one. The next VerifyLogs starts it again.
+func resetLogSearch(updated *metadatapb.Tenant) {
+	if search := updated.LogSearch; search != nil {
+		updated.LogSearch = &metadatapb.LogSearch{ExcludedGroupIds: search.ExcludedGroupIds}
+	}
+}
+
+// excludeFromLogSearches resets every LogSearch, because lostGroups can have lost a log that they have reported.
+func (s *State) excludeFromLogSearches(lostGroups []*metadatapb.RecoverGroups_LostGroup) {
+	for _, group := range s.groups {
+		for _, tenant := range s.listGroupTenants(group.Id) {
+			if tenant.LogSearch == nil {
+				continue
+			}
+			updated := proto.CloneOf(tenant)
+			resetLogSearch(updated)
+			for _, lost := range lostGroups {
+				if search := updated.LogSearch; !slices.Contains(search.ExcludedGroupIds, lost.Id) {
+					search.ExcludedGroupIds = append(search.ExcludedGroupIds, lost.Id)
+				}
+			}
+			s.replaceTenant(tenant, updated)
+		}
+	}
+}
+
+func (s *State) startLogSearch(tenant *metadatapb.Tenant, listed *metadatapb.FoundLog) {
+	search := &metadatapb.LogSearch{ExcludedGroupIds: tenant.LogSearch.ExcludedGroupIds, StartVersion: s.version.Load(), NewestLog: listed}
+	for _, group := range s.groups[1:] {
+		if !slices.Contains(search.ExcludedGroupIds, group.Id) {
+			search.PendingGroupIds = append(search.PendingGroupIds, group.Id)
+		}
+	}
+	s.topologyVersion.Add(1) // Every leader must report its unlisted logs now.
+	s.updateLogSearch(tenant, search)
+}
+
+func (s *State) updateLogSearch(tenant *metadatapb.Tenant, search *metadatapb.LogSearch) {
+	if len(search.PendingGroupIds) == 0 {
+		s.continueInLog(tenant, search.NewestLog)
+		return
+	}
+	updated := proto.CloneOf(tenant)
+	updated.LogSearch = search
+	s.replaceTenant(tenant, updated)
+}
+
+// reportUnlistedLogs accepts a repeated or outdated request without any change.
+func (s *State) reportUnlistedLogs(request *metadatapb.ReportUnlistedLogs) {
+	logsByTenant := map[uint64][]*metadatapb.FoundLog{}
+	for _, log := range request.Logs {
+		logsByTenant[log.GetTenantId()] = append(logsByTenant[log.GetTenantId()], log)
+	}
+	for _, tenant := range s.listSearchingTenants() {
+		if !AwaitsLogReport(tenant, request.GroupId) || request.MetadataVersion <= tenant.LogSearch.StartVersion {
+			continue
+		}
+		search := proto.CloneOf(tenant.LogSearch)
+		search.PendingGroupIds = slices.DeleteFunc(search.PendingGroupIds, func(groupID uint32) bool { return groupID == request.GroupId })
+		for _, log := range logsByTenant[tenant.Id] {
+			if log.GroupId == request.GroupId && log.LogId > search.NewestLog.LogId {
+				search.NewestLog = proto.CloneOf(log)
+			}
+		}
+		s.updateLogSearch(tenant, search)
+	}
+}

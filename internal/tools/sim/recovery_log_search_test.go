@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+// startMoveToGroup returns the ID of the target log.
+func (s *script) startMoveToGroup(groupID uint32) uint64 {
+	s.waitFor("the start of the move", func() bool {
+		s.moveTenant(s.tenant, groupID)
+		return s.metadata.GetTenant(s.tenant.id).TargetLogId != 0
+	})
+	return s.metadata.GetTenant(s.tenant.id).TargetLogId
+}
+
+// recoverMetadataWithout loses a and b, and recovers their groups on c while intactMachines are down.
+func (s *script) recoverMetadataWithout(intactMachines []*machine) {
+	for _, m := range intactMachines {
+		m.stopNode(false)
+	}
+	s.a.stopForGood()
+	s.b.stopForGood()
+	s.advance(time.Second)
+	s.healNetwork()
+	s.advance(3 * time.Second)
+	s.metadata = s.c.process.metadata
+	p, command, isDone := s.c.process, s.planRecovery(s.c), false
+	s.discardLostHistory(s.c, command)
+	p.Post(func() { p.engine.RecoverGroups(command, func(failure *fairlogv1.Failure) { isDone = failure == nil }) })
+	s.waitFor("the recovery", func() bool { return isDone })
+	s.advance(3 * time.Second)
+	for _, m := range intactMachines {
+		m.restartNode()
+	}
+}
+
+// The even groups are on the three nodes that keep their disks. The model checks that every append is still stored.
+func TestTenantContinuesInTheIntactTargetOfALostMove(t *testing.T) {
+	t.Parallel()
+	for _, targetGroupIDs := range [][]uint32{{4}, {4, 6}, {4, 2}} {
+		for _, test := range []struct{ isStartKnown, stopsAtLastSeal bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+			t.Run(fmt.Sprintf("%v %+v", targetGroupIDs, test), func(t *testing.T) {
+				sizes := makeScriptSettings()
+				sizes.nodeCount, sizes.groupCount = 6, 6
+				runBareScript(t, sizes, func(s *script) {
+					s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+					s.appendRecords(3)
+					s.waitForRest()
+					members := s.listMemberMachines(metadata.GroupID)
+					s.c = members[slices.IndexFunc(members, func(m *machine) bool { return m != s.findLeader(metadata.GroupID) })]
+					members = slices.DeleteFunc(members, func(m *machine) bool { return m == s.c })
+					s.a, s.b = members[0], members[1]
+					s.c.setIsolated(!test.isStartKnown)
+					for index, groupID := range targetGroupIDs {
+						source := s.metadata.GetTenant(s.tenant.id)
+						s.startMoveToGroup(groupID)
+						s.waitFor("the move at c", func() bool { return !test.isStartKnown || len(s.c.process.metadata.GetMovingTenants()) > 0 })
+						s.c.setIsolated(true)
+						if test.stopsAtLastSeal && index == len(targetGroupIDs)-1 {
+							state := s.findLeader(source.GroupId).process.engine.GetGroupState(source.GroupId)
+							s.waitFor("the seal", func() bool { return state.Logs[source.LogId].Phase == groupstate.Sealed })
+							break
+						}
+						s.advance(5 * time.Second)
+						s.appendRecords(2)
+					}
+					s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+					s.waitFor("the verification", func() bool {
+						record := s.metadata.GetTenant(s.tenant.id)
+						return record.SurvivingVersion == 0 && record.TargetLogId == 0
+					})
+					keptOffset := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+					s.assertTrue(keptOffset >= s.tenant.endOffset, "end of the first epoch = %d, expected %d", keptOffset, s.tenant.endOffset)
+					s.appendRecords(2)
+				})
+			})
+		}
+	}
+}
