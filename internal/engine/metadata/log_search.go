@@ -13,7 +13,8 @@ import (
 // tenant, which may be nil. Logs and epochs get their IDs from the same counter.
 func MayContinueInLog(tenant *metadatapb.Tenant, groupID uint32, logID uint64) bool {
 	search := tenant.GetLogSearch()
-	return search != nil && logID > max(tenant.LogId, GetLogEpoch(tenant)) && !slices.Contains(search.ExcludedGroupIds, groupID)
+	return search != nil && logID > max(tenant.LogId, GetLogEpoch(tenant)) && logID < search.EndLogId &&
+		!slices.Contains(search.ExcludedGroupIds, groupID)
 }
 
 // AwaitsLogReport reports whether the LogSearch of tenant, which may be nil, is waiting for groupID.
@@ -42,7 +43,7 @@ func (s *State) listSearchingTenants() (tenants []*metadatapb.Tenant) {
 // resetLogSearch discards the reports in the LogSearch of updated, if it has one. The next VerifyLogs starts it again.
 func resetLogSearch(updated *metadatapb.Tenant) {
 	if search := updated.LogSearch; search != nil {
-		updated.LogSearch = &metadatapb.LogSearch{ExcludedGroupIds: search.ExcludedGroupIds}
+		search.PendingGroupIds, search.StartVersion, search.NewestLog = nil, 0, nil
 	}
 }
 
@@ -66,7 +67,8 @@ func (s *State) excludeFromLogSearches(lostGroups []*metadatapb.RecoverGroups_Lo
 }
 
 func (s *State) startLogSearch(tenant *metadatapb.Tenant, listed *metadatapb.FoundLog) {
-	search := &metadatapb.LogSearch{ExcludedGroupIds: tenant.LogSearch.ExcludedGroupIds, StartVersion: s.version.Load(), NewestLog: listed}
+	search := proto.CloneOf(tenant.LogSearch)
+	search.StartVersion, search.NewestLog = s.version.Load(), listed
 	for _, group := range s.groups[1:] {
 		if !slices.Contains(search.ExcludedGroupIds, group.Id) {
 			search.PendingGroupIds = append(search.PendingGroupIds, group.Id)

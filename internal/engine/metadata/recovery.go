@@ -78,11 +78,11 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	}
 	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
 	if request.Groups[0].Id == GroupID {
+		s.requireLogVerification(s.nextID + skippedIDCount)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
 		s.mayHaveLostTenants = true
-		s.requireLogVerification()
 		s.tokenSuspension.Store(request.TokenSuspension)
 	}
 	for _, lost := range request.LostNodes {

@@ -11,12 +11,12 @@ import (
 
 // requireLogVerification follows the loss of the last metadata commands. They can have ended a move or deleted a
 // tenant, so even a group with a quorum may hold no more than the beginning of a tenant's log.
-func (s *State) requireLogVerification() {
+func (s *State) requireLogVerification(endLogID uint64) {
 	for _, group := range s.groups {
 		for _, tenant := range s.listGroupTenants(group.Id) {
 			updated := proto.CloneOf(tenant)
 			updated.SurvivingVersion = cmp.Or(tenant.SurvivingVersion, s.version.Load())
-			updated.LogSearch = cmp.Or(updated.LogSearch, &metadatapb.LogSearch{})
+			updated.LogSearch = cmp.Or(updated.LogSearch, &metadatapb.LogSearch{EndLogId: endLogID})
 			s.replaceTenant(tenant, updated)
 		}
 	}

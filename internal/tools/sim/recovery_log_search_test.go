@@ -9,6 +9,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // startMoveToGroup returns the ID of the target log.
@@ -83,4 +84,22 @@ func TestTenantContinuesInTheIntactTargetOfALostMove(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		s.healNetwork()
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID})
+		s.appendRecords(3)
+		s.waitForRest()
+		s.c.setIsolated(true)
+		s.startMoveToGroup(sourceGroupID)
+		s.advance(5 * time.Second)
+		s.appendRecords(2)
+		expected := s.tenant.endOffset
+		s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+		s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
+	})
 }

@@ -947,7 +947,9 @@ type LogSearch struct {
 	// The last metadata version in which pending_group_ids was empty.
 	StartVersion uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
 	// The reported log with the highest ID, or the listed one.
-	NewestLog     *FoundLog `protobuf:"bytes,4,opt,name=newest_log,json=newestLog,proto3" json:"newest_log,omitempty"`
+	NewestLog *FoundLog `protobuf:"bytes,4,opt,name=newest_log,json=newestLog,proto3" json:"newest_log,omitempty"`
+	// A log with this ID or a higher one follows a recovery, so it can be of an epoch that a second recovery has lost.
+	EndLogId      uint64 `protobuf:"varint,5,opt,name=end_log_id,json=endLogId,proto3" json:"end_log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1010,13 @@ func (x *LogSearch) GetNewestLog() *FoundLog {
 		return x.NewestLog
 	}
 	return nil
+}
+
+func (x *LogSearch) GetEndLogId() uint64 {
+	if x != nil {
+		return x.EndLogId
+	}
+	return 0
 }
 
 type FoundLog struct {
@@ -4029,13 +4038,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
-	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xc5\x01\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xe3\x01\n" +
 	"\tLogSearch\x12,\n" +
 	"\x12excluded_group_ids\x18\x01 \x03(\rR\x10excludedGroupIds\x12*\n" +
 	"\x11pending_group_ids\x18\x02 \x03(\rR\x0fpendingGroupIds\x12#\n" +
 	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x129\n" +
 	"\n" +
-	"newest_log\x18\x04 \x01(\v2\x1a.fairlog.metadata.FoundLogR\tnewestLog\"\x90\x01\n" +
+	"newest_log\x18\x04 \x01(\v2\x1a.fairlog.metadata.FoundLogR\tnewestLog\x12\x1c\n" +
+	"\n" +
+	"end_log_id\x18\x05 \x01(\x04R\bendLogId\"\x90\x01\n" +
 	"\bFoundLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +

@@ -280,6 +280,7 @@ func (m *LogSearch) CloneVT() *LogSearch {
 	r := new(LogSearch)
 	r.StartVersion = m.StartVersion
 	r.NewestLog = m.NewestLog.CloneVT()
+	r.EndLogId = m.EndLogId
 	if rhs := m.ExcludedGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2381,6 +2382,11 @@ func (m *LogSearch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndLogId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndLogId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NewestLog != nil {
 		size, err := m.NewestLog.MarshalToSizedBufferVT(dAtA[:i])
@@ -5750,6 +5756,9 @@ func (m *LogSearch) SizeVT() (n int) {
 	if m.NewestLog != nil {
 		l = m.NewestLog.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndLogId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndLogId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9594,6 +9603,25 @@ func (m *LogSearch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndLogId", wireType)
+			}
+			m.EndLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18792,6 +18820,25 @@ func (m *LogSearch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndLogId", wireType)
+			}
+			m.EndLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,47 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T) {
+	for _, isTargetRecovered := range []bool{false, true} {
+		s := newTestState(t, 3, 3)
+		s.formatVersion.Store(FormatVersion3)
+		applyCommands(t, s, newCreate(&tenantRequest{Name: "payments", GroupId: 1}))
+		listed := s.GetTenantByName("payments")
+		target := &metadatapb.FoundLog{TenantId: listed.Id, GroupId: 2, LogId: s.GetNextID(), EndOffset: 100}
+		recoverAndVerify := func(groupID uint32) {
+			lost := &metadatapb.RecoverGroups_LostGroup{Id: groupID, MemberReplicas: s.GetGroup(groupID).MemberReplicas}
+			request := &metadatapb.RecoverGroups{NodeId: 1, Groups: []*metadatapb.RecoverGroups_LostGroup{lost}}
+			applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
+			verify := &metadatapb.VerifyLogs{GroupId: 1, MetadataVersion: s.GetVersion(), EndedLogs: []*metadatapb.VerifyLogs_EndedLog{{Id: listed.LogId}}}
+			applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: verify}})
+		}
+		reportLogs := func(groupID uint32, version uint64, logs ...*metadatapb.FoundLog) {
+			report := &metadatapb.ReportUnlistedLogs{GroupId: groupID, MetadataVersion: version, Logs: logs}
+			applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedLogs{ReportUnlistedLogs: report}})
+		}
+		recoverAndVerify(GroupID)
+		firstVersion, laterLogID := s.GetVersion(), s.GetNextID()
+		reportLogs(2, firstVersion, target)
+		expectedGroupID, expectedOffset := target.GroupId, target.EndOffset
+		if isTargetRecovered {
+			recoverAndVerify(2)
+			recoverAndVerify(GroupID)
+			reportLogs(3, firstVersion) // Outdated.
+			expectedGroupID, expectedOffset = listed.GroupId, 0
+		}
+		reportLogs(1, s.GetVersion())
+		if actual := s.GetTenant(listed.Id); !AwaitsLogReport(actual, 3) || MayContinueInLog(actual, 3, laterLogID) {
+			t.Fatalf("tenant = {%v}, expected a search that waits for group 3 and excludes log %d", actual, laterLogID)
+		}
+		reportLogs(3, s.GetVersion())
+		actual := s.GetTenant(listed.Id)
+		if actual.SurvivingVersion != 0 || actual.GroupId != expectedGroupID || GetEpochEndOffset(actual, FirstLogEpoch) != expectedOffset {
+			t.Errorf("tenant = {%v}, expected a verified one in group %d with an epoch at offset %d", actual, expectedGroupID, expectedOffset)
+		}
+	}
+}
