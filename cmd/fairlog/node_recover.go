@@ -78,6 +78,9 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 		if group.Id == metadata.GroupID {
 			fmt.Fprintln(table, "Group 0 is the metadata group: the last changes of tenants, nodes and tokens may be lost.")
 			fmt.Fprintln(table, "Its recovery suspends every earlier token but this one: repeat the last revocations, holds and retention changes, then run 'fairlog token accept-earlier'.")
+			if !request.AcceptDataLoss {
+				fmt.Fprintln(table, "First start every node whose disk is intact: it can have later metadata, such as the end of a move.")
+			}
 		} else if group.SourceNodeId == 0 {
 			fmt.Fprintf(table, "Group %d has no replica left: all its records are lost.\n", group.Id)
 		}

@@ -1,0 +1,24 @@
+# A recovery of the metadata erased a log that three intact disks had
+
+**Found by** a model that tested recoveries on real processes.
+
+**Symptom.** Node 3 missed a move between two groups on nodes 4 to 6. Disks 1 and 2 were lost, and `node recover 3` ran before nodes 4 to 6 started.
+The log then had 0 of 100 records, also under a hold and with a complete archive.
+
+**Cause.** The recovered metadata listed the source. Its leader reported it as dropped, which began an epoch at offset 0, and the target's leader dropped its log as unlisted.
+
+**Fix.** A recovery of the metadata group gives every tenant a `LogSearch`, and leaders keep the active and sealed logs that it can choose. If the listed log has ended,
+every data group commits the recovered metadata and reports those logs. The tenant continues in the one with the highest ID, in a new epoch at its end. Another recovery restarts the search.
+It chooses no log from before the tenant's last epoch, and none from after a recovery, whose epoch can be lost. That recovery raises the format version to 3, so no earlier release meets the new command.
+
+**Rejected.** Refusing the recovery while two members of another group are down. After the loss of two zones, those nodes never start.
+
+**Cost.** A tenant whose listed log has ended is unavailable until every data group has a leader or is recovered. The status reports `recovery_waiting`.
+
+**Tests.** `TestTenantContinuesInTheIntactTargetOfALostMove` fails in 9 of its 12 cases without the fix. `TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport` covers later recoveries.
+
+**Still open.** The target is dropped as before if either group of the lost move is recovered too, unless one node rebuilds both. The loss is reported. Neither fix was attempted:
+
+- A recovered source that has missed the seal looks like a log that never moved, so every tenant of its group would have to wait for every other group.
+  `TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget` is expected to fail: it keeps 3 of 5 records.
+- A recovered target can be incomplete or have uncommitted records, and its recovery repairs only the logs that the metadata lists.
