@@ -75,6 +75,11 @@ func TestTenantContinuesInTheIntactTargetOfALostMove(t *testing.T) {
 					s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
 					s.waitFor("the verification", func() bool {
 						record := s.metadata.GetTenant(s.tenant.id)
+						if metadata.AwaitsLogReport(record, 4) {
+							problems := s.c.process.engine.GetReport().Problems
+							isWaiting := func(problem *fairlogv1.Problem) bool { return problem.Kind == "recovery_waiting" }
+							s.assertTrue(slices.ContainsFunc(problems, isWaiting), "problems = %v, expected recovery_waiting", problems)
+						}
 						return record.SurvivingVersion == 0 && record.TargetLogId == 0
 					})
 					keptOffset := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
