@@ -488,3 +488,33 @@ func TestTenantThatWasErasedAfterTheCopyLeavesTheNewBucket(t *testing.T) {
 		s.assertTrue(actual == [3]int{}, "counts of the tenant's segments, parts and lost catalogs = %v, expected zeros", actual)
 	})
 }
+
+func TestRecoveryDoesNotWaitForAnUnwrittenTenantThatMovedDuringAChangeOfTheURL(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		unwritten := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
+		s.archiveSegments(1)
+		// A long interval postpones the source group's next round until after the move.
+		s.settings.archive.Interval = time.Hour
+		s.b.stopNode(false)
+		s.b.restartNode()
+		s.settings.archive.Interval = archiveInterval
+		for groupID, successor := range []*machine{s.a, s.a, s.b} {
+			s.waitFor("the leader transfer", func() bool {
+				leader := s.findLeader(uint32(groupID))
+				if leader != nil && leader != successor {
+					s.transferLeader(leader, uint32(groupID), successor.id)
+				}
+				return leader == successor
+			})
+		}
+		s.advance(time.Second)
+		s.restartWithURL("copy", s.c)
+		s.moveTenantAndWait(unwritten, scriptGroupID)
+		s.advance(5 * time.Second)
+		s.loseAllButC()
+		s.advance(10 * time.Second)
+		problems := fmt.Sprint(s.c.process.engine.GetReport().Problems)
+		isWaiting := strings.Contains(problems, "completions/") && strings.Contains(problems, s.metadata.GetTenant(unwritten.id).Name)
+		knownissue.ExpectFailure(t, "recovery-waits-for-moved-tenant", isWaiting, "problems = %s, expected no wait for a copy", problems)
+	})
+}
