@@ -12,4 +12,4 @@
 
 **Test.** `TestRestoreRefusesABucketThatTheClusterHasLeft`.
 
-**Remains.** Unlike a recovery, a restore requires no evidence that its bucket is complete. Run directly on B before the second copy, it exits with 0 and the earlier state, as with any copy that lacks the newest objects.
+**Remains.** A restore that is run [directly on B](bug-restore-accepts-incomplete-copy.md) gives no error.
