@@ -195,3 +195,17 @@ Each verdict is by a model that had not written the change.
 | `TestProblemNamesTheConfirmationThatReplacesAFounder` | It had asserted [a second founding](bug-accepted-loss-during-founding-changes-entry.md). As strict, by reading |
 | The expected failure at seed 2539694 | The seed no longer reaches the case. `TestAcceptedDataLossFoundsNoSecondHistory` does |
 | The simulated operator's recovery without a founder | Looser at first. The reviewer's patch restored both checks |
+
+## The changes for bucket evidence, imports, tails and pacing
+
+Each verdict is by a model that had not written the change.
+
+| Changed | Verdict |
+|---|---|
+| The tests of URL changes that create `completions/`, and four later changes in `archive_location_test.go` | As strict or stricter. Each fails without its guard |
+| `TestNewImportIDIsAcceptedWithATokenThatCannotRead` | It was right, and its replacement weaker. It is restored |
+| `TestSlowReadOfAnotherTenantDoesNotSuspendATail` | It asserted a mechanism. Its replacements are adequate |
+| `TestRetriesOfOneGroupDelayNoOtherGroup` | As strict: four mutations fail it. No test covers the rotation between queues |
+| `TestOutcomeOfAttempts` in simulated time | As strict |
+| `TestInvalidAppendsOfATokenForAllTenantsAreCharged` | Looser. The reviewer added a test that fails without the charge or the wait |
+| The admission tests for bursts | No limit is weaker. Seed 19 of the standing queue, which the test does not run, went from 0 to 5.3%, against a limit of 5% |
