@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	grpcmetadata "google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -196,7 +198,10 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 		tried[nodeID] = true
 		connection, failure := s.peers.connectNode(ctx, nodeID)
 		if failure == nil {
-			failure = clientcore.GetFailure(call(connection))
+			err := call(connection)
+			if failure = clientcore.GetFailure(err); status.Code(err) == codes.Canceled && ctx.Err() == nil {
+				failure = fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "the connection to node %d has been replaced", nodeID)
+			}
 			s.recordRemoteRevocation(ctx, failure)
 		}
 		if !isMisrouted(failure) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
@@ -58,4 +60,29 @@ func TestHalfOpenConnectionOfWatchesAndClusterCallsIsReplaced(t *testing.T) {
 	f.waitUntil("node 1 answers", isAnswering)
 	dropConnections()
 	f.waitUntil("node 1 answers on a new connection", isAnswering)
+}
+
+func TestCallOnAReplacedConnectionContinuesAtTheNextReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	proxyAddress, dropConnections := startHalfOpenProxy(t, f.leader.grpcAddress)
+	state := metadata.NewState()
+	state.Restore(must(metadata.NewCluster(metadata.Spec{GroupCount: 1, Nodes: []metadata.NodeSpec{
+		{ID: 1, Zone: "a", PeerAddress: "127.0.0.1:1", GRPCAddress: proxyAddress, HTTPAddress: "127.0.0.1:2"},
+		{ID: 2, Zone: "b", PeerAddress: "127.0.0.1:3", GRPCAddress: f.leader.grpcAddress, HTTPAddress: "127.0.0.1:4"},
+		{ID: 3, Zone: "c", PeerAddress: "127.0.0.1:5", GRPCAddress: f.follower.grpcAddress, HTTPAddress: "127.0.0.1:6"},
+	}})))
+	forwarder := &Server{metadata: state, peers: must(newPeerClient(Options{Key: f.key, NodeID: 2, Metadata: state}))}
+	defer forwarder.peers.close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	requestRoutes := func(connection grpc.ClientConnInterface) error {
+		return getError(fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{LocalOnly: true}))
+	}
+	f.waitUntil("node 1 answers", func() bool { return forwarder.callLeader(ctx, 1, 1, requestRoutes) == nil })
+	time.Sleep(time.Second) // Above SilenceTimeout, so the next call probes the connection.
+	dropConnections()
+	if failure := forwarder.callLeader(ctx, 1, 1, requestRoutes); failure != nil {
+		t.Errorf("callLeader failed with %v, expected the response of another replica", failure)
+	}
 }

@@ -74,3 +74,30 @@ func TestTrimmedAppendsLeaveThePacksFromBeforeARecovery(t *testing.T) {
 		s.assertTrue(appendCount == 0, "the bucket has %d appends 30 days after a trim of the whole log, expected 0", appendCount)
 	})
 }
+
+func TestTrimmedAppendWithAnUnexpiredKeyStaysInThePacksFromBeforeARecovery(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.bucket.isDown = true // So that one block has appends of two ages.
+		s.appendRecords(1)
+		s.advance(time.Second)
+		leader := s.getTenantLeader()
+		for range 8 { // The last two share a commit time, so the retained one keeps both keys.
+			s.submitTo(leader, s.newWrite(s.tenant, 1, 10))
+		}
+		s.advance(time.Second)
+		s.bucket.isDown = false
+		s.waitForArchive()
+		s.waitForRest()
+		logEpoch := s.openBucketView().packed[s.tenant.id][0].LogEpoch
+		s.c.setIsolated(true)
+		s.recoverFromC()
+		offsets := s.listPackedOffsets(logEpoch)
+
+		s.trimAt(s.getTenantLeader(), offsets[len(offsets)-1]).expectSuccess()
+		s.skipIdleTime(30 * dayDuration)
+		s.advance(750 * archiveInterval)
+		actual, trimmedOffset := s.listPackedOffsets(logEpoch), offsets[len(offsets)-2]
+		s.assertTrue(slices.Contains(actual, trimmedOffset) && !slices.Contains(actual, offsets[0]),
+			"the packs have the offsets %v, expected %d and not %d", actual, trimmedOffset, offsets[0])
+	})
+}
