@@ -9,6 +9,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -107,4 +108,39 @@ func TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget(t *testing.T
 		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
 		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
 	})
+}
+
+func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
+	const addedGroupID = 4 // It is on the nodes of sourceGroupID.
+	for _, isAdditionLost := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isAdditionLost=%t", isAdditionLost), func(t *testing.T) {
+			sizes := makeScriptSettings()
+			sizes.nodeCount, sizes.groupCount = 6, 2
+			runBareScript(t, sizes, func(s *script) {
+				s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+				s.appendRecords(3)
+				s.waitForRest()
+				s.a = s.findLeader(metadata.GroupID)
+				followers := slices.DeleteFunc(s.listMemberMachines(metadata.GroupID), func(m *machine) bool { return m == s.a })
+				s.b, s.c = followers[0], followers[1]
+				s.c.setIsolated(isAdditionLost)
+				addition := &metadatapb.Command{Operation: &metadatapb.Command_AddGroups{AddGroups: &fairlogv1.AddGroupsRequest{Count: 2}}}
+				p := s.a.process
+				p.Post(func() { p.engine.ProposeMetadata(addition, func(*fairlogv1.Failure) {}) })
+				s.advance(5 * time.Second)
+				s.c.setIsolated(true)
+				s.startMoveToGroup(addedGroupID)
+				s.advance(5 * time.Second)
+				s.appendRecords(2)
+				expected := s.tenant.endOffset
+				s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+				s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+				actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+				if isAdditionLost {
+					knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
+				}
+				s.assertTrue(actual >= expected, "end of the first epoch = %d, expected %d", actual, expected)
+			})
+		})
+	}
 }
