@@ -45,3 +45,22 @@ func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T
 		}
 	}
 }
+
+func TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup(t *testing.T) {
+	recoverGroup := func(s *State, groupID uint32) {
+		group := &metadatapb.RecoverGroups_LostGroup{Id: groupID, MemberReplicas: s.GetGroup(groupID).MemberReplicas}
+		request := &metadatapb.RecoverGroups{NodeId: 1, Groups: []*metadatapb.RecoverGroups_LostGroup{group}}
+		applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
+	}
+	lost, survivor := newTestState(t, 3, 3), NewState()
+	lost.formatVersion.Store(FormatVersion3)
+	applyCommands(t, lost, newCreate(&tenantRequest{Name: "payments", GroupId: 1}))
+	survivor.Restore(lost.Snapshot())
+	earlierLogID := lost.allocateID()
+	recoverGroup(lost, 2)
+	laterLogID := lost.allocateID()
+	recoverGroup(survivor, GroupID)
+	if tenant := survivor.GetTenantByName("payments"); !MayContinueInLog(tenant, 3, earlierLogID) || MayContinueInLog(tenant, 3, laterLogID) {
+		t.Errorf("tenant = {%v}, expected a search that includes log %d and excludes log %d", tenant, earlierLogID, laterLogID)
+	}
+}

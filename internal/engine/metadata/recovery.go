@@ -16,6 +16,8 @@ const (
 	LostDiskID = 2
 	// skippedIDCount exceeds the IDs that a lost history of the metadata group can have allocated.
 	skippedIDCount = 1 << 24
+	// searchedIDCount is the number of lost IDs in which a LogSearch can choose a log. Every recovery skips at least as many.
+	searchedIDCount = 1 << 20
 )
 
 // IsReplicaLost reports whether the cluster has given up the disk of owner that held replicaID.
@@ -78,12 +80,14 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	}
 	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
 	if request.Groups[0].Id == GroupID {
-		s.requireLogVerification(s.nextID + skippedIDCount)
+		s.requireLogVerification(s.nextID + searchedIDCount)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
 		s.mayHaveLostTenants = true
 		s.tokenSuspension.Store(request.TokenSuspension)
+	} else if s.HasFormatVersion(FormatVersion3) {
+		s.nextID += searchedIDCount // A recovery of the metadata group can lose the epochs of this one.
 	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))

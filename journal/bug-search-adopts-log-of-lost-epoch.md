@@ -1,0 +1,16 @@
+# The search for a moved log made discarded positions valid again
+
+**Found by** a model that tested [the fix of a lost move](bug-lost-move-erases-intact-log.md) on real processes.
+
+**Symptom.** Node 3 missed a move to group 3, a recovery of that group that discarded offsets 20 to 29, and a move to group 5. After a recovery of the
+metadata on node 3, a read at offset 30 of the first epoch returned a record of the lost epoch instead of `POSITION_DISCARDED`. The loss was reported from offset 40 instead of 20.
+
+**Cause.** The search recognizes a log that follows a lost recovery by its ID, but only a recovery of the metadata group skipped IDs.
+
+**Fix.** From format version 3, a recovery of data groups skips 2^20 IDs, and the search covers only that many.
+
+**Cost.** The target of any move after such a lost recovery is dropped, as before the search existed, even if that recovery did not affect its tenant. The loss is reported from offset 0.
+
+**Not attempted.** Adopting such a log with an epoch at offset 0 would keep its records. Its archive chain can then have segments of an unknown epoch.
+
+**Test.** `TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup`.
