@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T) {
@@ -63,4 +64,21 @@ func TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup(t *testing.T) {
 	if tenant := survivor.GetTenantByName("payments"); !MayContinueInLog(tenant, 3, earlierLogID) || MayContinueInLog(tenant, 3, laterLogID) {
 		t.Errorf("tenant = {%v}, expected a search that includes log %d and excludes log %d", tenant, earlierLogID, laterLogID)
 	}
+}
+
+func TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore(t *testing.T) {
+	lost, survivor := newTestState(t, 3, 3), NewState()
+	lost.formatVersion.Store(FormatVersion3)
+	applyCommands(t, lost, newCreate(&tenantRequest{Name: "payments", GroupId: 1}))
+	survivor.Restore(lost.Snapshot())
+	if failure := lost.createTenantsAfterSkip([]*tenantRequest{{Name: "restored", GroupId: 1}}, lost.GetNextID()+1, skippedIDCount); failure != nil {
+		t.Fatalf("createTenantsAfterSkip = %v, expected nil", failure)
+	}
+	targetLogID := lost.allocateID()
+	group := &metadatapb.RecoverGroups_LostGroup{Id: GroupID, MemberReplicas: survivor.GetGroup(GroupID).MemberReplicas}
+	request := &metadatapb.RecoverGroups{NodeId: 1, Groups: []*metadatapb.RecoverGroups_LostGroup{group}}
+	applyAndReload(t, survivor, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
+	tenant := survivor.GetTenantByName("payments")
+	knownissue.ExpectFailure(t, "lost-restore-hides-moved-log", !MayContinueInLog(tenant, 2, targetLogID),
+		"log_search = {%v}, expected one that includes log %d", tenant.LogSearch, targetLogID)
 }
