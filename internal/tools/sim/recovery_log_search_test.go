@@ -144,3 +144,27 @@ func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	runBareScript(t, sizes, func(s *script) {
+		s.advance(5 * time.Second)
+		members := s.listMemberMachines(metadata.GroupID)
+		survivor := s.findLeader(metadata.GroupID)
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+		for _, m := range members {
+			m.stopNode(false)
+		}
+		s.appendRecords(3)
+		for _, m := range s.listMemberMachines(sourceGroupID) {
+			m.stopNode(false)
+		}
+		survivor.restartNode()
+		s.advance(3 * time.Second)
+		engine := survivor.process.engine
+		actual := engine.SalvageMetadata(s.planRecovery(survivor).GetMaxLogId()).GetTenantByName(s.tenant.request.Name)
+		s.assertTrue(actual != nil, "the salvaged metadata lacks tenant %q", s.tenant.request.Name)
+		knownissue.ExpectFailure(t, "recovery-renumbers-recent-tenant", actual.Id != s.tenant.id, "tenant ID = %d, expected %d", actual.Id, s.tenant.id)
+	})
+}
