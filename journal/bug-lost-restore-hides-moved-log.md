@@ -11,3 +11,5 @@ It also exceeds the recovered counter, so `dropUnlistedLogs` keeps it, and `find
 **Still open.** No fix was attempted, for lack of time. An ID cannot distinguish a lost restore from a lost recovery, so each log would have to store its epoch.
 
 **Test.** `TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore` is expected to fail.
+
+**Erasure.** The finder saw the erasure of such a tenant still pending after 120 s; by reading, it never ends. Together with [a new tenant ID](bug-recovery-renumbers-recent-tenant.md), `erase_time` was set while its keys stayed on three disks.
