@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // c lags behind the packs. As a deposed leader, it also has appends that were never committed.
@@ -33,6 +35,31 @@ func TestRecoveryKeepsAppendsThatOnlyPacksHave(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRestartedRecoveryStartsTheEpochAtTheEndOfThePacks(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.appendRecords(1)
+		s.isolateWithUncommittedAppends(s.c, 0)
+		s.appendRecords(2)
+		s.advance(time.Second)
+		expected := s.tenant.endOffset
+		for _, m := range []*machine{s.a, s.b} {
+			m.eraseDisk()
+			m.restartNode()
+		}
+		s.c.setIsolated(false)
+		s.advance(2 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.recoverLostGroups()
+		s.crashAfterSalvage()
+		s.advance(10 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.expectReadable(0, expected)
+		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+		knownissue.ExpectFailure(t, "restarted-recovery-discards-archived-positions", actual != expected,
+			"the first epoch ends at offset %d, expected %d", actual, expected)
+	})
 }
 
 // The trim passes the end of c's log, and appends that were never uploaded.
