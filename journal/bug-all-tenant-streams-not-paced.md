@@ -36,4 +36,5 @@ A reviewer showed that all three pass without the charge for invalid appends and
 **Cost.** A few atomic operations for each socket read and message. Valid appends on an offending connection wait with it.
 
 **Open.** A valid request's allowance is more than its tenant pays: 400 µs for a call, 100 µs for a message and 20 ns for a byte. So a flood that is mixed with enough valid requests is not paced.
-A smaller allowance would pace a gateway that sends one append in each packet. Each new connection also gets the 20 ms again. Neither was measured, and neither has a test.
+A smaller allowance would pace a gateway that sends one append in each packet. Each new connection also gets the 20 ms again. Neither was measured.
+`TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged` is expected to fail.

@@ -1,6 +1,6 @@
 # Bursts within a share can miss the latency target
 
-Found by a model that compared the manual with its history. The share once covered "bursts of up to 60 ms", and now covers appends "sent without bursts". **Partly fixed.**
+Found by a model that compared the manual with its history. The share covered "bursts of up to 60 ms", until 77f9a9b narrowed it to appends "sent without bursts". The manual has the earlier contract again, and its misses are known issues. **Partly fixed.**
 
 ## The workload: imports did not give way
 

@@ -76,3 +76,17 @@ func TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit(t *testing
 	isReserved := f.getLeaderAccount("beta").GetHolder(gate.ResponseBytes).TryAcquire(recordCount * recordBytes)
 	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", !isReserved, "another tenant's page is reserved at once = %t, expected true", isReserved)
 }
+
+// Each valid call, for which its tenant pays gate.CallWork, is followed by frames that take three times as long.
+func TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged(t *testing.T) {
+	payer := startFixture(t).leader.gate.GetUnattributedAccount()
+	var meter unattributedMeter
+	meter.payer.Store(payer)
+	for range 1000 {
+		meter.addAllowance(callAllowance, 0)
+		meter.addWork(3 * gate.CallWork)
+		meter.awaitExcess(t.Context().Done())
+	}
+	actual := payer.GetTotalWork()
+	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected most of %v", actual, 3000*gate.CallWork)
+}
