@@ -8,7 +8,14 @@ The tenant had another ID and 0 of 100 records, and the final report listed no l
 **Cause.** `SalvageMetadata` [keeps the ID of an unapplied creation](bug-recovery-drops-tenant-that-survivor-has.md) only if a running node reports a log that uses it.
 The group has no log or drop of the new ID, so the verification begins no epoch.
 
-**Still open.** No fix was attempted, for lack of time. Keeping the ID without that evidence can give the tenant the log of another one.
-An epoch at offset 0 for each such tenant would at least report the loss.
+**Fix.** Only an entry stores the commit index, so the leader commits one more before it acknowledges a creation. After a restart it then applies the creation as committed.
+A tenant can still get a new ID if the leader crashed before its own fsync of that entry. The recovery gives each such tenant an epoch at offset 0, and lists it.
 
-**Test.** `TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes` is expected to fail.
+**Rejected.** Keeping the ID without evidence can give the tenant the log and the archive of another one.
+
+**First attempt.** The leader added the entry to every creation. Two simulator tests then had no unapplied creation to recover, and three that depend on their seed's
+schedule failed. The server now requests it with `store_commit_index`, which the simulator's other tests do not set.
+
+**Cost.** A creation takes two commits instead of one.
+
+**Test.** Both cases of `TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes` fail without their part of the fix.

@@ -84,6 +84,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
+		s.startRenumberedEpochs()
 		s.mayHaveLostTenants = true
 		s.tokenSuspension.Store(request.TokenSuspension)
 	} else if s.HasFormatVersion(FormatVersion3) {

@@ -22,6 +22,20 @@ func (s *State) requireLogVerification(endLogID uint64) {
 	}
 }
 
+// startRenumberedEpochs reports each renumbered tenant from offset 0, because its new ID has an empty log.
+func (s *State) startRenumberedEpochs() {
+	for _, group := range s.groups {
+		for _, tenant := range s.listGroupTenants(group.Id) {
+			if tenant.Renumbered {
+				updated := proto.CloneOf(tenant)
+				updated.Renumbered = false
+				updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: s.allocateID(), LogId: tenant.LogId})
+				s.replaceTenant(tenant, updated)
+			}
+		}
+	}
+}
+
 // verifyLogs accepts a repeated request without any change of a tenant.
 func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 	endedLogs := map[uint64]*metadatapb.VerifyLogs_EndedLog{}

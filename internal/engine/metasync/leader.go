@@ -96,9 +96,24 @@ func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte,
 		if failure == nil {
 			failure = c.lastResult
 		}
-		respond(&peerpb.Response{Version: c.state.GetVersion()}, failure)
+		response := &peerpb.Response{Version: c.state.GetVersion()}
+		if failure == nil && command.StoreCommitIndex {
+			storeCommitIndex(l, response.Version, func() { respond(response, nil) })
+		} else {
+			respond(response, failure)
+		}
 	})
 	l.ProposeEntry()
+}
+
+// storeCommitIndex commits one more entry after the command at version, because only an entry stores the commit index.
+// Without it, a recovery on a restarted leader can give the command's tenants other IDs. done is called after a failure too.
+func storeCommitIndex(l Leader, version uint64, done func()) {
+	if l.CheckCommitting() != nil {
+		done()
+		return
+	}
+	l.AddCommands(groupstate.Batch{}.RequireMetadata(version), func(*fairlogv1.Failure) { done() })
 }
 
 // reserveMoves removes from request the moves that ReserveMove refuses. It fails if that leaves none.

@@ -26,11 +26,12 @@ func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uin
 	}
 	// Only a leader has entries that no majority has. A later leader can have given their IDs to other tenants,
 	// so they keep an ID only if a log shows that it was in use.
-	mayReuseIDs := r.MayHaveLedLastTerm()
+	mayReuseIDs, firstRenumberedID := r.MayHaveLedLastTerm(), uint64(0)
 	indexes := &groupstate.Indexes{ApplyMetadata: func(index, term uint64, encoded []byte) {
 		if mayReuseIDs && salvaged.GetNextID() > maxLogID {
 			cluster := salvaged.Snapshot()
 			cluster.NextId, mayReuseIDs = cluster.NextId+unconfirmedIDSkip, false
+			firstRenumberedID = cluster.NextId
 			salvaged.Restore(cluster)
 		}
 		command := metasync.DecodeCommand(index, encoded)
@@ -48,7 +49,22 @@ func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uin
 	if !isMember || metadata.IsReplicaLost(salvaged.GetNode(metadata.GetNodeID(r.GetID())), r.GetID()) {
 		return copyMetadata(committed) // Otherwise no replica could rebuild the group.
 	}
+	if firstRenumberedID != 0 {
+		markRenumberedTenants(salvaged, firstRenumberedID)
+	}
 	return salvaged
+}
+
+// markRenumberedTenants omits restored tenants, which serve nothing until a later command that names their ID.
+func markRenumberedTenants(salvaged *metadata.State, firstRenumberedID uint64) {
+	cluster := salvaged.Snapshot()
+	for index, tenant := range cluster.Tenants {
+		if tenant.Id >= firstRenumberedID && tenant.Origin == nil {
+			cluster.Tenants[index] = proto.CloneOf(tenant)
+			cluster.Tenants[index].Renumbered = true
+		}
+	}
+	salvaged.Restore(cluster)
 }
 
 func copyMetadata(state *metadata.State) *metadata.State {

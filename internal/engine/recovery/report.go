@@ -38,7 +38,8 @@ func (p *Plan) ListAffectedTenants(state *metadata.State, firstEpochID uint64) (
 				}
 			}
 			mayHaveMoved := p.RebuildsGroup(metadata.GroupID) && (tenant.TargetGroupId != 0 || tenant.SurvivingVersion != 0)
-			if described.EndOffset != nil || mayHaveMoved || p.RebuildsGroup(group.Id) || p.RebuildsGroup(metadata.GetServingGroupID(tenant)) {
+			isRebuilt := p.RebuildsGroup(group.Id) || p.RebuildsGroup(metadata.GetServingGroupID(tenant))
+			if described.EndOffset != nil || mayHaveMoved || isRebuilt || tenant.Renumbered {
 				tenants = append(tenants, described)
 			}
 		}

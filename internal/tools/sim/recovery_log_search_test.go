@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -145,26 +146,49 @@ func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
 	}
 }
 
+// Without store_commit_index, the leader's disk is as after a crash just before it answers the creation.
 func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
-	sizes := makeScriptSettings()
-	sizes.nodeCount, sizes.groupCount = 6, 2
-	runBareScript(t, sizes, func(s *script) {
-		s.advance(5 * time.Second)
-		members := s.listMemberMachines(metadata.GroupID)
-		survivor := s.findLeader(metadata.GroupID)
-		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
-		for _, m := range members {
-			m.stopNode(false)
-		}
-		s.appendRecords(3)
-		for _, m := range s.listMemberMachines(sourceGroupID) {
-			m.stopNode(false)
-		}
-		survivor.restartNode()
-		s.advance(3 * time.Second)
-		engine := survivor.process.engine
-		actual := engine.SalvageMetadata(s.planRecovery(survivor).GetMaxLogId()).GetTenantByName(s.tenant.request.Name)
-		s.assertTrue(actual != nil, "the salvaged metadata lacks tenant %q", s.tenant.request.Name)
-		knownissue.ExpectFailure(t, "recovery-renumbers-recent-tenant", actual.Id != s.tenant.id, "tenant ID = %d, expected %d", actual.Id, s.tenant.id)
-	})
+	for _, storesCommitIndex := range []bool{true, false} {
+		t.Run(fmt.Sprintf("storesCommitIndex=%t", storesCommitIndex), func(t *testing.T) {
+			sizes := makeScriptSettings()
+			sizes.nodeCount, sizes.groupCount = 6, 2
+			runBareScript(t, sizes, func(s *script) {
+				s.advance(5 * time.Second)
+				s.c = s.findLeader(metadata.GroupID)
+				followers := slices.DeleteFunc(s.listMemberMachines(metadata.GroupID), func(m *machine) bool { return m == s.c })
+				request := &fairlogv1.CreateTenantRequest{Name: "payments", GroupId: sourceGroupID}
+				creation := &metadatapb.Command_CreateTenants{CreateTenants: &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{request}}}
+				p, result := s.c.process, &answer{script: s}
+				p.Post(func() {
+					p.engine.ProposeMetadata(&metadatapb.Command{Operation: creation, StoreCommitIndex: storesCommitIndex}, result.setResult)
+				})
+				result.expectSuccess()
+				s.tenant = &tenant{id: p.metadata.GetTenantByName(request.Name).Id, request: request}
+				s.model.tenants, s.model.tenantsByID[s.tenant.id] = append(s.model.tenants, s.tenant), s.tenant
+				s.waitFor("the tenant", func() bool { return s.metadata.GetTenant(s.tenant.id) != nil })
+				s.appendRecords(3)
+				followers[0].stopForGood()
+				followers[1].stopForGood()
+				for _, m := range append(s.listMemberMachines(sourceGroupID), s.c) {
+					m.stopNode(false)
+				}
+				s.c.restartNode()
+				s.advance(3 * time.Second)
+				p, result = s.c.process, &answer{script: s}
+				plan := &recovery.Plan{Command: s.planRecovery(s.c)}
+				firstEpochID := p.engine.SalvageMetadata(plan.Command.MaxLogId).GetNextID()
+				s.discardLostHistory(s.c, plan.Command)
+				p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+				result.expectSuccess()
+				actualID, reported := p.metadata.GetTenantByName(request.Name).GetId(), plan.ListAffectedTenants(p.metadata, firstEpochID)
+				s.assertTrue((actualID == s.tenant.id) == storesCommitIndex, "tenant ID = %d, and %d before the recovery", actualID, s.tenant.id)
+				isReported := len(reported) == 1 && reported[0].EndOffset != nil && *reported[0].EndOffset == 0
+				s.assertTrue(isReported != storesCommitIndex, "affected tenants = %v, expected offset 0 only with a new ID", reported)
+				if isReported {
+					s.tenant.isDeleted = true
+					s.markGone(s.tenant)
+				}
+			})
+		})
+	}
 }

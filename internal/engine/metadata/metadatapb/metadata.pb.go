@@ -725,8 +725,10 @@ type Tenant struct {
 	// From a recovery of the metadata group until the tenant's log is verified: the last version that survived.
 	SurvivingVersion uint64 `protobuf:"varint,60,opt,name=surviving_version,json=survivingVersion,proto3" json:"surviving_version,omitempty"`
 	// Set with surviving_version by a recovery of the metadata group, which also raises the format version to 3.
-	LogSearch   *LogSearch `protobuf:"bytes,61,opt,name=log_search,json=logSearch,proto3" json:"log_search,omitempty"`
-	MaxKeyAgeNs int64      `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
+	LogSearch *LogSearch `protobuf:"bytes,61,opt,name=log_search,json=logSearch,proto3" json:"log_search,omitempty"`
+	// Set only in the metadata that a recovery starts from: the lost history can have served the tenant under another ID.
+	Renumbered  bool  `protobuf:"varint,62,opt,name=renumbered,proto3" json:"renumbered,omitempty"`
+	MaxKeyAgeNs int64 `protobuf:"varint,30,opt,name=max_key_age_ns,json=maxKeyAgeNs,proto3" json:"max_key_age_ns,omitempty"`
 	// The highest end offset of the deleted tenants that had this name.
 	AmbiguousEndOffset uint64 `protobuf:"varint,31,opt,name=ambiguous_end_offset,json=ambiguousEndOffset,proto3" json:"ambiguous_end_offset,omitempty"`
 	// If set, the number by which clients know the first epoch. It differs from every epoch of a deleted tenant of this name.
@@ -900,6 +902,13 @@ func (x *Tenant) GetLogSearch() *LogSearch {
 		return x.LogSearch
 	}
 	return nil
+}
+
+func (x *Tenant) GetRenumbered() bool {
+	if x != nil {
+		return x.Renumbered
+	}
+	return false
 }
 
 func (x *Tenant) GetMaxKeyAgeNs() int64 {
@@ -1478,9 +1487,11 @@ type Command struct {
 	// A random number from the proposer, which determines how many IDs are skipped. Ignored below format version 3.
 	Entropy uint64 `protobuf:"fixed64,101,opt,name=entropy,proto3" json:"entropy,omitempty"`
 	// Set by the leader from format version 3: the archive's catalog has every change before this time, in Unix nanoseconds.
-	CatalogTime   int64 `protobuf:"varint,102,opt,name=catalog_time,json=catalogTime,proto3" json:"catalog_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatalogTime int64 `protobuf:"varint,102,opt,name=catalog_time,json=catalogTime,proto3" json:"catalog_time,omitempty"`
+	// The leader answers a success only after a later entry has stored that this one is committed. Apply ignores it.
+	StoreCommitIndex bool `protobuf:"varint,103,opt,name=store_commit_index,json=storeCommitIndex,proto3" json:"store_commit_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1800,6 +1811,13 @@ func (x *Command) GetCatalogTime() int64 {
 		return x.CatalogTime
 	}
 	return 0
+}
+
+func (x *Command) GetStoreCommitIndex() bool {
+	if x != nil {
+		return x.StoreCommitIndex
+	}
+	return false
 }
 
 type isCommand_Operation interface {
@@ -4010,7 +4028,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10metadata_version\x18= \x01(\x04R\x0fmetadataVersion\"7\n" +
 	"\x06LogEnd\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x90\a\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xb0\a\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -4033,7 +4051,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x11retention_version\x18\x16 \x01(\x04R\x10retentionVersion\x12+\n" +
 	"\x11surviving_version\x18< \x01(\x04R\x10survivingVersion\x12:\n" +
 	"\n" +
-	"log_search\x18= \x01(\v2\x1b.fairlog.metadata.LogSearchR\tlogSearch\x12#\n" +
+	"log_search\x18= \x01(\v2\x1b.fairlog.metadata.LogSearchR\tlogSearch\x12\x1e\n" +
+	"\n" +
+	"renumbered\x18> \x01(\bR\n" +
+	"renumbered\x12#\n" +
 	"\x0emax_key_age_ns\x18\x1e \x01(\x03R\vmaxKeyAgeNs\x120\n" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
@@ -4084,7 +4105,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
-	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xfc\x10\n" +
+	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xaa\x11\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4128,7 +4149,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"updateMove\x12\x12\n" +
 	"\x04time\x18d \x01(\x03R\x04time\x12\x18\n" +
 	"\aentropy\x18e \x01(\x06R\aentropy\x12!\n" +
-	"\fcatalog_time\x18f \x01(\x03R\vcatalogTimeB\v\n" +
+	"\fcatalog_time\x18f \x01(\x03R\vcatalogTime\x12,\n" +
+	"\x12store_commit_index\x18g \x01(\bR\x10storeCommitIndexB\v\n" +
 	"\toperation\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +

@@ -250,6 +250,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.RetentionVersion = m.RetentionVersion
 	r.SurvivingVersion = m.SurvivingVersion
 	r.LogSearch = m.LogSearch.CloneVT()
+	r.Renumbered = m.Renumbered
 	r.MaxKeyAgeNs = m.MaxKeyAgeNs
 	r.AmbiguousEndOffset = m.AmbiguousEndOffset
 	r.FirstEpochAlias = m.FirstEpochAlias
@@ -434,6 +435,7 @@ func (m *Command) CloneVT() *Command {
 	r.Time = m.Time
 	r.Entropy = m.Entropy
 	r.CatalogTime = m.CatalogTime
+	r.StoreCommitIndex = m.StoreCommitIndex
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -2193,6 +2195,18 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.Renumbered {
+		i--
+		if m.Renumbered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LogSearch != nil {
 		size, err := m.LogSearch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2829,6 +2843,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.StoreCommitIndex {
+		i--
+		if m.StoreCommitIndex {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.CatalogTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogTime))
@@ -5722,6 +5748,9 @@ func (m *Tenant) SizeVT() (n int) {
 		l = m.LogSearch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Renumbered {
+		n += 3
+	}
 	if m.Move != nil {
 		l = m.Move.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5917,6 +5946,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.CatalogTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogTime))
+	}
+	if m.StoreCommitIndex {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9309,6 +9341,26 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renumbered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renumbered = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
@@ -11777,6 +11829,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreCommitIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoreCommitIndex = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelMove", wireType)
@@ -18526,6 +18598,26 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renumbered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renumbered = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
@@ -20999,6 +21091,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreCommitIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoreCommitIndex = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelMove", wireType)
