@@ -209,3 +209,28 @@ Each verdict is by a model that had not written the change.
 | `TestOutcomeOfAttempts` in simulated time | As strict |
 | `TestInvalidAppendsOfATokenForAllTenantsAreCharged` | Looser. The reviewer added a test that fails without the charge or the wait |
 | The admission tests for bursts | No limit is weaker. Seed 19 of the standing queue, which the test does not run, went from 0 to 5.3%, against a limit of 5% |
+
+## Fourth review: every changed test line since 77f9a9b
+
+A model that had written none of the changes read them, in total and commit by commit. The verdicts are model-labelled. Each restored test passes.
+
+| Changed | Verdict |
+|---|---|
+| The recovery model's start offset of a source | **Looser**, as above. The rule is removed: the model keeps only what the move's target has. 2,000 recovery seeds pass, and 500 with an archive |
+| `findArchivedEnd` for a tenant that is marked as deleted | **Looser**, as above. It now ignores only the packs, and expects the remaining segments |
+| A deletion during an upgrade | **Looser:** it was moved before the upgrade for both releases, although only format version 1 refuses it. Restored, and that refusal is asserted |
+| `TestRecoveryRightAfterTheLossDoesNotReportAQuorum` | **Looser:** it had lost the case of two empty directories. Restored |
+| `TestShutdownEndsSilentSocketsAndCallsInDebt` | **Looser:** it checked one socket instead of all connections. It checks both |
+| `TestStaleHoldDoesNotSkipTheConfirmation` | **Looser:** any error passed. Only `UNAVAILABLE` and `TIMEOUT` do now |
+| `localcluster.WaitUntilReady` | **Looser:** it ignored the exit of a node that was removed. Only the start of a cluster does now |
+| `TestWrongCommitTimesDoNotSpreadToOtherLogs` | **Looser:** all 16 cases waited 200 ms. A case now waits only while a node's cluster time is still behind, which fails seeds 5 and 7 without any wait |
+| `TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk` | **Looser:** the outage grew from 15 to 20 s. Restored at the default seed. Seeds 4 and 8 need 20 s to reach the threshold |
+| CI's timeout of a package under `-race`, 18 instead of 10 minutes | Longer, and kept: no assertion depends on it |
+| The confirmations after a one-node reboot and beside a lost disk; the node harness's `AssumeNoRollback` | Looser in availability, by documented changes of the product. Scripts assert the waits |
+| The six test functions of 77f9a9b that are gone | Renamed. Each asserts the changed behavior |
+| Admission's throughput and isolation tests | Stricter: more seeds, and one smaller tolerance. Only added seeds, cases and limits are expected to fail |
+| `fairlog check`, the workloads, the simulator's `identity.go`, the rolling upgrade, the invalid settings, the restore stream | As strict or stricter |
+| The race fix in `TestInterruptedRestoreHasReportedTheSuspension` | Stricter: it checks the first download instead of the last. It fails without `CheckSuspension` |
+| `recoverOnCWithoutLoss` | As strict: the model discards no append. Its new test fails without the version check of `LIST_SOURCES` |
+| `TestIdleTailDoesNotContinueInARecreatedTenant` | It fails if the confirmed ID is not stored or not used, or if a lookup is not retried |
+| `TestTailConfirmsTenantIDsConcurrently` | It fails with one lookup at a time |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"sync"
 	"testing"
 
@@ -24,7 +25,11 @@ func TestStaleHoldDoesNotSkipTheConfirmation(t *testing.T) {
 		}
 	}})
 	// The reason is that of the last attempt: UNAVAILABLE, or TIMEOUT if the deadline ends it.
-	runner.checkCommand("tenant update payments --retention-age 1s --timeout 2s", "", exitFailure, "")
+	process := runner.newProcess("tenant update payments --retention-age 1s --timeout 2s")
+	output, err := process.CombinedOutput()
+	if process.ProcessState.ExitCode() != exitFailure || !regexp.MustCompile("UNAVAILABLE|TIMEOUT").Match(output) {
+		t.Errorf("error = %v, output = %q, expected exit code %d and UNAVAILABLE or TIMEOUT", err, output, exitFailure)
+	}
 }
 
 // Nodes 2, 4 and 6 have no replica of the metadata group, and take its dead leader for alive for another second.

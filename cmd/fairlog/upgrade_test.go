@@ -114,6 +114,27 @@ func TestDeletionBeforeAnUpgradeDiscardsItsOffsets(t *testing.T) {
 	_, err := c.sdk.Cluster().DeleteTenant(c.newContext(), &fairlogv1.DeleteTenantRequest{Name: "payments"})
 	c.requireNoError(err)
 	c.applyToNodes(c.upgradeNode, 1, 2, 3)
+	c.expectDiscardedOffsetsAfterUpgrade()
+}
+
+func TestDeletionDuringAnUpgradeDiscardsItsOffsets(t *testing.T) {
+	c := startPreviousRelease(t, 3)
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("append payments", "a\nb\n", 0, "")
+	c.applyToNodes(c.upgradeNode, 1, 2)
+	commandLine := c.addressNode(1, "tenant delete payments --yes")
+	if *previousFormatVersion == 1 { // It has no tombstones.
+		c.checkCommand(commandLine, "", exitFailure, "deleting a tenant")
+		c.checkStdout("read payments", "a\nb\n")
+		return
+	}
+	c.checkCommand(commandLine, "", 0, "")
+	c.applyToNodes(c.upgradeNode, 3)
+	c.expectDiscardedOffsetsAfterUpgrade()
+}
+
+// expectDiscardedOffsetsAfterUpgrade creates the deleted tenant "payments" again, which had 2 records.
+func (c *processCluster) expectDiscardedOffsetsAfterUpgrade() {
 	c.waitForUpgrade()
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.checkCommand("append payments", "c\nd\ne\n", 0, "")

@@ -329,8 +329,8 @@ func TestShutdownEndsSilentSocketsAndCallsInDebt(t *testing.T) {
 	}()
 	startTime := time.Now()
 	f.leader.stopNow()
-	if actual := time.Since(startTime); actual > handshakeTimeout/2 {
-		t.Errorf("Shutdown took %v, expected no wait for a handshake", actual)
+	if actual := time.Since(startTime); actual > handshakeTimeout/2 || f.leader.connections.getCount() > 0 {
+		t.Errorf("Shutdown took %v and left %d connections, expected no wait for a handshake", actual, f.leader.connections.getCount())
 	}
 	must(0, silent.SetReadDeadline(time.Now().Add(handshakeTimeout/2)))
 	if _, err := silent.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {

@@ -119,8 +119,10 @@ func CheckReady(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
 }
 
 // WaitUntilReady waits until every running node is ready and every group has a leader.
-// It fails at once if a node that is down exited by itself, unless the cluster has removed it.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitForStatus(ctx, CheckReady) }
+// It fails at once if a node that is down exited by itself.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return c.waitForStatus(ctx, func(Exit) bool { return false }, CheckReady)
+}
 
 // waitUntilMembersReady is WaitUntilReady for the nodes that the status lists. It stops and forgets the removed ones.
 func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
@@ -128,7 +130,7 @@ func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
 	isRemoved := func(nodeID uint32) bool {
 		return !slices.ContainsFunc(members, func(member *fairlogv1.NodeStatus) bool { return member.GetId() == nodeID })
 	}
-	if err := c.waitForStatus(ctx, func(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
+	if err := c.waitForStatus(ctx, Exit.isRemoval, func(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
 		members = status.GetNodes()
 		c.confirmDisksBesideLostVoters(ctx, members)
 		return CheckReady(status, slices.DeleteFunc(nodeIDs, isRemoved))
@@ -164,7 +166,7 @@ func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*f
 }
 
 // waitForStatus polls until check accepts the status and the IDs of the running nodes.
-func (c *Cluster) waitForStatus(ctx context.Context, check func(*fairlogv1.GetStatusResponse, []uint32) error) error {
+func (c *Cluster) waitForStatus(ctx context.Context, isExitAllowed func(Exit) bool, check func(*fairlogv1.GetStatusResponse, []uint32) error) error {
 	var cause error
 	for failureCount := 0; ; {
 		var nodeIDs []uint32
@@ -174,7 +176,7 @@ func (c *Cluster) waitForStatus(ctx context.Context, check func(*fairlogv1.GetSt
 		for _, n := range description.Nodes {
 			if n.PID != 0 {
 				nodeIDs = append(nodeIDs, n.ID)
-			} else if index := slices.IndexFunc(exits, func(e Exit) bool { return e.NodeID == n.ID }); index >= 0 && !exits[index].isRemoval() {
+			} else if index := slices.IndexFunc(exits, func(e Exit) bool { return e.NodeID == n.ID }); index >= 0 && !isExitAllowed(exits[index]) {
 				return exits[index]
 			}
 		}

@@ -38,7 +38,7 @@ func (s *simulation) observeAdoptedAppends() {
 			}
 			s.model.applyingGroupID = a.groupID
 			s.ObserveAppend(a.tenantID, a.envelope)
-		case s.isSkippedBySource(&a) || s.isCopiedToSource(&a):
+		case s.isCopiedToSource(&a):
 			s.model.applyingGroupID = s.metadata.GetTenant(a.tenantID).GroupId
 			s.ObserveAppend(a.tenantID, a.envelope)
 		case s.metadata.GetGroup(a.groupID).GetRecovery() != nil:
@@ -51,12 +51,6 @@ func (s *simulation) observeAdoptedAppends() {
 func (s *simulation) isLostInAdoption(a *deferredAppend) bool {
 	m := a.skippingMachine
 	return m != nil && a.envelope.GetEndOffset() > m.process.store.Logs.GetStartOffset(s.metadata.GetTenant(a.tenantID).LogId)
-}
-
-// isSkippedBySource reports whether the recovery of the tenant's group has copied a trim beyond a from the target of its move.
-func (s *simulation) isSkippedBySource(a *deferredAppend) bool {
-	current, m := s.metadata.GetTenant(a.tenantID), a.skippingMachine
-	return m != nil && current != nil && s.metadata.GetGroup(current.GroupId).GetRecovery() != nil && !s.isLostInAdoption(a)
 }
 
 // isCopiedToSource reports whether the survivor's last entries have added a to the target of its tenant's move,

@@ -31,7 +31,7 @@ func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {
 	v := s.openBucketView()
 	history, err := v.archive.FindHistory(record, v.packed[record.Id])
 	if isDeleted, _ := v.archive.IsMarkedDeleted(record.Id); isDeleted && errors.Is(err, archive.ErrCorrupt) {
-		return 0 // An erasure deletes the segments before the packs that continue them.
+		history, err = v.archive.FindHistory(record, nil) // An erasure deletes the segments before the packs that continue them.
 	}
 	mustSucceed(err)
 	return history.Log.EndOffset

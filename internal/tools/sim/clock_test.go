@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,7 +124,12 @@ func TestWrongCommitTimesDoNotSpreadToOtherLogs(t *testing.T) {
 		s.setAllClocks(0)
 		s.moveTenantTo(scriptGroupID)
 		s.appendRecords(1)
-		s.advance(200 * time.Millisecond) // The move can end before the nodes have exchanged their corrected clocks.
+		isBehind := func(m *machine) bool {
+			return m.process.engine.GetClusterTime().UnixNano() < s.getWallTime()-int64(time.Second)
+		}
+		for deadline := s.now + 200*time.Millisecond; s.now < deadline && slices.ContainsFunc(s.machines, isBehind); {
+			s.advance(time.Millisecond) // The move can end before the nodes have exchanged their corrected clocks.
+		}
 		for _, s.tenant = range neighbors {
 			s.expectRightCommitTime()
 		}

@@ -286,6 +286,12 @@ func TestRecoveryAdoptsAnUnfinishedTargetThatIsLongerThanItsSource(t *testing.T)
 // Until its election timeout, the last replica of a group reports a leader.
 func TestRecoveryRightAfterTheLossDoesNotReportAQuorum(t *testing.T) {
 	runScript(t, func(s *script) {
+		reports := map[uint32]*fairlogv1.NodeReport{s.c.id: s.c.process.engine.GetReport()}
+		for _, m := range []*machine{s.a, s.b} {
+			reports[m.id] = &fairlogv1.NodeReport{NodeId: m.id, DiskId: 100, MaxFormatVersion: metadata.MaxFormatVersion}
+		}
+		_, failure := recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports).PlanRecovery(s.c.id)
+		s.assertTrue(failure.GetReason() == fairlogv1.Reason_UNAVAILABLE, "failure beside two empty directories = %v, expected UNAVAILABLE", failure)
 		for _, survey := range []*recovery.Survey{s.surveyCluster(s.a, s.b), s.surveyCluster(s.b, s.c)} {
 			_, failure := survey.PlanRecovery(survey.FindFallbackNode())
 			s.assertTrue(failure.GetReason() == fairlogv1.Reason_UNAVAILABLE, "failure = %v, expected UNAVAILABLE", failure)
