@@ -12,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/logcopy"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -37,10 +38,8 @@ type group struct {
 	offeredTerm uint64
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64
-	filledReplicaID    uint64            // That of the last recovery that has ended copyMovedLogs.
-	committedOffsets   map[uint64]uint64 // Of that recovery, by log ID.
-	keptFenceTimes     map[uint64]int64  // See recovery.Salvage.
-	recoveryError      error             // Of the step that it repeats.
+	recoveryProgress   *recovery.Progress // Of the last recovery, also from an earlier boot, or nil.
+	recoveryError      error              // Of the step that it repeats.
 }
 
 func (n *Node) addGroup(groupID uint32) *group {

@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -42,7 +43,9 @@ type persistence struct {
 	isSavingMetadata     bool
 	// unsavedSnapshots has the groups whose recordSnapshotCopied the replay has met after its checkpoint.
 	unsavedSnapshots []uint32
-	prefix           []byte // Scratch space of encodePrefix.
+	// resumedReplicaIDs has the new replicas of the recoveries that were unfinished at the boot.
+	resumedReplicaIDs []uint64
+	prefix            []byte // Scratch space of encodePrefix.
 }
 
 // appendRecord writes a WAL record that consists of fields, header and payload.
@@ -81,6 +84,9 @@ func (n *Node) CaptureState() storage.Capture {
 		state = codec.AppendUvarints(state, g.offeredTerm)
 	}
 	state = n.indexes.Retained.EncodeMetadataVersions(n.indexes.Retained.EncodeTimes(state))
+	for _, g := range n.groups {
+		state = g.findRecoveryProgress().Encode(state)
+	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -159,6 +165,11 @@ func (n *Node) recoverState() error {
 		n.metadata.Restore(cluster)
 		n.persistence.metadataVersion = cluster.Version
 		n.persistence.savedMetadataVersion.Store(cluster.Version)
+		for _, record := range cluster.Groups { // No recovery starts before a checkpoint has its metadata.
+			if record.Recovery != nil {
+				n.persistence.resumedReplicaIDs = append(n.persistence.resumedReplicaIDs, record.Recovery.ReplicaId)
+			}
+		}
 	}
 	if len(state) > 0 {
 		if err := n.restoreCheckpoint(state); err != nil {
@@ -207,6 +218,11 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 	}
 	if reader.Len() > 0 {
 		n.indexes.Retained.DecodeMetadataVersions(&reader)
+	}
+	if reader.Len() > 0 {
+		for _, g := range n.groups {
+			g.recoveryProgress = recovery.DecodeProgress(&reader)
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)

@@ -100,37 +100,89 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		g = n.addGroup(record.Id)
 		g.replica = replica.New(g.getReplicaOptions(), uint64(n.id), nil) // The metadata never allocates this ID.
 	}
-	g.committedOffsets, g.keptFenceTimes = recovery.MapCommittedOffsets(record.Recovery), nil
-	switch {
-	case g.replica.GetID() == replicaID:
-		g.restoreCommittedOffsets(func() { g.awaitAdoptions(g.finishRecovery) })
-	default:
-		n.logger.Warn("rebuilding a group from its last replica", "group", g.id, "last_index", g.replica.GetLastIndex())
-		if g.leadership != nil {
-			g.leadership.end()
-		}
-		n.membership.requiredVersion = metadataVersion
-		n.clearance.DissolveReplica(g.id)
-		g.replica.Dissolve()
-		g.copies.AbandonSnapshot()
-		appliesWholeLog := g.followsSnapshots() || !g.hasSnapshotData()
-		if g.retainMoveSources(); appliesWholeLog {
-			g.applyWholeLog()
-		}
-		for _, logID := range g.copies.ListFreedLogs() {
-			delete(g.state.Logs, logID)
-			delete(g.committedOffsets, logID)
-			n.indexes.DropLog(logID)
-		}
-		g.copies.SetFreedLogs(nil)
-		g.awaitRedirections(func() {
-			g.copyMovedLogs(func() {
-				g.filledReplicaID = replicaID
-				n.store.RequestCheckpoint(func() { g.awaitAdoptions(func() { g.salvageLogs(replicaID, metadataVersion) }) })
-			})
-		})
+	isNew := g.recoveryProgress == nil || g.recoveryProgress.ReplicaID != replicaID
+	if isNew {
+		g.recoveryProgress = &recovery.Progress{ReplicaID: replicaID, CommittedOffsets: recovery.MapCommittedOffsets(record.Recovery)}
 	}
 	g.recoveredReplicaID = replicaID
+	if g.replica.GetID() == replicaID {
+		g.awaitEarlierCommands(func() { g.awaitAdoptions(g.finishRecovery) })
+		return
+	}
+	n.logger.Warn("rebuilding a group from its last replica", "group", g.id, "last_index", g.replica.GetLastIndex())
+	if g.leadership != nil {
+		g.leadership.end()
+	}
+	n.membership.requiredVersion = metadataVersion
+	n.clearance.DissolveReplica(g.id)
+	g.replica.Dissolve()
+	g.copies.AbandonSnapshot()
+	if isNew {
+		g.prepareDissolvedState()
+	}
+	progress := g.recoveryProgress
+	g.awaitEarlierCommands(func() { g.runRecoverySteps(progress, metadataVersion) })
+}
+
+// prepareDissolvedState applies the Raft entries that the recovery keeps, and drops the logs that a snapshot has freed.
+func (g *group) prepareDissolvedState() {
+	appliesWholeLog := g.followsSnapshots() || !g.hasSnapshotData()
+	if g.retainMoveSources(); appliesWholeLog {
+		g.applyWholeLog()
+	}
+	for _, logID := range g.copies.ListFreedLogs() {
+		delete(g.state.Logs, logID)
+		delete(g.recoveryProgress.CommittedOffsets, logID)
+		g.node.indexes.DropLog(logID)
+	}
+	g.copies.SetFreedLogs(nil)
+}
+
+// awaitEarlierCommands calls done once the metadata has every command that an earlier boot has proposed for the recovery.
+// Such a command can make a log current that the salvage would drop. The metadata group cannot wait for its own command.
+func (g *group) awaitEarlierCommands(done func()) {
+	n := g.node
+	if g.id == metadata.GroupID || !slices.Contains(n.persistence.resumedReplicaIDs, g.recoveredReplicaID) {
+		done()
+		return
+	}
+	// No tenant has log 0. Unlike SyncMetadata, a command also waits for the leader's uncommitted entries.
+	barrier := &metadatapb.AdoptLogs{Adoptions: []*metadatapb.AdoptLogs_Adoption{{CurrentLogId: 0}}}
+	n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_AdoptLogs{AdoptLogs: barrier}}, func(failure *fairlogv1.Failure) {
+		if failure == nil {
+			done()
+		} else {
+			n.loop.After(recoveryRetryDelay, func() { g.awaitEarlierCommands(done) })
+		}
+	})
+}
+
+// runRecoverySteps continues at the step that progress names.
+func (g *group) runRecoverySteps(progress *recovery.Progress, metadataVersion uint64) {
+	startSalvage := func() {
+		progress.Step = recovery.StepSalvage
+		g.salvageLogs(progress.ReplicaID, metadataVersion)
+	}
+	startAdoption := func() {
+		progress.Step = recovery.StepAdoption
+		g.node.store.RequestCheckpoint(func() { g.awaitAdoptions(startSalvage) })
+	}
+	switch progress.Step {
+	case recovery.StepCopy:
+		g.awaitRedirections(func() { g.copyMovedLogs(startAdoption) })
+	case recovery.StepAdoption:
+		startAdoption()
+	case recovery.StepSalvage:
+		startSalvage()
+	}
+}
+
+// findRecoveryProgress returns nil unless the metadata names the group's last recovery as unfinished.
+func (g *group) findRecoveryProgress() *recovery.Progress {
+	if progress := g.recoveryProgress; progress != nil && progress.ReplicaID == g.node.metadata.GetGroup(g.id).GetRecovery().GetReplicaId() {
+		return progress
+	}
+	return nil
 }
 
 func (g *group) applyWholeLog() {
@@ -162,13 +214,17 @@ func (n *Node) adoptLogs(groupID uint32, done func()) {
 	for _, g := range n.groups {
 		if record := n.metadata.GetGroup(g.id); isRecoveredHere(n.metadata.GetNode(n.id), record) {
 			survivor.States[g.id] = g.state
-			if g.replica.GetID() != record.Recovery.ReplicaId && g.filledReplicaID != record.Recovery.ReplicaId {
+			switch progress := g.findRecoveryProgress(); {
+			case g.replica.GetID() == record.Recovery.ReplicaId:
+			case progress == nil || progress.Step == recovery.StepCopy:
 				survivor.CopyingGroupIDs = append(survivor.CopyingGroupIDs, g.id)
+			case progress.Step == recovery.StepSalvage:
+				survivor.SalvagingGroupIDs = append(survivor.SalvagingGroupIDs, g.id)
 			}
 		}
 	}
 	retry := func() { n.loop.After(recoveryRetryDelay, func() { n.adoptLogs(groupID, done) }) }
-	if survivor.AwaitsCopy(groupID) {
+	if survivor.AwaitsCopy(groupID) || survivor.AwaitsSalvage(groupID) {
 		retry()
 		return
 	}
@@ -236,7 +292,8 @@ func (n *Node) getRecoveryArchive() recovery.Archive {
 func (g *group) copyMoveTargets(done func()) {
 	n := g.node
 	targetCopy := recovery.TargetCopy{
-		Metadata: n.metadata, Indexes: &n.indexes, GroupID: g.id, State: g.state, Copies: g.copies, CommittedOffsets: g.committedOffsets,
+		Metadata: n.metadata, Indexes: &n.indexes, GroupID: g.id, State: g.state, Copies: g.copies,
+		CommittedOffsets: g.recoveryProgress.CommittedOffsets,
 	}
 	targetCopy.Run(func(err error) {
 		if !g.retryRecoveryStep(err, func() { g.copyMoveTargets(done) }) {
@@ -269,7 +326,7 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 	n := g.node
 	salvage := recovery.Salvage{
 		Indexes: &n.indexes, State: g.state, Tenants: n.metadata.ListGroupTenants(g.id), CopiedLogIDs: g.copies.ListCopiedLogs(),
-		Archive: n.getRecoveryArchive(), CommittedOffsets: g.committedOffsets,
+		Archive: n.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
 			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(n.metadata.GetTenant(tenantID))
 		},
@@ -278,7 +335,7 @@ func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 		if g.retryRecoveryStep(err, func() { g.salvageLogs(replicaID, metadataVersion) }) {
 			return
 		}
-		g.keptFenceTimes = salvage.KeptFenceTimes
+		g.recoveryProgress.KeptFenceTimes = salvage.KeptFenceTimes
 		g.copies.SetCopiedLogs(nil)
 		g.restoreHorizons()
 		g.becomeSoleVoter(replicaID, metadataVersion, replica.Position{Term: g.replica.GetTerm(), Index: g.replica.GetLastIndex()})
@@ -306,9 +363,9 @@ func (g *group) finishRecovery() {
 		return
 	}
 	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
-	report.EndOffsets = recovery.ListEpochStarts(g.state, g.committedOffsets)
+	report.EndOffsets = recovery.ListEpochStarts(g.state, g.recoveryProgress.CommittedOffsets)
 	if n.metadata.GetArchiveID() != "" {
-		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state, g.keptFenceTimes)
+		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state, g.recoveryProgress.KeptFenceTimes)
 	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })

@@ -70,9 +70,7 @@ func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(group
 		}
 		return sources
 	}
-	return &recovery.SourceCopy{
-		Indexes: &n.indexes, State: g.state, Copies: g.copies, Tenants: tenants, ListSources: listSources, CommittedOffsets: g.committedOffsets,
-	}
+	return &recovery.SourceCopy{Indexes: &n.indexes, State: g.state, Copies: g.copies, Tenants: tenants, ListSources: listSources}
 }
 
 func (n *Node) rebuildsGroup(groupID uint32) bool {
@@ -84,18 +82,11 @@ func (n *Node) rebuildsGroup(groupID uint32) bool {
 func (g *group) copyMovedLogs(done func()) {
 	n := g.node
 	g.state.CatchUpElapsed(n.loop.Now())
-	g.newSourceCopy(n.metadata.ListGroupTenants(g.id), n.rebuildsGroup).Run(func(err error) {
+	sourceCopy := g.newSourceCopy(n.metadata.ListGroupTenants(g.id), n.rebuildsGroup)
+	sourceCopy.CommittedOffsets = g.recoveryProgress.CommittedOffsets
+	sourceCopy.Run(func(err error) {
 		if !g.retryRecoveryStep(err, func() { g.copyMovedLogs(done) }) {
 			g.copyMoveTargets(done)
-		}
-	})
-}
-
-// restoreCommittedOffsets calls done once g.committedOffsets covers what an earlier boot has copied from other nodes' sources.
-func (g *group) restoreCommittedOffsets(done func()) {
-	g.newSourceCopy(g.node.metadata.ListGroupTenants(g.id), g.node.rebuildsGroup).RestoreCommittedOffsets(func(err error) {
-		if !g.retryRecoveryStep(err, func() { g.restoreCommittedOffsets(done) }) {
-			done()
 		}
 	})
 }

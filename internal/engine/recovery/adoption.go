@@ -17,6 +17,8 @@ type Survivor struct {
 	Logs     *logstore.Store
 	// CopyingGroupIDs are the groups whose logs a SourceCopy or a TargetCopy can still extend.
 	CopyingGroupIDs []uint32
+	// SalvagingGroupIDs are the groups whose Salvage runs. It empties a log before it replaces it by the archive's.
+	SalvagingGroupIDs []uint32
 }
 
 // AwaitsCopy reports whether a group has a log that cannot yet be compared with its tenant's current one.
@@ -28,8 +30,24 @@ func (s *Survivor) AwaitsCopy(groupID uint32) bool {
 	})
 }
 
+// AwaitsSalvage reports whether a group has a log that is better than its tenant's current one, unless a running
+// Salvage extends that.
+func (s *Survivor) AwaitsSalvage(groupID uint32) bool {
+	return slices.ContainsFunc(s.listBetterLogs(), func(adoption *metadatapb.AdoptLogs_Adoption) bool {
+		return adoption.GroupId == groupID && s.isCurrentLogInSalvage(adoption)
+	})
+}
+
 // ListAdoptions returns the tenants of which a move has left a better log on the survivor than the current one.
-func (s *Survivor) ListAdoptions() (adoptions []*metadatapb.AdoptLogs_Adoption) {
+func (s *Survivor) ListAdoptions() []*metadatapb.AdoptLogs_Adoption {
+	return slices.DeleteFunc(s.listBetterLogs(), s.isCurrentLogInSalvage)
+}
+
+func (s *Survivor) isCurrentLogInSalvage(adoption *metadatapb.AdoptLogs_Adoption) bool {
+	return slices.Contains(s.SalvagingGroupIDs, s.Metadata.GetTenantByLog(adoption.CurrentLogId).GroupId)
+}
+
+func (s *Survivor) listBetterLogs() (adoptions []*metadatapb.AdoptLogs_Adoption) {
 	byTenantID := map[uint64]*metadatapb.AdoptLogs_Adoption{}
 	for _, groupID := range slices.Sorted(maps.Keys(s.States)) {
 		for _, logID := range s.States[groupID].ListLogIDs() {

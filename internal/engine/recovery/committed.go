@@ -36,7 +36,7 @@ func ListEpochStarts(state *groupstate.State, committedOffsets map[uint64]uint64
 
 // ListLostFenceTimes returns, for each of state.ListLogIDs, the commit time from which the salvaged log can lack archived
 // fences. The lost members can have put those also for the keys of the records that are kept.
-// keptFenceTimes is that of the Salvage, or nil if an earlier boot has finished it.
+// keptFenceTimes is that of the Salvage.
 func ListLostFenceTimes(state *groupstate.State, keptFenceTimes map[uint64]int64) (commitTimes []int64) {
 	for _, logID := range state.ListLogIDs() {
 		commitTimes = append(commitTimes, max(state.Logs[logID].GetArchive().Chained.KeyTime, keptFenceTimes[logID])+1)

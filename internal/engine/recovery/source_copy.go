@@ -105,10 +105,7 @@ func (c *SourceCopy) ListCommittedEnds() (ends []*metadatapb.LogEnd) {
 
 // Run calls done on the event loop.
 func (c *SourceCopy) Run(done func(error)) {
-	isIncomplete := func(logID uint64, log *groupstate.Log) bool { // An earlier boot can have copied a sealed source.
-		return log == nil || log.Phase == groupstate.Importing || log.Phase == groupstate.Sealed && c.exceedsCommittedOffset(logID, log)
-	}
-	c.findRemoteSources(isIncomplete, func(sources map[uint64][]logcopy.RemoteSource, err error) {
+	c.findRemoteSources(func(sources map[uint64][]logcopy.RemoteSource, err error) {
 		if err != nil {
 			done(err)
 		} else {
@@ -117,21 +114,12 @@ func (c *SourceCopy) Run(done func(error)) {
 	})
 }
 
-// RestoreCommittedOffsets replaces Run if an earlier boot has finished the Salvage. The metadata has no record of what
-// that boot copied from other nodes.
-func (c *SourceCopy) RestoreCommittedOffsets(done func(error)) {
-	c.findRemoteSources(c.exceedsCommittedOffset, func(_ map[uint64][]logcopy.RemoteSource, err error) { done(err) })
-}
-
-func (c *SourceCopy) exceedsCommittedOffset(logID uint64, log *groupstate.Log) bool {
-	return log != nil && log.EndOffset > c.CommittedOffsets[logID]
-}
-
-// findRemoteSources asks the other nodes only if needsSource accepts the current log, which may be nil, of a moved
-// tenant. It raises the committed offsets of those logs by the records that their sources have too.
-func (c *SourceCopy) findRemoteSources(needsSource func(uint64, *groupstate.Log) bool, done func(map[uint64][]logcopy.RemoteSource, error)) {
+// findRemoteSources asks the other nodes only if the current log of a moved tenant is incomplete. It raises the committed
+// offsets of those logs by the records that their sources have too.
+func (c *SourceCopy) findRemoteSources(done func(map[uint64][]logcopy.RemoteSource, error)) {
 	tenants := slices.DeleteFunc(slices.Clone(c.Tenants), func(tenant *metadatapb.Tenant) bool {
-		return !hasEarlierLog(tenant) || metadata.IsRestoring(tenant) || !needsSource(tenant.LogId, c.State.Logs[tenant.LogId])
+		log := c.State.Logs[tenant.LogId]
+		return !hasEarlierLog(tenant) || metadata.IsRestoring(tenant) || log != nil && log.Phase != groupstate.Importing
 	})
 	if len(tenants) == 0 {
 		done(nil, nil)

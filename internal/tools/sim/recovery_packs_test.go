@@ -8,8 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // c lags behind the packs. As a deposed leader, it also has appends that were never committed.
@@ -56,9 +54,7 @@ func TestRestartedRecoveryStartsTheEpochAtTheEndOfThePacks(t *testing.T) {
 		s.advance(10 * time.Second)
 		s.metadata = s.c.process.metadata
 		s.expectReadable(0, expected)
-		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
-		knownissue.ExpectFailure(t, "restarted-recovery-discards-archived-positions", actual != expected,
-			"the first epoch ends at offset %d, expected %d", actual, expected)
+		s.expectEpochStart(expected)
 	})
 }
 
