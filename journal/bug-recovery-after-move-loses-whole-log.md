@@ -31,7 +31,7 @@ A recovery whose log of a moved tenant is missing or unfinished asks every regis
 |---|---|
 | The last round waits for every member of the target (on paper) | Every group has a replica in each zone, so no tenant could leave a full or busy node during the outage of a zone |
 | Retaining the source without a limit (the first build) | The old copy of a move must be erased within 24 hours. The limit is 6 hours of the cluster's time, which the checkpoint carries across restarts |
-| Asking the other nodes only before the copy (the first build) | After a crash at 11 of 16 points of the recovery, the records were kept, but the epoch began at offset 0. A resumed recovery now asks again |
+| Asking the other nodes only before the copy (the first build) | After a crash at 11 of 16 points of the recovery, the records were kept, but the epoch began at offset 0. A resumed recovery then asked again, and now [has the offsets in its checkpoint](bug-restarted-recovery-discards-archived-positions.md) |
 
 **What remains.** The source is unavailable if all its nodes were low on space or have kept it for 6 hours, or below format version 3. The loss is reported in each case.
 

@@ -1,16 +1,17 @@
-# A restarted recovery reports archived records as lost (open)
+# A restarted recovery reported archived records as lost
 
 **Found by** a model that checked client histories: a reported offset was below the tenant's `archived_offset`.
 
 **Symptom.** The survivor crashed after its salvage's checkpoint, and before `FinishRecovery`. It kept all 30 records, but reported a loss from offset 10, and position 30 got `POSITION_DISCARDED`.
+The same happened to records from the target of an unfinished move, and the epoch's `lost_fence_time` was too early.
 
-**Cause.** The salvage recorded only in memory that the records which it had copied from packs were committed. After a restart, only the offsets from the sources of moves were restored.
+**Cause.** A recovery recorded only in memory which of its copied records were committed, and which archived fences it had kept. After a restart, it asked again only for the sources of moves.
 
-**Attempt.** The restarted recovery lists the packs again. If a log has their last append, it counts as committed up to there.
+**Fix.** Each checkpoint stores those offsets and times, and the recovery's step, together with the logs (`recovery.Progress`). A restart continues at that step.
+It thus also no longer decides a second time, from logs that it has changed, whether to apply the Raft log.
 
-That waits for the bucket a second time. Under load it gave no such report in 6 recoveries, against 62 in 15 without it.
-It was not merged, because its one run under load also [lost a log](bug-crashed-recovery-empties-moving-log.md), for a cause that is not traced.
+**Failed attempt.** The first fix listed the packs again after a restart. It waited for the bucket a second time, and covered neither targets nor fences.
 
-**Expected to fail.** `TestRestartedRecoveryStartsTheEpochAtTheEndOfThePacks`.
+**Cost.** One byte for each replica in a checkpoint, and about 25 for each log during its recovery. Earlier releases ignore them.
 
-**Not reproduced.** By reading, the same crash forgets the committed offset that `TargetCopy` took from the target of an unfinished move.
+**Tests.** `TestRestartedRecoveryStartsTheEpochAtTheEndOfThePacks`, `TestRestartedRecoveryStartsTheEpochAtTheEndOfTheMoveTarget` and `TestCrashesDoNotChangeTheResultOfARecovery`.

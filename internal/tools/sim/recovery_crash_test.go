@@ -58,6 +58,20 @@ func runCrashAfterTenantChange(t *testing.T, bucketDelay time.Duration) {
 	})
 }
 
+func TestRestartedRecoveryStartsTheEpochAtTheEndOfTheMoveTarget(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	runScriptWith(t, sizes, func(s *script) {
+		s.c = s.listMemberMachines(scriptGroupID)[0]
+		s.isolateWithUncommittedAppends(s.c, 0)
+		copiedOffset := s.loseSourceDuringMove(s.c, targetGroupID)
+		s.recoverLostGroups()
+		s.crashAfterSalvage()
+		s.appendRecords(1)
+		s.expectEpochStart(copiedOffset)
+	})
+}
+
 // recoveryResult is what a recovery keeps and reports of one tenant.
 type recoveryResult struct {
 	startOffset, endOffset, epochStartOffset uint64
