@@ -22,14 +22,23 @@ func newNodeRecoverCommand() *cobra.Command {
 
 Acknowledged writes that NODE lacks are lost. The disks of the groups' missing nodes are given up, and are
 quarantined if they return. Power those machines off first: two that still run can go on acknowledging writes.
+Start every other node first, because it can have later metadata.
 Without --accept-data-loss, the command only prints what it would do. With no group to rebuild, it prints
 the offsets of the earlier recoveries again.`,
 		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss",
 	}
 	request := &fairlogv1.RecoverNodeRequest{}
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "carry out the recovery")
+	lostNodes := command.Flags().StringSlice("lost-nodes", nil, "further nodes whose disks are lost for good and are given up, as NODE,...")
 	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
 		request.NodeId = nodeID
+		for _, text := range *lostNodes {
+			lostID, err := parseIDArgument("--lost-nodes", text)
+			if err != nil {
+				return err
+			}
+			request.LostNodeIds = append(request.LostNodeIds, lostID)
+		}
 		response, err := connection.Cluster().RecoverNode(command.Context(), request)
 		if err != nil {
 			return err

@@ -53,6 +53,23 @@ func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
 	stopUnaffectedAppends()
 }
 
+// Nodes 2, 4 and 6 hold group 2. Nodes 5 and 6 are one zone.
+func TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 6, GroupCount: 2})
+	c.checkCommand("tenant create payments --group 2", "", 0, "")
+	c.checkCommand("append payments", "lost\n", 0, "")
+	c.applyToNodes(c.Kill, 1, 2, 3, 4)
+	c.waitForOutput("node recover 5", "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 3]")
+	c.checkCommand("node recover 5 --lost-nodes 6", "", exitFailure, "node 6 is not lost")
+	c.applyToNodes(c.Kill, 6)
+	c.checkCommand("node recover 5 --accept-data-loss", "", exitFailure, "nodes [2 4 6] are down")
+	c.waitForOutput("node recover 5 --lost-nodes 2,4,6", "Would rebuild groups [0 1 2] on node 5, and give up the disks of nodes [1 2 3 4 6]")
+	c.checkCommand("node recover 5 --lost-nodes 2,4,6 --accept-data-loss", "", 0, "payments  2      0\n")
+	c.checkCommand("append payments", "first\n", 0, "")
+	c.applyToNodes(c.Restart, 6)
+	c.waitForOutput("status", "quarantined/ of node 6")
+}
+
 func TestRecoverRevivesNoTokenWhoseRevocationItLoses(t *testing.T) {
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
 	c.checkCommand("tenant create payments", "", 0, "")

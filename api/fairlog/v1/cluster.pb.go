@@ -1466,8 +1466,10 @@ type RecoverNodeRequest struct {
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Without it nothing changes, and the response says what the recovery would do.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Nodes whose disks are lost for good. They are given up with the missing members of the rebuilt groups.
+	LostNodeIds   []uint32 `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverNodeRequest) Reset() {
@@ -1512,6 +1514,13 @@ func (x *RecoverNodeRequest) GetAcceptDataLoss() bool {
 		return x.AcceptDataLoss
 	}
 	return false
+}
+
+func (x *RecoverNodeRequest) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
 }
 
 type RecoverNodeResponse struct {
@@ -2512,10 +2521,11 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12?\n" +
 	"\n" +
 	"recoveries\x18\x02 \x03(\v2\x1f.fairlog.v1.RecoverNodeResponseR\n" +
-	"recoveries\"W\n" +
+	"recoveries\"{\n" +
 	"\x12RecoverNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"\xc4\x04\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\"\n" +
+	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\"\xc4\x04\n" +
 	"\x13RecoverNodeResponse\x12=\n" +
 	"\x06groups\x18\x01 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x06groups\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\rR\vlostNodeIds\x12@\n" +

@@ -22,11 +22,13 @@ type Survey struct {
 	nodes    map[uint32]*metadatapb.Node
 	reports  map[uint32]*fairlogv1.NodeReport
 	replicas map[uint64]*fairlogv1.ReplicaReport
+
+	declaredNodeIDs []uint32 // See DeclareNodesLost.
 }
 
 // NewSurvey accepts nodes with or without the removed ones.
 func NewSurvey(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map[uint32]*fairlogv1.NodeReport) *Survey {
-	s := &Survey{groups, map[uint32]*metadatapb.Node{}, reports, map[uint64]*fairlogv1.ReplicaReport{}}
+	s := &Survey{groups, map[uint32]*metadatapb.Node{}, reports, map[uint64]*fairlogv1.ReplicaReport{}, nil}
 	for _, node := range nodes {
 		s.nodes[node.Id] = node
 		for _, report := range reports[node.Id].GetReplicas() {
@@ -34,6 +36,21 @@ func NewSurvey(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map
 		}
 	}
 	return s
+}
+
+// DeclareNodesLost makes a plan give up nodeIDs, as if they ran on empty directories.
+func (s *Survey) DeclareNodesLost(nodeIDs []uint32) *fairlogv1.Failure {
+	for _, id := range nodeIDs {
+		switch {
+		case s.nodes[id] == nil:
+			return fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "lost node %d does not exist", id)
+		case s.isOnRegisteredDisk(id):
+			return newRefusal("node %d is not lost: it runs on its registered data directory", id)
+		case metadata.IsRegistered(s.nodes[id]):
+			s.declaredNodeIDs = append(s.declaredNodeIDs, id)
+		}
+	}
+	return nil
 }
 
 // LostGroup is a group whose running members are no quorum.
@@ -120,7 +137,7 @@ func (s *Survey) describeLoss(group *metadatapb.Group) *LostGroup {
 		}
 		switch last := (replica.Position{Term: report.GetLastTerm(), Index: report.GetLastIndex()}); {
 		case s.isGivenUp(replicaID):
-		case s.reports[nodeID] == nil:
+		case s.reports[nodeID] == nil && !slices.Contains(s.declaredNodeIDs, nodeID):
 			lost.DownNodeIDs = append(lost.DownNodeIDs, nodeID)
 		case !s.isRunning(replicaID):
 			lost.EmptyNodeIDs = append(lost.EmptyNodeIDs, nodeID)
@@ -180,7 +197,7 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 			continue
 		}
 		plan.Command.Groups = append(plan.Command.Groups, rebuilt)
-		lostNodeIDs = slices.Concat(lostNodeIDs, lost.DownNodeIDs, lost.EmptyNodeIDs)
+		lostNodeIDs = slices.Concat(lostNodeIDs, lost.DownNodeIDs, lost.EmptyNodeIDs, s.declaredNodeIDs)
 	}
 	slices.Sort(lostNodeIDs)
 	for _, id := range slices.Compact(slices.Clone(lostNodeIDs)) {
@@ -199,9 +216,37 @@ func (s *Survey) PlanFromMetadata(
 		return plan, state, failure
 	}
 	if state, failure = salvageMetadata(plan.Command.MaxLogId); failure == nil {
-		plan, failure = NewSurvey(state.GetNodes(), state.GetGroups(), s.reports).PlanRecovery(nodeID)
+		salvaged := NewSurvey(state.GetNodes(), state.GetGroups(), s.reports)
+		salvaged.declaredNodeIDs = s.declaredNodeIDs
+		plan, failure = salvaged.PlanRecovery(nodeID)
 	}
 	return plan, state, failure
+}
+
+// CheckDownNodes refuses to rebuild the metadata group while a group that plan does not rebuild has no running majority.
+// Its nodes can have acted on later metadata, which the recovery would discard. The loss of whole zones needs no
+// declaration, so a node counts only if its zone has another one that runs on its disk.
+func (s *Survey) CheckDownNodes(plan *Plan) *fairlogv1.Failure {
+	hasRunningNode := map[string]bool{}
+	for id, node := range s.nodes {
+		hasRunningNode[node.Zone] = hasRunningNode[node.Zone] || s.isOnRegisteredDisk(id)
+	}
+	var downNodeIDs []uint32
+	for _, lost := range plan.Remaining {
+		if !lost.HasRunningMajority {
+			downNodeIDs = append(downNodeIDs, lost.DownNodeIDs...)
+		}
+	}
+	slices.Sort(downNodeIDs)
+	downNodeIDs = slices.DeleteFunc(slices.Compact(downNodeIDs), func(id uint32) bool {
+		return slices.ContainsFunc(plan.Command.LostNodes, func(lost *metadatapb.RecoverGroups_LostNode) bool { return lost.Id == id })
+	})
+	isInRunningZone := func(id uint32) bool { return hasRunningNode[s.nodes[id].GetZone()] }
+	if !plan.RebuildsGroup(metadata.GroupID) || !slices.ContainsFunc(downNodeIDs, isInRunningZone) {
+		return nil
+	}
+	return newRefusal("nodes %v are down, and can have later metadata than node %d: start them first or, "+
+		"if their disks are lost for good, name them in --lost-nodes", downNodeIDs, plan.Command.NodeId)
 }
 
 // checkSilence refuses to give up a node without a report while any other node still hears it. It could go on serving.

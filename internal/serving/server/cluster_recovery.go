@@ -30,7 +30,7 @@ func (s clusterService) RecoverNode(ctx context.Context, request *fairlogv1.Reco
 	var response *fairlogv1.RecoverNodeResponse
 	var failure *fairlogv1.Failure
 	if request.NodeId == s.options.NodeID {
-		response, failure = s.recoverGroups(ctx, request.AcceptDataLoss)
+		response, failure = s.recoverGroups(ctx, request.AcceptDataLoss, request.LostNodeIds)
 	} else {
 		response, failure = s.forwardRecovery(ctx, request)
 	}
@@ -54,14 +54,21 @@ func (s *Server) forwardRecovery(ctx context.Context, request *fairlogv1.Recover
 	return response, clientcore.GetFailure(err)
 }
 
-func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
+func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool, lostNodeIDs []uint32) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
 	view, failure := s.collectView(ctx)
 	if failure != nil {
 		return nil, failure
 	}
-	plan, planned, failure := view.newSurvey().PlanFromMetadata(s.options.NodeID, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
+	survey := view.newSurvey()
+	if failure = survey.DeclareNodesLost(lostNodeIDs); failure != nil {
+		return nil, failure
+	}
+	plan, planned, failure := survey.PlanFromMetadata(s.options.NodeID, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
 		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(maxLogID), nil) })
 	})
+	if failure == nil {
+		failure = survey.CheckDownNodes(plan)
+	}
 	if failure != nil {
 		return nil, failure
 	}
