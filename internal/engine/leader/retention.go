@@ -138,8 +138,10 @@ func (term *Term) dropUnlistedLogs() {
 		}
 	}
 	for _, logID := range term.state.ListLogIDs() {
-		if s.metadata.GetTenantByLog(logID) == nil && logID < s.metadata.GetNextID() {
-			term.dropLog(logID, term.state.Logs[logID].TenantID)
+		// Metadata that a recovery has lost can have allocated IDs beyond the counter.
+		tenantID := term.state.Logs[logID].TenantID
+		if s.metadata.GetTenantByLog(logID) == nil && (logID < s.metadata.GetNextID() || s.metadata.IsErasurePending(tenantID)) {
+			term.dropLog(logID, tenantID)
 		}
 	}
 }

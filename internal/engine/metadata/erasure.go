@@ -90,6 +90,13 @@ func (s *State) GetPendingDeletionVersion() uint64 {
 	return 0
 }
 
+// IsErasurePending reports whether tenantID has been deleted, and its erasure is incomplete.
+func (s *State) IsErasurePending(tenantID uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(s.erasures.GetPending(), func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == tenantID })
+}
+
 // HasUnrecordedErasure reports whether a pending deletion waits for nobody, because a node has been removed.
 // Any ConfirmErasure then completes it.
 func (s *State) HasUnrecordedErasure() bool {

@@ -11,8 +11,26 @@ import (
 // a restore continues the counter of a cluster that may still run or be restored again. So the counter skips a random
 // number of values before the first tenant, and after each counter that a restore adopts.
 
-// maxIDSkip bounds a skip. maxRestoredNextID leaves room for 2,000 of them.
-const maxIDSkip = 1 << 36
+const (
+	// maxIDSkip bounds the random part of a skip. maxRestoredNextID leaves room for 2,000 skips.
+	maxIDSkip = 1 << 36
+	// idSkipAlignment divides the skips of a cluster that has tenants. Only a recovery then advances the counter's
+	// remainder by searchedIDCount, so the remainder shows whether a lost ID follows a lost recovery.
+	idSkipAlignment = 1 << 28
+	// maxUnalignedIDSkip bounds what the first skip of an upgraded cluster adds to the remainder, which is not random yet.
+	maxUnalignedIDSkip = searchedIDCount / 4
+)
+
+// alignIDSkip returns the lowest multiple of idSkipAlignment above idCount.
+func alignIDSkip(idCount uint64) uint64 { return (idCount/idSkipAlignment + 1) * idSkipAlignment }
+
+// skipThroughID repeats a lost skip, so that the counter exceeds lostID.
+func (s *State) skipThroughID(lostID uint64) {
+	if lostID >= s.nextID {
+		skipped := &metadatapb.IDRange{FirstId: s.nextID, EndId: s.nextID + alignIDSkip(lostID-s.nextID)}
+		s.nextID, s.skippedIDs = skipped.EndId, append(slices.Clip(s.skippedIDs), skipped)
+	}
+}
 
 // getIDSkip returns the number of IDs that command skips if it has to.
 func (s *State) getIDSkip(command *metadatapb.Command) uint64 {
@@ -29,7 +47,12 @@ func (s *State) createTenantsAfterSkip(requests []*fairlogv1.CreateTenantRequest
 	skipped := &metadatapb.IDRange{FirstId: s.nextID, EndId: max(s.nextID, minNextID, s.archiveLocation.GetNextId())}
 	isSkipping := idSkip != 0 && (len(s.skippedIDs) == 0 || minNextID > s.nextID)
 	if isSkipping {
-		skipped.EndId += idSkip
+		if skipped.EndId += idSkip; len(s.tenantsByID) > 0 {
+			skipped.EndId = skipped.FirstId + alignIDSkip(skipped.EndId-skipped.FirstId)
+			if len(s.skippedIDs) == 0 {
+				skipped.EndId += idSkip % maxUnalignedIDSkip
+			}
+		}
 	}
 	s.nextID = skipped.EndId
 	if failure := s.createTenants(requests); failure != nil {

@@ -13,8 +13,13 @@ import (
 // tenant, which may be nil. Logs and epochs get their IDs from the same counter.
 func MayContinueInLog(tenant *metadatapb.Tenant, groupID uint32, logID uint64) bool {
 	search := tenant.GetLogSearch()
-	return search != nil && logID > max(tenant.LogId, GetLogEpoch(tenant)) && logID < search.EndLogId &&
+	return search != nil && logID > max(tenant.LogId, GetLogEpoch(tenant)) && precedesRecoveries(logID, search.EndLogId) &&
 		!slices.Contains(search.ExcludedGroupIds, groupID)
+}
+
+// precedesRecoveries reports whether id is below endID, apart from the skips of lost restores.
+func precedesRecoveries(id, endID uint64) bool {
+	return id < endID || (endID-1-id)%idSkipAlignment < searchedIDCount
 }
 
 // AwaitsLogReport reports whether the LogSearch of tenant, which may be nil, is waiting for groupID.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T) {
@@ -47,22 +46,29 @@ func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T
 	}
 }
 
+func recoverTestGroup(t *testing.T, s *State, groupID uint32) {
+	t.Helper()
+	group := &metadatapb.RecoverGroups_LostGroup{Id: groupID, MemberReplicas: s.GetGroup(groupID).MemberReplicas}
+	request := &metadatapb.RecoverGroups{NodeId: 1, Groups: []*metadatapb.RecoverGroups_LostGroup{group}}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
+}
+
 func TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup(t *testing.T) {
-	recoverGroup := func(s *State, groupID uint32) {
-		group := &metadatapb.RecoverGroups_LostGroup{Id: groupID, MemberReplicas: s.GetGroup(groupID).MemberReplicas}
-		request := &metadatapb.RecoverGroups{NodeId: 1, Groups: []*metadatapb.RecoverGroups_LostGroup{group}}
-		applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
-	}
 	lost, survivor := newTestState(t, 3, 3), NewState()
 	lost.formatVersion.Store(FormatVersion3)
 	applyCommands(t, lost, newCreate(&tenantRequest{Name: "payments", GroupId: 1}))
 	survivor.Restore(lost.Snapshot())
 	earlierLogID := lost.allocateID()
-	recoverGroup(lost, 2)
+	recoverTestGroup(t, lost, 2)
 	laterLogID := lost.allocateID()
-	recoverGroup(survivor, GroupID)
-	if tenant := survivor.GetTenantByName("payments"); !MayContinueInLog(tenant, 3, earlierLogID) || MayContinueInLog(tenant, 3, laterLogID) {
-		t.Errorf("tenant = {%v}, expected a search that includes log %d and excludes log %d", tenant, earlierLogID, laterLogID)
+	renumbered, cluster := NewState(), survivor.Snapshot()
+	cluster.FirstLostId, cluster.NextId = cluster.NextId, cluster.NextId+skippedIDCount
+	renumbered.Restore(cluster)
+	for _, s := range []*State{survivor, renumbered} {
+		recoverTestGroup(t, s, GroupID)
+		if tenant := s.GetTenantByName("payments"); !MayContinueInLog(tenant, 3, earlierLogID) || MayContinueInLog(tenant, 3, laterLogID) {
+			t.Errorf("tenant = {%v}, expected a search that includes log %d and excludes log %d", tenant, earlierLogID, laterLogID)
+		}
 	}
 }
 
@@ -75,10 +81,15 @@ func TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore(t *testing.T) {
 		t.Fatalf("createTenantsAfterSkip = %v, expected nil", failure)
 	}
 	targetLogID := lost.allocateID()
-	group := &metadatapb.RecoverGroups_LostGroup{Id: GroupID, MemberReplicas: survivor.GetGroup(GroupID).MemberReplicas}
-	request := &metadatapb.RecoverGroups{NodeId: 1, Groups: []*metadatapb.RecoverGroups_LostGroup{group}}
-	applyAndReload(t, survivor, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
+	recoverTestGroup(t, lost, 2)
+	laterLogID := lost.allocateID()
+	recoverTestGroup(t, survivor, GroupID)
 	tenant := survivor.GetTenantByName("payments")
-	knownissue.ExpectFailure(t, "lost-restore-hides-moved-log", !MayContinueInLog(tenant, 2, targetLogID),
-		"log_search = {%v}, expected one that includes log %d", tenant.LogSearch, targetLogID)
+	if !MayContinueInLog(tenant, 2, targetLogID) || MayContinueInLog(tenant, 3, laterLogID) {
+		t.Fatalf("log_search = {%v}, expected one that includes log %d and excludes log %d", tenant.LogSearch, targetLogID, laterLogID)
+	}
+	survivor.continueInLog(tenant, &metadatapb.FoundLog{GroupId: 2, LogId: targetLogID})
+	if actual := GetLogEpoch(survivor.GetTenant(tenant.Id)); actual <= laterLogID {
+		t.Errorf("log epoch = %d, expected more than the lost ID %d", actual, laterLogID)
+	}
 }

@@ -80,7 +80,9 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	}
 	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
 	if request.Groups[0].Id == GroupID {
-		s.requireLogVerification(s.nextID + searchedIDCount)
+		firstLostID := cmp.Or(s.firstLostID, s.nextID)
+		s.firstLostID = 0
+		s.requireLogVerification(firstLostID + searchedIDCount)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()

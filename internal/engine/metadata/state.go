@@ -42,6 +42,7 @@ type State struct {
 
 	mutex              sync.RWMutex
 	nextID             uint64
+	firstLostID        uint64 // As in metadatapb.Cluster.
 	pointCapacity      uint64
 	foundingGroupCount uint32
 	nodes              []*metadatapb.Node  // Sorted by ID. Copied on write.
@@ -73,7 +74,7 @@ func NewState() *State {
 func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.nextID, s.pointCapacity = cluster.NextId, cluster.PointCapacity
+	s.nextID, s.firstLostID, s.pointCapacity = cluster.NextId, cluster.FirstLostId, cluster.PointCapacity
 	s.foundingGroupCount = cluster.FoundingGroupCount
 	s.term.Store(cluster.Term)
 	s.formatVersion.Store(cluster.FormatVersion)
@@ -112,7 +113,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	cluster := &metadatapb.Cluster{
-		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, PointCapacity: s.pointCapacity,
+		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, FirstLostId: s.firstLostID, PointCapacity: s.pointCapacity,
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,

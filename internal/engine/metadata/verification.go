@@ -67,6 +67,7 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLog) {
 	isDropped := log.LogId == tenant.LogId && !log.Sealed
 	if log.LogId != tenant.LogId {
+		s.skipThroughID(log.LogId)
 		s.endMove(tenant, log.GroupId, log.LogId)
 		tenant = s.tenantsByID[tenant.Id]
 	}

@@ -30,7 +30,7 @@ func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uin
 	indexes := &groupstate.Indexes{ApplyMetadata: func(index, term uint64, encoded []byte) {
 		if mayReuseIDs && salvaged.GetNextID() > maxLogID {
 			cluster := salvaged.Snapshot()
-			cluster.NextId, mayReuseIDs = cluster.NextId+unconfirmedIDSkip, false
+			cluster.FirstLostId, cluster.NextId, mayReuseIDs = cluster.NextId, cluster.NextId+unconfirmedIDSkip, false
 			firstRenumberedID = cluster.NextId
 			salvaged.Restore(cluster)
 		}

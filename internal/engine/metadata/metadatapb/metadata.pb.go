@@ -115,8 +115,10 @@ type Cluster struct {
 	BalancingPaused   bool   `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
 	// Set from a recovery of the metadata group, or a restore under the same key, until an operator accepts the earlier tokens.
 	TokenSuspension *TokenSuspension `protobuf:"bytes,62,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set only in the metadata that a recovery starts from, if that has renumbered IDs: the counter before them.
+	FirstLostId   uint64 `protobuf:"varint,63,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -322,6 +324,13 @@ func (x *Cluster) GetTokenSuspension() *TokenSuspension {
 		return x.TokenSuspension
 	}
 	return nil
+}
+
+func (x *Cluster) GetFirstLostId() uint64 {
+	if x != nil {
+		return x.FirstLostId
+	}
+	return 0
 }
 
 // TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost.
@@ -3965,7 +3974,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xbe\t\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xe2\t\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -3995,7 +4004,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fcatalog_time\x18/ \x01(\x03R\vcatalogTime\x12-\n" +
 	"\x12suspending_catalog\x180 \x01(\tR\x11suspendingCatalog\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12L\n" +
-	"\x10token_suspension\x18> \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\"^\n" +
+	"\x10token_suspension\x18> \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\"\n" +
+	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\"^\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
 	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\xfd\x02\n" +

@@ -44,6 +44,7 @@ func (m *Cluster) CloneVT() *Cluster {
 	r.SuspendingCatalog = m.SuspendingCatalog
 	r.BalancingPaused = m.BalancingPaused
 	r.TokenSuspension = m.TokenSuspension.CloneVT()
+	r.FirstLostId = m.FirstLostId
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1553,6 +1554,13 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.FirstLostId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLostId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.TokenSuspension != nil {
 		size, err := m.TokenSuspension.MarshalToSizedBufferVT(dAtA[:i])
@@ -5523,6 +5531,9 @@ func (m *Cluster) SizeVT() (n int) {
 		l = m.TokenSuspension.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FirstLostId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLostId))
+	}
 	if m.BalancingPaused {
 		n += 3
 	}
@@ -7828,6 +7839,25 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLostId", wireType)
+			}
+			m.FirstLostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLostId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
@@ -17061,6 +17091,25 @@ func (m *Cluster) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLostId", wireType)
+			}
+			m.FirstLostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLostId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BalancingPaused", wireType)
