@@ -17,7 +17,7 @@ func MayContinueInLog(tenant *metadatapb.Tenant, groupID uint32, logID uint64) b
 		!slices.Contains(search.ExcludedGroupIds, groupID)
 }
 
-// precedesRecoveries reports whether id is below endID, apart from the skips of lost restores.
+// precedesRecoveries reports whether id is below endID, apart from lost skips.
 func precedesRecoveries(id, endID uint64) bool {
 	return id < endID || (endID-1-id)%idSkipAlignment < searchedIDCount
 }
@@ -93,8 +93,11 @@ func (s *State) updateLogSearch(tenant *metadatapb.Tenant, search *metadatapb.Lo
 	s.replaceTenant(tenant, updated)
 }
 
-// reportUnlistedLogs accepts a repeated or outdated request without any change.
+// reportUnlistedLogs accepts a repeated or outdated request without any change, and any request while groups can be unlisted.
 func (s *State) reportUnlistedLogs(request *metadatapb.ReportUnlistedLogs) {
+	if len(ListUnreportedNodes(s.nodes)) > 0 {
+		return
+	}
 	logsByTenant := map[uint64][]*metadatapb.FoundLog{}
 	for _, log := range request.Logs {
 		logsByTenant[log.GetTenantId()] = append(logsByTenant[log.GetTenantId()], log)

@@ -83,6 +83,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		firstLostID := cmp.Or(s.firstLostID, s.nextID)
 		s.firstLostID = 0
 		s.requireLogVerification(firstLostID + searchedIDCount)
+		s.requireGroupReports(request.DownNodeIds, firstLostID)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
@@ -94,7 +95,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))
-		updated.DiskId, updated.FirstReplicaId = LostDiskID, s.allocateID()<<nodeIDBits
+		updated.DiskId, updated.FirstReplicaId, updated.FirstLostId = LostDiskID, s.allocateID()<<nodeIDBits, 0
 		s.setNode(updated)
 	}
 	s.markOmittedMembers(request)
@@ -122,6 +123,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 			s.restartMove(tenant)
 		}
 	}
+	s.registerUnlistedGroups()
 	return nil
 }
 

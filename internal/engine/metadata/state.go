@@ -198,6 +198,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_ReportUnlistedLogs:
 		s.reportUnlistedLogs(operation.ReportUnlistedLogs)
 		return nil
+	case *metadatapb.Command_ReportUnlistedGroups:
+		s.reportUnlistedGroups(operation.ReportUnlistedGroups)
+		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,

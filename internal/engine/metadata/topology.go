@@ -165,6 +165,7 @@ func (s *State) retireNode(nodeID uint32, lifecycle metadatapb.Node_Lifecycle) *
 	updated.Lifecycle = lifecycle
 	s.setNode(updated)
 	s.setGroups(groups)
+	s.registerUnlistedGroups()
 	return nil
 }
 
@@ -271,7 +272,7 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 		return newPreconditionFailure("node %d has disk_id %d, expected previous_disk_id %d", node.Id, node.DiskId, request.PreviousDiskId)
 	}
 	updated := proto.CloneOf(node)
-	updated.DiskId, updated.FirstReplicaId = request.DiskId, s.allocateID()<<nodeIDBits
+	updated.DiskId, updated.FirstReplicaId, updated.FirstLostId = request.DiskId, s.allocateID()<<nodeIDBits, 0
 	s.setNode(updated)
 	layout := s.buildLayout()
 	if node.DiskId == 0 && node.Lifecycle == metadatapb.Node_ACTIVE {
@@ -283,6 +284,7 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 		layout.SpreadGroups()
 	}
 	s.setGroups(s.buildGroups(layout))
+	s.registerUnlistedGroups()
 	return nil
 }
 
@@ -307,8 +309,11 @@ func (s *State) settleGroup(request *metadatapb.SettleGroup) *fairlogv1.Failure 
 }
 
 // CheckGroupAddition refuses new groups while a recovery has given up the disk of an active node, since they could
-// get too few replicas or zones. It is no part of Apply, whose results must not change.
+// get too few replicas or zones, and while their IDs can be in use. It is no part of Apply, whose results must not change.
 func (s *State) CheckGroupAddition() *fairlogv1.Failure {
+	if nodeIDs := ListUnreportedNodes(s.GetNodes()); len(nodeIDs) > 0 {
+		return newPreconditionFailure("nodes %v can have groups that a recovery of the metadata group has lost: start or remove them", nodeIDs)
+	}
 	for _, node := range s.GetNodes() {
 		if node.DiskId == LostDiskID && node.Lifecycle == metadatapb.Node_ACTIVE {
 			return newPreconditionFailure("node %d has lost its disk, so new groups could get too few replicas: "+

@@ -91,6 +91,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRange("adoption count", len(operation.AdoptLogs.GetAdoptions()), 1, MaxTenantCount)
 	case *metadatapb.Command_ReportUnlistedLogs:
 		return validateNonzero("metadata_version", operation.ReportUnlistedLogs.GetMetadataVersion())
+	case *metadatapb.Command_ReportUnlistedGroups:
+		return validateNonzero("first_lost_id", operation.ReportUnlistedGroups.GetFirstLostId())
 	case *metadatapb.Command_VerifyLogs:
 		return validateNonzero("metadata_version", operation.VerifyLogs.GetMetadataVersion())
 	case *metadatapb.Command_FinishRecovery:

@@ -107,7 +107,8 @@ func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte,
 }
 
 // storeCommitIndex commits one more entry after the command at version, because only an entry stores the commit index.
-// Without it, a recovery on a restarted leader can give the command's tenants other IDs. done is called after a failure too.
+// Without it, a recovery on a restarted leader can give the command's tenants or replicas other IDs.
+// done is called after a failure too.
 func storeCommitIndex(l Leader, version uint64, done func()) {
 	if l.CheckCommitting() != nil {
 		done()

@@ -55,6 +55,8 @@ func (n *Node) tickMembership(now time.Duration) {
 			n.saveMetadata()
 		} else if !m.reconciled {
 			n.reconcileReplicas(record)
+		} else if record.FirstLostId != 0 && n.clearance.CoversNewReplicas() && n.isTickDue(ticksPerSecond, n.id) {
+			n.reportUnlistedGroups(record)
 		}
 	case m.requiredVersion > 0 || n.store.GetDiskID() == metadata.InitialDiskID:
 		n.stop(fmt.Errorf("%w: node %d has registered another data directory, or 'fairlog node recover' has given this one up", vfs.ErrCorrupt, n.id))
@@ -102,10 +104,16 @@ func (n *Node) differsFromOwnReplica(group *metadatapb.Group) bool {
 }
 
 func (n *Node) reconcileReplicas(record *metadatapb.Node) {
+	if err := n.checkLostMembership(record); err != nil {
+		n.stop(err)
+		return
+	}
 	n.membership.reconciled, n.membership.hasOwnReplicas = true, true
 	version := n.membership.changedVersion
 	for _, g := range slices.Clone(n.groups) {
-		if group := n.metadata.GetGroup(g.id); findOwnReplica(record, group) != g.replica.GetID() && !isRecoveredHere(record, group) {
+		group := n.metadata.GetGroup(g.id)
+		awaitsRegistration := group == nil && (record.FirstLostId != 0 || len(record.UnlistedGroups) > 0)
+		if findOwnReplica(record, group) != g.replica.GetID() && !isRecoveredHere(record, group) && !awaitsRegistration {
 			n.logger.Info("deleting a replica that has left its group", "group", g.id)
 			n.appendRecord(nil, nil, recordDeleteReplica, uint64(g.id), version)
 			n.applyDeleteReplica(g.id, version)

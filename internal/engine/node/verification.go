@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // verifyLogs reports the logs that recovered metadata may be wrong about. Every recovery changes the topology.
@@ -18,7 +19,7 @@ func (l *leadership) verifyLogs() {
 	_, isNeeded := l.VerifyLogs(l.group.id)
 	needsReport := slices.ContainsFunc(n.metadata.ListSearchingTenants(), func(tenant *metadatapb.Tenant) bool {
 		return metadata.AwaitsLogReport(tenant, l.group.id)
-	})
+	}) && len(metadata.ListUnreportedNodes(n.metadata.GetNodes())) == 0
 	if !isNeeded && !needsReport {
 		l.verifiedTopologyVersion = n.metadata.GetTopologyVersion()
 		return
@@ -40,6 +41,33 @@ func (l *leadership) verifyLogs() {
 	})
 }
 
+// reportUnlistedGroups tells recovered metadata, in which own is this node's record, of the groups that it has lost.
+func (n *Node) reportUnlistedGroups(own *metadatapb.Node) {
+	report := &metadatapb.ReportUnlistedGroups{NodeId: n.id, FirstLostId: own.FirstLostId}
+	for _, g := range n.groups {
+		if n.metadata.GetGroup(g.id) == nil {
+			voters := slices.Sorted(slices.Values(g.replica.GetConfiguration().Voters))
+			report.Groups = append(report.Groups, &metadatapb.UnlistedGroup{Id: g.id, Voters: voters})
+		}
+	}
+	command := &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedGroups{ReportUnlistedGroups: report}}
+	n.ProposeMetadata(command, func(*fairlogv1.Failure) {})
+}
+
+// checkLostMembership returns an error that quarantines the directory if lost metadata has replaced all listed members
+// of a group by this node's replica and others. No listed member has its records, so it must not be deleted.
+func (n *Node) checkLostMembership(own *metadatapb.Node) error {
+	for _, g := range n.groups {
+		members := n.metadata.GetGroup(g.id).GetMemberReplicas()
+		isListed := func(replicaID uint64) bool { return slices.Contains(members, replicaID) }
+		isDisjoint := len(members) > 0 && !isListed(g.replica.GetID()) && !slices.ContainsFunc(g.replica.GetConfiguration().Voters, isListed)
+		if isDisjoint && len(g.state.Logs) > 0 && metadata.IsReplicaFromLostHistory(own, g.replica.GetID()) && !n.rebuildsGroup(g.id) {
+			return fmt.Errorf("%w: a recovery of the metadata group has lost the members of group %d", vfs.ErrCorrupt, g.id)
+		}
+	}
+	return nil
+}
+
 // listLogSearchProblems returns nil unless the node leads the metadata group.
 func (n *Node) listLogSearchProblems() []*fairlogv1.Problem {
 	g, tenants := n.groupsByID[metadata.GroupID], n.metadata.ListSearchingTenants()
@@ -48,5 +76,8 @@ func (n *Node) listLogSearchProblems() []*fairlogv1.Problem {
 	}
 	message := fmt.Sprintf("Tenant %q and %d more are unavailable, because the metadata can have lost a move to one of groups %v: "+
 		"start the nodes of those groups or, if their disks are lost, recover them.", tenants[0].Name, len(tenants)-1, tenants[0].LogSearch.PendingGroupIds)
+	if nodeIDs := metadata.ListUnreportedNodes(n.metadata.GetNodes()); len(nodeIDs) > 0 {
+		message += fmt.Sprintf(" Nodes %v can have further groups: start or remove them.", nodeIDs)
+	}
 	return []*fairlogv1.Problem{{Kind: "recovery_waiting", Severity: "critical", Message: message}}
 }

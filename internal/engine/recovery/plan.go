@@ -203,6 +203,11 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 	for _, id := range slices.Compact(slices.Clone(lostNodeIDs)) {
 		plan.Command.LostNodes = append(plan.Command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: id, DiskId: s.nodes[id].DiskId})
 	}
+	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
+		if plan.RebuildsGroup(metadata.GroupID) && metadata.IsRegistered(s.nodes[id]) && s.reports[id] == nil && !slices.Contains(lostNodeIDs, id) {
+			plan.Command.DownNodeIds = append(plan.Command.DownNodeIds, id)
+		}
+	}
 	return plan, cmp.Or(s.checkSilence(lostNodeIDs), s.checkLeaders(), checkRemainingGroups(plan, lostNodeIDs), s.checkReleases(plan))
 }
 

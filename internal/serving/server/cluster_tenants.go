@@ -49,7 +49,7 @@ func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command
 	}
 	entries := s.describeCommand(command)
 	command.Time, command.Entropy = s.options.GetClusterTime().UnixNano(), rand.Uint64()
-	command.StoreCommitIndex = command.GetCreateTenants() != nil
+	command.StoreCommitIndex = command.GetCreateTenants() != nil || command.GetAddGroups() != nil
 	if failure = cmp.Or(failure, s.metadata.CheckCommandFields(command)); failure == nil {
 		for _, entry := range entries {
 			s.writeAuditStart(ctx, entry)

@@ -137,13 +137,100 @@ func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
 				s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
 				s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
 				actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
-				if isAdditionLost {
-					knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
-				}
 				s.assertTrue(actual >= expected, "end of the first epoch = %d, expected %d", actual, expected)
 			})
 		})
 	}
+}
+
+// runLostMetadataScript runs body with three records in sourceGroupID. a leads the metadata group, and c is isolated.
+func runLostMetadataScript(t *testing.T, nodeCount int, body func(s *script)) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = nodeCount, 4
+	runBareScript(t, sizes, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+		s.appendRecords(3)
+		s.waitForRest()
+		s.a = s.findLeader(metadata.GroupID)
+		followers := slices.DeleteFunc(s.listMemberMachines(metadata.GroupID), func(m *machine) bool { return m == s.a })
+		s.b, s.c = followers[0], followers[1]
+		s.c.setIsolated(true)
+		s.advance(3 * time.Second)
+		body(s)
+	})
+}
+
+// The first creation with entropy skips IDs, as a restore does.
+func TestLogAfterALostIDSkipIsContinuedOrErased(t *testing.T) {
+	for _, isDeletedFirst := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isDeletedFirst=%t", isDeletedFirst), func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				proposeAt := func(m *machine, command *metadatapb.Command) {
+					p := m.process
+					p.Post(func() { p.engine.ProposeMetadata(command, func(*fairlogv1.Failure) {}) })
+				}
+				creation := &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{{Name: "lost"}}}
+				proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}, Entropy: 12_345_678_901})
+				s.advance(time.Second)
+				s.startMoveToGroup(4)
+				s.advance(5 * time.Second)
+				s.appendRecords(2)
+				s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+				if !isDeletedFirst {
+					s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+					s.expectEpochStart(s.tenant.endOffset)
+					s.appendRecords(2)
+				}
+				s.tenant.isDeleted = true
+				proposeAt(s.c, makeDeletion(s.tenant))
+				s.advance(time.Minute)
+				for _, m := range s.listMemberMachines(sourceGroupID) {
+					s.waitFor("the erasure", func() bool { return len(s.metadata.ListErased(m.id)) == 1 })
+				}
+			})
+		})
+	}
+}
+
+func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
+	runLostMetadataScript(t, 6, func(s *script) {
+		members := s.listMemberMachines(sourceGroupID)
+		members[1].eraseDisk()
+		members[2].eraseDisk()
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		s.appendRecords(2)
+		survivor := members[0]
+		survivor.isDamaged = true
+		s.recoverMetadataWithout(members[:1])
+		s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
+		members[1].restartNode()
+		members[2].restartNode()
+		s.advance(5 * time.Second)
+		s.recoverLostGroups()
+		s.advance(10 * time.Second)
+		s.expectEpochStart(0)
+		s.expectProblem(survivor, "quarantine_retained", "quarantined/")
+	})
+}
+
+func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
+	const targetGroupID = 3 // It shares no node with the metadata group or sourceGroupID.
+	runLostMetadataScript(t, 9, func(s *script) {
+		s.startMoveToGroup(targetGroupID)
+		s.advance(5 * time.Second)
+		s.appendRecords(2)
+		s.advance(time.Second)
+		expected, members := s.tenant.endOffset, s.listMemberMachines(targetGroupID)
+		members[1].stopForGood()
+		members[2].stopForGood()
+		s.recoverMetadataWithout(append(s.listMemberMachines(sourceGroupID), members[0]))
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
+	})
 }
 
 // Without store_commit_index, the leader's disk is as after a crash just before it answers the creation.

@@ -403,8 +403,13 @@ type Node struct {
 	FirstReplicaId uint64 `protobuf:"varint,8,opt,name=first_replica_id,json=firstReplicaId,proto3" json:"first_replica_id,omitempty"`
 	// A recovery has rebuilt one of the node's groups from another node, so an earlier directory can have lost appends.
 	MayHaveLostAppends bool `protobuf:"varint,9,opt,name=may_have_lost_appends,json=mayHaveLostAppends,proto3" json:"may_have_lost_appends,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not 0, the node was down during a recovery of the metadata group, and has not sent ReportUnlistedGroups.
+	// It can have replicas that the lost history has allocated from this value of the ID counter on.
+	FirstLostId uint64 `protobuf:"varint,10,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
+	// From its ReportUnlistedGroups, until no other node's is awaited.
+	UnlistedGroups []*UnlistedGroup `protobuf:"bytes,11,rep,name=unlisted_groups,json=unlistedGroups,proto3" json:"unlisted_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -498,6 +503,20 @@ func (x *Node) GetMayHaveLostAppends() bool {
 		return x.MayHaveLostAppends
 	}
 	return false
+}
+
+func (x *Node) GetFirstLostId() uint64 {
+	if x != nil {
+		return x.FirstLostId
+	}
+	return 0
+}
+
+func (x *Node) GetUnlistedGroups() []*UnlistedGroup {
+	if x != nil {
+		return x.UnlistedGroups
+	}
+	return nil
 }
 
 // Group lists replica IDs. A replica ID is counter << 16 | node ID, and is never reused.
@@ -1482,6 +1501,7 @@ type Command struct {
 	//	*Command_AdoptLogs
 	//	*Command_VerifyLogs
 	//	*Command_ReportUnlistedLogs
+	//	*Command_ReportUnlistedGroups
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -1729,6 +1749,15 @@ func (x *Command) GetReportUnlistedLogs() *ReportUnlistedLogs {
 	return nil
 }
 
+func (x *Command) GetReportUnlistedGroups() *ReportUnlistedGroups {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReportUnlistedGroups); ok {
+			return x.ReportUnlistedGroups
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -1917,6 +1946,10 @@ type Command_ReportUnlistedLogs struct {
 	ReportUnlistedLogs *ReportUnlistedLogs `protobuf:"bytes,61,opt,name=report_unlisted_logs,json=reportUnlistedLogs,proto3,oneof"`
 }
 
+type Command_ReportUnlistedGroups struct {
+	ReportUnlistedGroups *ReportUnlistedGroups `protobuf:"bytes,62,opt,name=report_unlisted_groups,json=reportUnlistedGroups,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -1990,6 +2023,8 @@ func (*Command_AdoptLogs) isCommand_Operation() {}
 func (*Command_VerifyLogs) isCommand_Operation() {}
 
 func (*Command_ReportUnlistedLogs) isCommand_Operation() {}
+
+func (*Command_ReportUnlistedGroups) isCommand_Operation() {}
 
 func (*Command_StartArchive) isCommand_Operation() {}
 
@@ -2480,7 +2515,9 @@ type RecoverGroups struct {
 	// Applies if groups has the metadata group. Only node_id applies such a command.
 	TokenSuspension *TokenSuspension `protobuf:"bytes,4,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	// The highest max_log_id that a node has reported. It selects the metadata to which such a command applies.
-	MaxLogId      uint64 `protobuf:"varint,5,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	MaxLogId uint64 `protobuf:"varint,5,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	// The registered nodes that do not answer, and are not in lost_nodes. Set if groups has the metadata group.
+	DownNodeIds   []uint32 `protobuf:"varint,6,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2548,6 +2585,13 @@ func (x *RecoverGroups) GetMaxLogId() uint64 {
 		return x.MaxLogId
 	}
 	return 0
+}
+
+func (x *RecoverGroups) GetDownNodeIds() []uint32 {
+	if x != nil {
+		return x.DownNodeIds
+	}
+	return nil
 }
 
 // VerifyLogs follows a recovery of the metadata group, for a group that has kept its quorum. It begins an epoch for
@@ -2676,6 +2720,121 @@ func (x *ReportUnlistedLogs) GetLogs() []*FoundLog {
 	return nil
 }
 
+// ReportUnlistedGroups names the groups of a node whose addition a recovery of the metadata group has lost.
+type ReportUnlistedGroups struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in Node.
+	FirstLostId   uint64           `protobuf:"varint,2,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
+	Groups        []*UnlistedGroup `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportUnlistedGroups) Reset() {
+	*x = ReportUnlistedGroups{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportUnlistedGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportUnlistedGroups) ProtoMessage() {}
+
+func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportUnlistedGroups.ProtoReflect.Descriptor instead.
+func (*ReportUnlistedGroups) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReportUnlistedGroups) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ReportUnlistedGroups) GetFirstLostId() uint64 {
+	if x != nil {
+		return x.FirstLostId
+	}
+	return 0
+}
+
+func (x *ReportUnlistedGroups) GetGroups() []*UnlistedGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type UnlistedGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The replica IDs in the applied configuration, sorted.
+	Voters        []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedGroup) Reset() {
+	*x = UnlistedGroup{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedGroup) ProtoMessage() {}
+
+func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedGroup.ProtoReflect.Descriptor instead.
+func (*UnlistedGroup) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *UnlistedGroup) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UnlistedGroup) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // AdoptLogs replaces the logs of tenants by others that a move has left on the survivor of a recovery.
 // It skips each one unless both groups are still being recovered.
 type AdoptLogs struct {
@@ -2687,7 +2846,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2858,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2871,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -2738,7 +2897,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2909,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2922,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -2817,7 +2976,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2988,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3001,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -2897,7 +3056,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3068,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3081,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -2976,7 +3135,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3147,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3160,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3080,7 +3239,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3251,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3264,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3140,7 +3299,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3311,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3324,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -3199,7 +3358,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3370,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3383,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -3283,7 +3442,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3454,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3467,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -3352,7 +3511,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3523,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3536,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -3408,7 +3567,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3579,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3592,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -3478,7 +3637,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3649,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3662,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -3539,7 +3698,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3710,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3723,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -3593,7 +3752,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3764,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3812,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3824,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3868,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3880,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3935,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3947,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3995,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +4007,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +4020,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -3900,7 +4059,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4071,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4084,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4008,7 +4167,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\"^\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
-	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\xfd\x02\n" +
+	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\xeb\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -4018,7 +4177,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tlifecycle\x18\x06 \x01(\x0e2 .fairlog.metadata.Node.LifecycleR\tlifecycle\x12\x17\n" +
 	"\adisk_id\x18\a \x01(\x04R\x06diskId\x12(\n" +
 	"\x10first_replica_id\x18\b \x01(\x04R\x0efirstReplicaId\x121\n" +
-	"\x15may_have_lost_appends\x18\t \x01(\bR\x12mayHaveLostAppends\"2\n" +
+	"\x15may_have_lost_appends\x18\t \x01(\bR\x12mayHaveLostAppends\x12\"\n" +
+	"\rfirst_lost_id\x18\n" +
+	" \x01(\x04R\vfirstLostId\x12H\n" +
+	"\x0funlisted_groups\x18\v \x03(\v2\x1f.fairlog.metadata.UnlistedGroupR\x0eunlistedGroups\"2\n" +
 	"\tLifecycle\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -4115,7 +4277,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
-	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xaa\x11\n" +
+	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\x8a\x12\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4145,7 +4307,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"adopt_logs\x18\x19 \x01(\v2\x1b.fairlog.metadata.AdoptLogsH\x00R\tadoptLogs\x12?\n" +
 	"\vverify_logs\x18< \x01(\v2\x1c.fairlog.metadata.VerifyLogsH\x00R\n" +
 	"verifyLogs\x12X\n" +
-	"\x14report_unlisted_logs\x18= \x01(\v2$.fairlog.metadata.ReportUnlistedLogsH\x00R\x12reportUnlistedLogs\x12E\n" +
+	"\x14report_unlisted_logs\x18= \x01(\v2$.fairlog.metadata.ReportUnlistedLogsH\x00R\x12reportUnlistedLogs\x12^\n" +
+	"\x16report_unlisted_groups\x18> \x01(\v2&.fairlog.metadata.ReportUnlistedGroupsH\x00R\x14reportUnlistedGroups\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -4196,7 +4359,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\x89\x04\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xad\x04\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
@@ -4204,7 +4367,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2).fairlog.metadata.RecoverGroups.LostGroupR\x06groups\x12L\n" +
 	"\x10token_suspension\x18\x04 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\x1c\n" +
 	"\n" +
-	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x1a3\n" +
+	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x12\"\n" +
+	"\rdown_node_ids\x18\x06 \x03(\rR\vdownNodeIds\x1a3\n" +
 	"\bLostNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1a\xb1\x01\n" +
@@ -4227,7 +4391,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x12ReportUnlistedLogs\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12)\n" +
 	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\x12.\n" +
-	"\x04logs\x18\x03 \x03(\v2\x1a.fairlog.metadata.FoundLogR\x04logs\"\xb3\x01\n" +
+	"\x04logs\x18\x03 \x03(\v2\x1a.fairlog.metadata.FoundLogR\x04logs\"\x8c\x01\n" +
+	"\x14ReportUnlistedGroups\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
+	"\rfirst_lost_id\x18\x02 \x01(\x04R\vfirstLostId\x127\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1f.fairlog.metadata.UnlistedGroupR\x06groups\"7\n" +
+	"\rUnlistedGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06voters\"\xb3\x01\n" +
 	"\tAdoptLogs\x12B\n" +
 	"\tadoptions\x18\x01 \x03(\v2$.fairlog.metadata.AdoptLogs.AdoptionR\tadoptions\x1ab\n" +
 	"\bAdoption\x12$\n" +
@@ -4330,7 +4501,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -4358,36 +4529,38 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*RecoverGroups)(nil),           // 23: fairlog.metadata.RecoverGroups
 	(*VerifyLogs)(nil),              // 24: fairlog.metadata.VerifyLogs
 	(*ReportUnlistedLogs)(nil),      // 25: fairlog.metadata.ReportUnlistedLogs
-	(*AdoptLogs)(nil),               // 26: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 27: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 28: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 29: fairlog.metadata.ArchiveLocation
-	(*Origin)(nil),                  // 30: fairlog.metadata.Origin
-	(*LogState)(nil),                // 31: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 32: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 33: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 34: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 35: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 36: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 37: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 38: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 39: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 40: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 41: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 42: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 43: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 44: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 45: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 46: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 47: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 48: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 49: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 50: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 51: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 52: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 53: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 54: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 55: fairlog.v1.CancelMoveRequest
+	(*ReportUnlistedGroups)(nil),    // 26: fairlog.metadata.ReportUnlistedGroups
+	(*UnlistedGroup)(nil),           // 27: fairlog.metadata.UnlistedGroup
+	(*AdoptLogs)(nil),               // 28: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 29: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 30: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 31: fairlog.metadata.ArchiveLocation
+	(*Origin)(nil),                  // 32: fairlog.metadata.Origin
+	(*LogState)(nil),                // 33: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 34: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 35: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 36: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 37: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 38: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 39: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 40: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 41: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 42: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 43: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 44: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 45: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 46: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 47: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 48: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 49: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 50: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 51: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 52: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 53: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 54: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 55: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 56: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 57: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	3,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -4395,72 +4568,75 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	7,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	12, // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	13, // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	34, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	37, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	32, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	29, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	36, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	39, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	34, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	31, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
 	2,  // 9: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
 	0,  // 10: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	5,  // 11: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	6,  // 12: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	14, // 13: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	8,  // 14: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	30, // 15: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	10, // 16: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	9,  // 17: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
-	11, // 18: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	45, // 19: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	46, // 20: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	47, // 21: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	48, // 22: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	16, // 23: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	49, // 24: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	50, // 25: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	50, // 26: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	20, // 27: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	21, // 28: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	51, // 29: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	52, // 30: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	19, // 31: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	22, // 32: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	53, // 33: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	54, // 34: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	23, // 35: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	27, // 36: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	26, // 37: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	24, // 38: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	25, // 39: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
-	28, // 40: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	35, // 41: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	36, // 42: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	38, // 43: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	33, // 44: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	55, // 45: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	17, // 46: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	18, // 47: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	39, // 48: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	11, // 49: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	40, // 50: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	41, // 51: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	2,  // 52: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	42, // 53: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	9,  // 54: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	43, // 55: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	29, // 56: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	7,  // 57: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	31, // 58: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	13, // 59: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	2,  // 60: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	7,  // 61: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	44, // 62: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	44, // 63: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	38, // 64: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 65: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	27, // 11: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
+	5,  // 12: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	6,  // 13: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	14, // 14: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	8,  // 15: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
+	32, // 16: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	10, // 17: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	9,  // 18: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
+	11, // 19: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
+	47, // 20: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	48, // 21: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	49, // 22: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	50, // 23: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	16, // 24: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	51, // 25: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	52, // 26: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	52, // 27: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	20, // 28: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	21, // 29: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	53, // 30: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	54, // 31: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	19, // 32: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	22, // 33: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	55, // 34: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	56, // 35: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	23, // 36: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	29, // 37: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	28, // 38: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	24, // 39: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	25, // 40: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
+	26, // 41: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
+	30, // 42: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	37, // 43: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	38, // 44: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	40, // 45: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	35, // 46: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	57, // 47: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	17, // 48: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	18, // 49: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	41, // 50: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	11, // 51: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	42, // 52: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	43, // 53: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	2,  // 54: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	44, // 55: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	9,  // 56: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	27, // 57: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	45, // 58: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	31, // 59: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	7,  // 60: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	33, // 61: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	13, // 62: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	2,  // 63: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	7,  // 64: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	46, // 65: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	46, // 66: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	40, // 67: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	6,  // 68: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -4490,6 +4666,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_AdoptLogs)(nil),
 		(*Command_VerifyLogs)(nil),
 		(*Command_ReportUnlistedLogs)(nil),
+		(*Command_ReportUnlistedGroups)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -4512,7 +4689,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

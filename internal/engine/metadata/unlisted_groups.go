@@ -1,0 +1,111 @@
+package metadata
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/placement"
+)
+
+// requireGroupReports follows the loss of the last metadata commands, which can have added groups on downNodeIDs. Fewer
+// nodes than a quorum cannot have committed anything in a group that no running node knows.
+func (s *State) requireGroupReports(downNodeIDs []uint32, firstLostID uint64) {
+	for _, node := range s.nodes {
+		if len(downNodeIDs) > placement.ReplicaCount/2 && slices.Contains(downNodeIDs, node.Id) {
+			updated := proto.CloneOf(node)
+			updated.FirstLostId, updated.MayHaveLostAppends = cmp.Or(node.FirstLostId, firstLostID), true
+			s.setNode(updated)
+		}
+	}
+}
+
+// IsReplicaFromLostHistory reports whether lost metadata has allocated replicaID, which is on the disk of owner.
+// It is false once owner has reported its groups.
+func IsReplicaFromLostHistory(owner *metadatapb.Node, replicaID uint64) bool {
+	return owner.FirstLostId != 0 && replicaID>>nodeIDBits >= owner.FirstLostId
+}
+
+// ListUnreportedNodes returns the IDs of the nodes whose ReportUnlistedGroups is awaited.
+func ListUnreportedNodes(nodes []*metadatapb.Node) (nodeIDs []uint32) {
+	for _, node := range nodes {
+		if node.FirstLostId != 0 && IsRegistered(node) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
+}
+
+// reportUnlistedGroups accepts a repeated or outdated request without any change.
+func (s *State) reportUnlistedGroups(request *metadatapb.ReportUnlistedGroups) {
+	node := findNode(s.nodes, request.NodeId)
+	if node.GetFirstLostId() != request.FirstLostId {
+		return
+	}
+	// A higher ID follows a lost recovery, or could pass for that of a replica on a later disk.
+	isUnusable := func(replicaID uint64) bool {
+		return findNode(s.nodes, GetNodeID(replicaID)) == nil || replicaID>>nodeIDBits >= node.FirstLostId+searchedIDCount
+	}
+	updated := proto.CloneOf(node)
+	updated.FirstLostId = 0
+	for _, group := range request.Groups {
+		if group.Id <= MaxGroupCount && len(group.Voters) == placement.ReplicaCount && !slices.ContainsFunc(group.Voters, isUnusable) {
+			updated.UnlistedGroups = append(updated.UnlistedGroups, proto.CloneOf(group))
+		}
+	}
+	s.setNode(updated)
+	s.registerUnlistedGroups()
+}
+
+// registerUnlistedGroups adds the reported groups once no report is awaited.
+func (s *State) registerUnlistedGroups() {
+	if len(ListUnreportedNodes(s.nodes)) > 0 {
+		return
+	}
+	votersByGroup, reporterIDs := map[uint32][]uint64{}, map[uint32]uint32{}
+	for _, node := range s.nodes {
+		for _, group := range node.UnlistedGroups {
+			if known := votersByGroup[group.Id]; known == nil || slices.Max(group.Voters) > slices.Max(known) {
+				votersByGroup[group.Id], reporterIDs[group.Id] = group.Voters, node.Id
+			}
+		}
+		if len(node.UnlistedGroups) > 0 {
+			updated := proto.CloneOf(node)
+			updated.UnlistedGroups = nil
+			s.setNode(updated)
+		}
+	}
+	groups := slices.Clip(s.groups)
+	for _, reportedID := range slices.Sorted(maps.Keys(votersByGroup)) {
+		voters := votersByGroup[reportedID]
+		for groupID := uint32(len(groups)); groupID <= reportedID; groupID++ {
+			group := &metadatapb.Group{Id: groupID, DesiredReplicas: voters, MemberReplicas: voters}
+			if groupID != reportedID { // Group IDs are dense, so one that no intact disk has is rebuilt without a replica.
+				group = s.buildRecoveringGroup(&metadatapb.Group{Id: groupID, DesiredReplicas: voters}, reporterIDs[reportedID], 0)
+			} else if slices.Max(voters)>>nodeIDBits-slices.Min(voters)>>nodeIDBits < placement.ReplicaCount { // One command has allocated them.
+				group.InitialReplicas = voters
+			}
+			groups = append(groups, group)
+		}
+	}
+	if len(groups) > len(s.groups) {
+		s.setGroups(groups)
+		s.replaceLostReplicas()
+		s.excludeFromLogSearches(nil) // They must ask the added groups too.
+	}
+}
+
+// replaceLostReplicas applies the registrations, drains and removals that added groups have missed.
+func (s *State) replaceLostReplicas() {
+	layout := s.buildLayout()
+	for _, node := range s.nodes {
+		isDesired := func(group *metadatapb.Group) bool { return hasReplicaOn(group.DesiredReplicas, node.Id) }
+		if node.Lifecycle != metadatapb.Node_ACTIVE && slices.ContainsFunc(s.groups, isDesired) {
+			_ = layout.DrainNode(node.Id) // Without another node in its zone, the replicas stay.
+		}
+	}
+	s.setGroups(s.buildGroups(layout))
+}

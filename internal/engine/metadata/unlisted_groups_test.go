@@ -1,0 +1,42 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+func TestLogSearchWaitsForTheGroupsOfEveryDownNode(t *testing.T) {
+	lost, s := newTestState(t, 3, 1), NewState()
+	applyCommands(t, lost, newCreate(&tenantRequest{Name: "payments", GroupId: 1}))
+	s.Restore(lost.Snapshot())
+	tenant, firstLostID := s.GetTenantByName("payments"), s.GetNextID()
+	expectFailureText(t, lost.addGroups(2), "")
+	voters := lost.GetGroup(3).InitialReplicas
+	recovery := &metadatapb.RecoverGroups{
+		NodeId: 1, DownNodeIds: []uint32{2, 3}, Groups: []*metadatapb.RecoverGroups_LostGroup{{MemberReplicas: s.GetGroup(GroupID).MemberReplicas}},
+	}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: recovery}})
+	verify := &metadatapb.VerifyLogs{GroupId: 1, MetadataVersion: s.GetVersion(), EndedLogs: []*metadatapb.VerifyLogs_EndedLog{{Id: tenant.LogId}}}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: verify}})
+	groups := &metadatapb.ReportUnlistedGroups{NodeId: 2, FirstLostId: firstLostID, Groups: []*metadatapb.UnlistedGroup{{Id: 3, Voters: voters}}}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedGroups{ReportUnlistedGroups: groups}})
+	logs := &metadatapb.ReportUnlistedLogs{GroupId: 1, MetadataVersion: s.GetVersion()}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedLogs{ReportUnlistedLogs: logs}})
+	expectFailureText(t, s.CheckGroupAddition(), "nodes [3] can have groups")
+
+	registration := &metadatapb.RegisterDisk{NodeId: 3, DiskId: 7, PreviousDiskId: InitialDiskID}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RegisterDisk{RegisterDisk: registration}})
+	expectFailureText(t, s.CheckGroupAddition(), "")
+	for _, replicaID := range voters {
+		if actual := s.GetGroup(3).GetDesiredReplicas(); slices.Contains(actual, replicaID) == (GetNodeID(replicaID) == 3) {
+			t.Errorf("desired replicas = %v, expected %v with a new one on node 3", actual, voters)
+		}
+	}
+	verify.MetadataVersion = s.GetVersion()
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: verify}})
+	if actual := s.GetTenant(tenant.Id); !AwaitsLogReport(actual, 3) {
+		t.Errorf("tenant = {%v}, expected a search that waits for group 3", actual)
+	}
+}
