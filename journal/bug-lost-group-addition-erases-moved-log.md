@@ -8,9 +8,15 @@
 **Cause.** `reconcileReplicas` deletes a replica whose group the metadata does not have, without a quarantine. `startLogSearch` asks only the groups
 that the metadata has, so it finds no target and begins an epoch at offset 0.
 
-**Still open.** No fix was attempted, for lack of time. The nodes would have to keep such replicas, the search would have to wait for every node instead of
-every group, and a new command would have to register the group again. A `group add` after the recovery can have reused its ID by then.
+**Fix.** If two or more nodes are down and not given up, the recovery marks them. Such a node keeps its replicas of unlisted groups, and reports their voters.
+Once each has reported, or is removed or given up, the metadata lists those groups again and restarts every search. Until then no search ends, and `group add` is refused.
 
-**Workaround.** Start every node with an intact disk before the recovery, as the runbook says.
+**Failed attempt.** Group IDs are dense, so a lower ID that no node reports needs a group too. As a new group, it repeated the terms of its lost namesake, which the simulator
+detected as two leaders in one term. It is now rebuilt like any group without a replica.
 
-**Test.** `TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost` is expected to fail if the addition is lost, and passes otherwise.
+**Cost.** A tenant whose listed log has ended also waits for those nodes.
+
+**Tests.** `TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost` and `TestLogSearchWaitsForTheGroupsOfEveryDownNode`.
+
+**Still open.** A group is deleted as before if a voter is on a node whose addition is lost too, or got its ID after a lost recovery or ID skip. Such an ID could pass
+for that of a replica on a later disk, which would then vote without its log.

@@ -8,8 +8,14 @@ before nodes 4 to 6 started. The log had 0 of 100 records, which was reported. A
 **Cause.** A restore can raise the ID counter by 2^36 or more, far beyond `skippedIDCount`. The target's ID exceeds `end_log_id`, so the search ignores it.
 It also exceeds the recovered counter, so `dropUnlistedLogs` keeps it, and `findDroppedVersion` stops at that deletion.
 
-**Still open.** No fix was attempted, for lack of time. An ID cannot distinguish a lost restore from a lost recovery, so each log would have to store its epoch.
+**Fix.** Once a cluster has tenants, its skips are multiples of 2^28, so only a recovery advances the counter's remainder by 2^20. The search compares remainders,
+and raises the counter beyond the log that it chooses. The first skip of an upgraded cluster, which any creation causes, had the same effect and is aligned too.
+A leader drops every log of a deleted tenant, whatever its ID.
 
-**Test.** `TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore` is expected to fail.
+**A second path**, found by reading. A survivor that renumbered unapplied commands searched 2^26 further IDs, which included those after a lost recovery. The search now starts at the earlier counter.
 
-**Erasure.** The finder saw the erasure of such a tenant still pending after 120 s; by reading, it never ends. Together with [a new tenant ID](bug-recovery-renumbers-recent-tenant.md), `erase_time` was set while its keys stayed on three disks.
+**Rejected.** Adopting any log with an epoch at offset 0. That invalidates the archive segments whose records the group has evicted.
+
+**Cost.** The first skip of an upgraded cluster with tenants has 2^26 possible values instead of 2^36.
+
+**Tests.** `TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore`, `TestLogAfterALostIDSkipIsContinuedOrErased` and `TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup`.
