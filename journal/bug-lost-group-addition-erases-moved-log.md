@@ -9,9 +9,10 @@
 that the metadata has, so it finds no target and begins an epoch at offset 0.
 
 **Fix.** If two or more nodes are down and not given up, the recovery marks them. Such a node keeps its replicas of unlisted groups, and reports their voters.
-Once each has reported, or is removed or given up, the metadata lists those groups again and restarts every search. Until then no search ends, and `group add` is refused.
+Once every possible quorum has a node that has reported, or no disk left, the metadata lists those groups again and restarts every search. Until then no search ends, and `group add` is refused.
 
-**Failed attempt.** Group IDs are dense, so a lower ID that no node reports needs a group too. As a new group, it repeated the terms of its lost namesake, which the simulator
+**Failed attempts.** Waiting for every marked node let one dead node block a tenant, which `TestReplicaThatMissedADropServesNoDiscardedRecords` showed.
+Group IDs are dense, so a lower ID that no node reports needs a group too. As a new group, it repeated the terms of its lost namesake, which the simulator
 detected as two leaders in one term. It is now rebuilt like any group without a replica.
 
 **Cost.** A tenant whose listed log has ended also waits for those nodes.

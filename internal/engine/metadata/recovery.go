@@ -95,7 +95,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	}
 	for _, lost := range request.LostNodes {
 		updated := proto.CloneOf(findNode(s.nodes, lost.Id))
-		updated.DiskId, updated.FirstReplicaId, updated.FirstLostId = LostDiskID, s.allocateID()<<nodeIDBits, 0
+		updated.DiskId, updated.FirstReplicaId = LostDiskID, s.allocateID()<<nodeIDBits
 		s.setNode(updated)
 	}
 	s.markOmittedMembers(request)
@@ -123,7 +123,9 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 			s.restartMove(tenant)
 		}
 	}
-	s.registerUnlistedGroups()
+	for _, lost := range request.LostNodes {
+		s.abandonGroupReport(lost.Id)
+	}
 	return nil
 }
 

@@ -165,7 +165,9 @@ func (s *State) retireNode(nodeID uint32, lifecycle metadatapb.Node_Lifecycle) *
 	updated.Lifecycle = lifecycle
 	s.setNode(updated)
 	s.setGroups(groups)
-	s.registerUnlistedGroups()
+	if lifecycle == metadatapb.Node_REMOVED {
+		s.abandonGroupReport(nodeID)
+	}
 	return nil
 }
 
@@ -272,7 +274,7 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 		return newPreconditionFailure("node %d has disk_id %d, expected previous_disk_id %d", node.Id, node.DiskId, request.PreviousDiskId)
 	}
 	updated := proto.CloneOf(node)
-	updated.DiskId, updated.FirstReplicaId, updated.FirstLostId = request.DiskId, s.allocateID()<<nodeIDBits, 0
+	updated.DiskId, updated.FirstReplicaId = request.DiskId, s.allocateID()<<nodeIDBits
 	s.setNode(updated)
 	layout := s.buildLayout()
 	if node.DiskId == 0 && node.Lifecycle == metadatapb.Node_ACTIVE {
@@ -284,7 +286,7 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 		layout.SpreadGroups()
 	}
 	s.setGroups(s.buildGroups(layout))
-	s.registerUnlistedGroups()
+	s.abandonGroupReport(node.Id)
 	return nil
 }
 

@@ -29,14 +29,35 @@ func IsReplicaFromLostHistory(owner *metadatapb.Node, replicaID uint64) bool {
 	return owner.FirstLostId != 0 && replicaID>>nodeIDBits >= owner.FirstLostId
 }
 
-// ListUnreportedNodes returns the IDs of the nodes whose ReportUnlistedGroups is awaited.
+// ListUnreportedNodes returns the IDs of the nodes whose ReportUnlistedGroups is awaited. That is none once every
+// possible quorum has a node that has reported.
 func ListUnreportedNodes(nodes []*metadatapb.Node) (nodeIDs []uint32) {
+	mayHaveSoleReplica := false
 	for _, node := range nodes {
-		if node.FirstLostId != 0 && IsRegistered(node) {
-			nodeIDs = append(nodeIDs, node.Id)
+		if node.FirstLostId != 0 {
+			nodeIDs, mayHaveSoleReplica = append(nodeIDs, node.Id), mayHaveSoleReplica || node.MayHaveSoleReplica
 		}
 	}
+	if len(nodeIDs) <= placement.ReplicaCount/2 && !mayHaveSoleReplica {
+		return nil
+	}
 	return nodeIDs
+}
+
+// abandonGroupReport follows the loss of the disk of nodeID.
+func (s *State) abandonGroupReport(nodeID uint32) {
+	if findNode(s.nodes, nodeID).FirstLostId == 0 {
+		return
+	}
+	for _, node := range s.nodes {
+		updated := proto.CloneOf(node)
+		if node.Id == nodeID {
+			updated.FirstLostId = 0
+		}
+		updated.MayHaveSoleReplica = updated.FirstLostId != 0
+		s.setNode(updated)
+	}
+	s.registerUnlistedGroups()
 }
 
 // reportUnlistedGroups accepts a repeated or outdated request without any change.
@@ -50,7 +71,7 @@ func (s *State) reportUnlistedGroups(request *metadatapb.ReportUnlistedGroups) {
 		return findNode(s.nodes, GetNodeID(replicaID)) == nil || replicaID>>nodeIDBits >= node.FirstLostId+searchedIDCount
 	}
 	updated := proto.CloneOf(node)
-	updated.FirstLostId = 0
+	updated.FirstLostId, updated.MayHaveSoleReplica = 0, false
 	for _, group := range request.Groups {
 		if group.Id <= MaxGroupCount && len(group.Voters) == placement.ReplicaCount && !slices.ContainsFunc(group.Voters, isUnusable) {
 			updated.UnlistedGroups = append(updated.UnlistedGroups, proto.CloneOf(group))

@@ -20,14 +20,14 @@ func TestLogSearchWaitsForTheGroupsOfEveryDownNode(t *testing.T) {
 	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: recovery}})
 	verify := &metadatapb.VerifyLogs{GroupId: 1, MetadataVersion: s.GetVersion(), EndedLogs: []*metadatapb.VerifyLogs_EndedLog{{Id: tenant.LogId}}}
 	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: verify}})
-	groups := &metadatapb.ReportUnlistedGroups{NodeId: 2, FirstLostId: firstLostID, Groups: []*metadatapb.UnlistedGroup{{Id: 3, Voters: voters}}}
-	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedGroups{ReportUnlistedGroups: groups}})
-	logs := &metadatapb.ReportUnlistedLogs{GroupId: 1, MetadataVersion: s.GetVersion()}
-	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedLogs{ReportUnlistedLogs: logs}})
-	expectFailureText(t, s.CheckGroupAddition(), "nodes [3] can have groups")
-
 	registration := &metadatapb.RegisterDisk{NodeId: 3, DiskId: 7, PreviousDiskId: InitialDiskID}
 	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RegisterDisk{RegisterDisk: registration}})
+	logs := &metadatapb.ReportUnlistedLogs{GroupId: 1, MetadataVersion: s.GetVersion()}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedLogs{ReportUnlistedLogs: logs}})
+	expectFailureText(t, s.CheckGroupAddition(), "nodes [2] can have groups")
+
+	groups := &metadatapb.ReportUnlistedGroups{NodeId: 2, FirstLostId: firstLostID, Groups: []*metadatapb.UnlistedGroup{{Id: 3, Voters: voters}}}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedGroups{ReportUnlistedGroups: groups}})
 	expectFailureText(t, s.CheckGroupAddition(), "")
 	for _, replicaID := range voters {
 		if actual := s.GetGroup(3).GetDesiredReplicas(); slices.Contains(actual, replicaID) == (GetNodeID(replicaID) == 3) {

@@ -160,7 +160,6 @@ func runLostMetadataScript(t *testing.T, nodeCount int, body func(s *script)) {
 	})
 }
 
-// The first creation with entropy skips IDs, as a restore does.
 func TestLogAfterALostIDSkipIsContinuedOrErased(t *testing.T) {
 	for _, isDeletedFirst := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isDeletedFirst=%t", isDeletedFirst), func(t *testing.T) {
@@ -169,10 +168,12 @@ func TestLogAfterALostIDSkipIsContinuedOrErased(t *testing.T) {
 					p := m.process
 					p.Post(func() { p.engine.ProposeMetadata(command, func(*fairlogv1.Failure) {}) })
 				}
-				creation := &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{{Name: "lost"}}}
-				proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}, Entropy: 12_345_678_901})
+				origin := &metadatapb.Origin{ArchiveId: "archive", TenantId: 1 << 39, HashSecret: make([]byte, 16)}
+				restore := &metadatapb.StartRestore{Tenant: &metadatapb.Tenant{Name: "restored", Weight: 1, Origin: origin}, NextId: 1 << 40}
+				proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: restore}, Entropy: 12_345_678_901})
 				s.advance(time.Second)
-				s.startMoveToGroup(4)
+				targetLogID := s.startMoveToGroup(4)
+				s.assertTrue(targetLogID > restore.NextId, "target log ID = %d, expected more than %d", targetLogID, restore.NextId)
 				s.advance(5 * time.Second)
 				s.appendRecords(2)
 				s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))

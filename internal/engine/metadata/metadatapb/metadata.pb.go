@@ -408,8 +408,10 @@ type Node struct {
 	FirstLostId uint64 `protobuf:"varint,10,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
 	// From its ReportUnlistedGroups, until no other node's is awaited.
 	UnlistedGroups []*UnlistedGroup `protobuf:"bytes,11,rep,name=unlisted_groups,json=unlistedGroups,proto3" json:"unlisted_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Another node has lost its disk before its ReportUnlistedGroups, so this one can be all that is left of a quorum.
+	MayHaveSoleReplica bool `protobuf:"varint,12,opt,name=may_have_sole_replica,json=mayHaveSoleReplica,proto3" json:"may_have_sole_replica,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -517,6 +519,13 @@ func (x *Node) GetUnlistedGroups() []*UnlistedGroup {
 		return x.UnlistedGroups
 	}
 	return nil
+}
+
+func (x *Node) GetMayHaveSoleReplica() bool {
+	if x != nil {
+		return x.MayHaveSoleReplica
+	}
+	return false
 }
 
 // Group lists replica IDs. A replica ID is counter << 16 | node ID, and is never reused.
@@ -4167,7 +4176,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\"^\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
-	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\xeb\x03\n" +
+	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\x9e\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -4180,7 +4189,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x15may_have_lost_appends\x18\t \x01(\bR\x12mayHaveLostAppends\x12\"\n" +
 	"\rfirst_lost_id\x18\n" +
 	" \x01(\x04R\vfirstLostId\x12H\n" +
-	"\x0funlisted_groups\x18\v \x03(\v2\x1f.fairlog.metadata.UnlistedGroupR\x0eunlistedGroups\"2\n" +
+	"\x0funlisted_groups\x18\v \x03(\v2\x1f.fairlog.metadata.UnlistedGroupR\x0eunlistedGroups\x121\n" +
+	"\x15may_have_sole_replica\x18\f \x01(\bR\x12mayHaveSoleReplica\"2\n" +
 	"\tLifecycle\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
