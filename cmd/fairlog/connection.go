@@ -69,7 +69,7 @@ func loadClientConfig() (client.Config, error) {
 			return config, fmt.Errorf("read the CA file: %w", err)
 		}
 		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+		if !config.TLS.RootCAs.AppendCertsFromPEM(certs.RemoveByteOrderMarks(certificates)) {
 			return config, fmt.Errorf("CA file %q has no PEM certificate", caFile)
 		}
 	}

@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -54,7 +55,7 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		loaded.files[index] = string(data)
+		loaded.files[index] = string(RemoveByteOrderMarks(data))
 	}
 	if current := s.current.Load(); current != nil && current.files == loaded.files {
 		return false, nil
@@ -89,6 +90,9 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 	s.current.Store(loaded)
 	return true, nil
 }
+
+// RemoveByteOrderMarks prepares PEM text for its decoder, which silently skips a block that follows such a mark.
+func RemoveByteOrderMarks(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\ufeff"), nil) }
 
 // findExpireTime returns the time after which each of paths has an expired certificate.
 func findExpireTime(paths [][]*x509.Certificate) (expireTime time.Time) {

@@ -107,3 +107,25 @@ func TestReloadKeepsACertificateWhoseRenewalLacksAnAddressInUse(t *testing.T) {
 		t.Errorf("Reload after a change of addresses = %v, %v, expected a change", changed, err)
 	}
 }
+
+func TestByteOrderMarkHidesNoAuthority(t *testing.T) {
+	ownDirectory, otherDirectory := t.TempDir(), t.TempDir()
+	own, other := createStore(t, ownDirectory, t.TempDir()), createStore(t, otherDirectory, t.TempDir())
+	var bundle []byte
+	for _, directory := range []string{otherDirectory, ownDirectory} {
+		authority, err := os.ReadFile(filepath.Join(directory, CAFileName))
+		if err != nil {
+			t.Fatal(err)
+		}
+		bundle = append(bundle, authority...)
+	}
+	for directory, store := range map[string]*Store{ownDirectory: own, otherDirectory: other} {
+		writeErr := os.WriteFile(filepath.Join(directory, CAFileName), append([]byte("\ufeff"), bundle...), 0o600)
+		if _, err := store.Reload(); err != nil || writeErr != nil {
+			t.Fatal(errors.Join(writeErr, err))
+		}
+	}
+	if _, err := runHandshake(t, own.GetPeerServerConfig(), other.GetPeerClientConfig(), "localhost"); err != nil {
+		t.Errorf("handshake error = %v, expected trust in both authorities", err)
+	}
+}
