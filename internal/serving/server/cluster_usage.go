@@ -159,5 +159,14 @@ func (s *Server) ChooseUsageCopyNode() uint32 {
 			return nodeIDs[index%len(nodeIDs)]
 		}
 	}
-	return 0
+	// A drained node belongs to no group when its last period ends.
+	var copyNodeID uint32
+	for _, node := range s.listRegisteredNodes() {
+		if node.Id != s.options.NodeID && node.Lifecycle == metadatapb.Node_ACTIVE {
+			if copyNodeID = node.Id; node.Zone != s.metadata.GetNode(s.options.NodeID).GetZone() {
+				break
+			}
+		}
+	}
+	return copyNodeID
 }

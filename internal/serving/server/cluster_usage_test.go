@@ -2,10 +2,13 @@ package server
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 )
@@ -50,4 +53,20 @@ func TestStaleNodeReportsNoNewTenantAsDeleted(t *testing.T) {
 	f.recordUsage("gamma")
 	_, err := f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{})
 	f.expectRefusal("GetUsageHistory", err, fairlogv1.Reason_UNAVAILABLE)
+}
+
+func TestDrainedNodeCopiesItsUsageToAnotherZone(t *testing.T) {
+	f := startFixture(t)
+	for _, lifecycle := range []metadatapb.Node_Lifecycle{metadatapb.Node_DRAINING, metadatapb.Node_REMOVED} {
+		cluster := f.leader.metadata.Snapshot().CloneVT()
+		cluster.Nodes[0].Lifecycle, cluster.Nodes[1].Zone = lifecycle, cluster.Nodes[0].Zone
+		for _, group := range cluster.Groups {
+			group.MemberReplicas = slices.DeleteFunc(group.MemberReplicas, func(replicaID uint64) bool { return metadata.GetNodeID(replicaID) == 1 })
+			group.DesiredReplicas = group.MemberReplicas
+		}
+		f.leader.metadata.Restore(cluster)
+		if nodeID := f.leader.ChooseUsageCopyNode(); nodeID != 3 {
+			t.Errorf("ChooseUsageCopyNode() = %d at a node with lifecycle %v, expected 3", nodeID, lifecycle)
+		}
+	}
 }
