@@ -3,6 +3,8 @@ package server
 import (
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
 )
@@ -91,4 +94,25 @@ func TestIntermittentProblemIsLoggedOnce(t *testing.T) {
 		!strings.Contains(lines[1], `msg="problem ended" kind=slow_disk duration=30s`) {
 		t.Errorf("log = %q, expected the beginning and the end of one slow_disk problem", lines)
 	}
+}
+
+type leaderlessEngine struct{ nodeapi.Engine }
+
+func (e leaderlessEngine) GetReport() *fairlogv1.NodeReport {
+	report := e.Engine.GetReport()
+	report.Replicas = []*fairlogv1.ReplicaReport{{GroupId: 0, LeaderNodeId: 2}, {GroupId: 1}}
+	return report
+}
+
+func TestGroupWithoutALeaderIsLogged(t *testing.T) {
+	t.Parallel()
+	output := must(os.Create(filepath.Join(t.TempDir(), "log")))
+	t.Cleanup(func() { _ = output.Close() })
+	f := startFixture(t, func(options *Options) {
+		options.Engine, options.Logger = leaderlessEngine{options.Engine}, slog.New(slog.NewTextHandler(output, nil))
+	})
+	go f.leader.LogProblems(t.Context())
+	f.waitUntil("the log has no_leader", func() bool {
+		return strings.Contains(string(must(os.ReadFile(output.Name()))), `kind=no_leader detail="Node 1 knows no leader of group 1."`)
+	})
 }

@@ -23,6 +23,8 @@ var logLevelsBySeverity = map[string]slog.Level{
 type problemLog struct {
 	logger    *slog.Logger
 	intervals map[string]*problemInterval // By kind.
+	// leaderlessGroupIDs had no leader in the previous report.
+	leaderlessGroupIDs map[uint32]bool
 }
 
 type problemInterval struct{ firstTime, lastTime time.Time }
@@ -45,7 +47,25 @@ func (l *problemLog) logChanges(problems []*fairlogv1.Problem, now time.Time) {
 	}
 }
 
-// LogProblems logs the problems of this node's disk, certificate, tenants and tokens until ctx ends.
+// findLeaderProblems reports the groups without a leader in report and in the previous one, which omits a short election.
+func (l *problemLog) findLeaderProblems(report *fairlogv1.NodeReport) (problems problemList) {
+	var groupIDs []uint32
+	previous := l.leaderlessGroupIDs
+	l.leaderlessGroupIDs = map[uint32]bool{}
+	for _, replica := range report.Replicas {
+		if replica.LeaderNodeId == 0 {
+			if l.leaderlessGroupIDs[replica.GroupId] = true; previous[replica.GroupId] {
+				groupIDs = append(groupIDs, replica.GroupId)
+			}
+		}
+	}
+	if len(groupIDs) > 0 { // It is a warning, because the other replicas may have a leader.
+		problems.add("no_leader", severityWarning, "Node %d knows no leader of %s.", report.NodeId, formatGroups(groupIDs))
+	}
+	return problems
+}
+
+// LogProblems logs the problems of this node's groups, disk, certificate, tenants and tokens until ctx ends.
 func (s *Server) LogProblems(ctx context.Context) {
 	log := problemLog{logger: s.options.Logger, intervals: map[string]*problemInterval{}}
 	for ticks := time.Tick(problemCheckInterval); ; {
@@ -60,7 +80,7 @@ func (s *Server) LogProblems(ctx context.Context) {
 			}
 			reports := []*fairlogv1.NodeReport{report}
 			problems := slices.Concat(report.Problems, findNodeProblems(report, now), findTenantProblems(reports), findTokenProblems(reports))
-			log.logChanges(problems, now)
+			log.logChanges(append(problems, log.findLeaderProblems(report)...), now)
 		}
 	}
 }
