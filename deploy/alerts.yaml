@@ -88,8 +88,11 @@ groups:
           summary: "Node {{ $labels.peer }} has {{ $value }} lagging or unreachable replicas"
           description: Run `fairlog node safe-to-stop` before stopping any other node.
 
+      # The second condition is that of disk_nearly_full: a disk under 20 GiB refuses appends with over 10% free.
       - alert: FairlogDiskNearlyFull
-        expr: fairlog_disk_free_bytes / fairlog_disk_total_bytes < 0.10
+        expr: |
+          fairlog_disk_free_bytes / fairlog_disk_total_bytes < 0.10
+            or (fairlog_disk_free_bytes / fairlog_disk_total_bytes < 1 / 6 and fairlog_disk_free_bytes < 4 * 2^30)
         for: 2m
         labels: {severity: critical}
         annotations:

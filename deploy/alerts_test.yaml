@@ -52,3 +52,15 @@ tests:
           - {labels: '{alertname="FairlogNodeProblem"}', value: 1}
           - {labels: '{alertname="FairlogArchiveLagging"}', value: 1}
           - {labels: '{alertname="FairlogCertificateExpired"}', value: 1}
+  - name: a small disk alerts before it refuses appends
+    interval: 1m
+    input_series:
+      - {series: 'fairlog_disk_free_bytes{instance="small"}', values: 1300000000x10}
+      - {series: 'fairlog_disk_total_bytes{instance="small"}', values: 10000000000x10}
+      - {series: 'fairlog_disk_free_bytes{instance="large"}', values: 13000000000x10}
+      - {series: 'fairlog_disk_total_bytes{instance="large"}', values: 100000000000x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="FairlogDiskNearlyFull", instance="small"}', value: 1}
