@@ -308,3 +308,12 @@ func TestUploadSucceedsAtARoundTripAboveHalfOfSilenceTimeout(t *testing.T) {
 	_, err := cluster.newClient(client.Config{}).Append(newContext(t), request)
 	requireNoError(t, err)
 }
+
+func TestTokenFromAFileIsTrimmedOrRefused(t *testing.T) {
+	cluster := startCluster(t)
+	for _, token := range []string{mockToken + "\n", "\ufeff" + mockToken + " \r\n"} {
+		requireAppend(t, cluster.newClient(client.Config{Token: token, Retry: oneAttempt}), "a", client.NewKey())
+	}
+	_, err := cluster.newClient(client.Config{Token: "\xff\xfet\x00", Retry: oneAttempt}).Append(newContext(t), newRequest("a", "key"))
+	requireFailure(t, err, client.ErrNotStored, fairlogv1.Reason_UNAUTHENTICATED)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -174,11 +175,13 @@ func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 	}, c.config.DialOptions)
 }
 
+// getCurrentToken omits the byte order mark and the line end of a token that was read from a file.
 func (c *Config) getCurrentToken() string {
+	token := c.Token
 	if c.GetToken != nil {
-		return c.GetToken()
+		token = c.GetToken()
 	}
-	return c.Token
+	return strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
 }
 
 // isTokenReplaced reports whether failure refuses streamToken, and a new stream would have another token.
@@ -194,6 +197,13 @@ func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[st
 	if token == "" {
 		return map[string]string{}, nil
 	}
+	// gRPC sends no other bytes, and its error would count as an unreachable node. So the node refuses such a token.
+	token = strings.Map(func(character rune) rune {
+		if character < ' ' || character > '~' {
+			return '?'
+		}
+		return character
+	}, token)
 	return map[string]string{"authorization": "Bearer " + token}, nil
 }
 
