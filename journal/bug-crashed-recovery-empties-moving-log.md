@@ -21,3 +21,9 @@ A restarted recovery also commits an empty metadata command first, and so knows 
 **Cost.** After a restart, a recovery continues only once the metadata group has a leader. A group can wait for the salvage of another, and thus for the bucket.
 
 **Tests.** `TestCrashDuringARecoveryKeepsAMovingLog`. `TestCrashesDoNotChangeTheResultOfARecovery` runs each seed with and without up to eight crashes, and compares what the recoveries keep and report.
+
+Of its first 2,500 seeds, two differed only in a key horizon that follows the time of the salvage, which it now allows.
+Seed 692 fails without a crash, also before this fix: the recovery applies an unacknowledged cancellation of a move, and the model still expects the target's records.
+On real processes, the finder's load passed 6 recoveries with 193 kills.
+
+**Not covered.** A crash before any checkpoint has the recovery's command. By reading, it can lose the last seconds of a snapshot's copy, whose offsets the command lists as committed.

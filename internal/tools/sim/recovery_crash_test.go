@@ -194,7 +194,11 @@ func (s *script) waitForRecoveryResults() map[uint64]recoveryResult {
 			survivorID := metadata.GetNodeID(s.metadata.GetGroup(record.GroupId).Recovery.GetReplicaId())
 			if survivorID != 0 && s.getMachine(survivorID).process.isServing() {
 				log := cmp.Or(s.getMachine(survivorID).findLog(record.GroupId, record.LogId), &groupstate.Log{})
-				results[t.id] = recoveryResult{startOffset: log.Start.Offset, endOffset: log.EndOffset, keyHorizon: log.KeyHorizon}
+				result := recoveryResult{startOffset: log.Start.Offset, endOffset: log.EndOffset}
+				if log.KeyHorizon != 0 { // A horizon below every key of the run is derived from the time of the salvage.
+					result.keyHorizon = max(log.KeyHorizon, epochNanoseconds)
+				}
+				results[t.id] = result
 			}
 		}
 	}
