@@ -45,17 +45,42 @@ func (a *Archive) PutCompletion(nonce uint64) error {
 	return err
 }
 
-// PutGroupCompletion is PutCompletion for tenantIDs alone. It keeps the group's first list, whose tenants can have moved.
+// PutGroupCompletion is PutCompletion for those of tenantIDs that no earlier list of the group has.
 func (a *Archive) PutGroupCompletion(nonce uint64, groupID uint32, tenantIDs []uint64) error {
-	manifest := &archivepb.Manifest{Name: fmt.Sprintf("%s-%d", getCompletionName(nonce), groupID)}
-	if _, err := a.bucket.GetSuffix(a.root+manifest.Name, 1); !errors.Is(err, objectstore.ErrNotFound) {
+	names, err := a.listDirectory(completionsDirectory)
+	if err != nil {
 		return err
 	}
+	prefix := fmt.Sprintf("%s-%d-", getCompletionName(nonce), groupID)
+	isListed, err := a.readCompletedTenants(names, prefix)
+	tenantIDs = slices.DeleteFunc(slices.Clone(tenantIDs), func(tenantID uint64) bool { return isListed[tenantID] })
+	if err != nil || len(tenantIDs) == 0 {
+		return err
+	}
+	manifest := &archivepb.Manifest{Name: fmt.Sprintf("%s%016x", prefix, xxhash.Sum64(codec.AppendUvarints(nil, tenantIDs...)))}
 	for _, tenantID := range tenantIDs {
 		manifest.Parts = append(manifest.Parts, &archivepb.Part{TenantId: tenantID})
 	}
-	_, err := a.PutObject(new(Builder), manifest)
+	_, err = a.PutObject(new(Builder), manifest)
 	return err
+}
+
+// readCompletedTenants returns the tenant IDs in those of names that start with prefix. It ignores a damaged list.
+func (a *Archive) readCompletedTenants(names []string, prefix string) (map[uint64]bool, error) {
+	isCompleted := map[uint64]bool{}
+	for _, name := range names {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		parts, err := a.ReadParts(name)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return nil, err
+		}
+		for _, part := range parts {
+			isCompleted[part.TenantId] = true
+		}
+	}
+	return isCompleted, nil
 }
 
 // checkLaterLocations returns the nonces of the recorded changes that do not precede known, except for its own.
@@ -113,18 +138,9 @@ func (a *Archive) omitCompletedTenants(location *metadatapb.ArchiveLocation, ten
 	if err != nil || slices.Contains(names, getCompletionName(location.Nonce)) {
 		return nil, err
 	}
-	isCompleted := map[uint64]bool{}
-	for _, name := range names {
-		if !strings.HasPrefix(name, getCompletionName(location.Nonce)) {
-			continue
-		}
-		parts, err := a.ReadParts(name)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
-			return nil, err
-		}
-		for _, part := range parts {
-			isCompleted[part.TenantId] = true
-		}
+	isCompleted, err := a.readCompletedTenants(names, getCompletionName(location.Nonce))
+	if err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(tenants), func(tenant *metadatapb.Tenant) bool {
 		return tenant.Id >= location.NextId || isCompleted[tenant.Id]

@@ -42,7 +42,8 @@ type Group struct {
 	nextScanAt   time.Duration
 	nextRoundAt  time.Duration
 	nextExpiryAt time.Duration
-	listedNonce  uint64 // Of the location of the last recordUnarchivedTenants that has not failed.
+	listedNonces map[uint64]uint64 // By tenant ID, the last location at which recordUnarchivedTenants has listed it.
+	isListing    bool
 	// expiryPassCount counts the passes of deleteExpiredSegments at the location with expiryNonce.
 	expiryPassCount int
 	expiryNonce     uint64
@@ -95,6 +96,7 @@ type tracker struct {
 // StartGroup begins to archive a group, whose leader this node is in termNumber.
 func (s *Service) StartGroup(groupID uint32, termNumber uint64, term Term, state *groupstate.State) *Group {
 	g := &Group{service: s, id: groupID, termNumber: termNumber, term: term, state: state, trackers: map[uint64]*tracker{}}
+	g.listedNonces = map[uint64]uint64{}
 	if g.startedAt = s.config.Loop.Now(); groupID == metadata.GroupID {
 		g.coordinator = &coordinator{Service: s, group: g}
 	}
@@ -281,6 +283,9 @@ func (g *Group) measureLag() (lag time.Duration, sizeBytes uint64) {
 		if g.lacksEpoch(log) {
 			lag = max(lag, g.service.config.Loop.Now()-g.startedAt, 1)
 		}
+	}
+	if len(g.findUnlistedTenants()) > 0 { // A restore would refuse them.
+		lag = max(lag, 1)
 	}
 	return lag, sizeBytes
 }

@@ -56,34 +56,46 @@ func (s *Service) HasLogAtEarlierLocation(state *groupstate.State) bool {
 	return false
 }
 
-// recordUnarchivedTenants lists in the bucket the group's tenants of which an earlier bucket has nothing, once for each
-// location. No segment can tell a recovery that.
+// findUnlistedTenants returns the group's tenants from before the location that have no upload, unless this term has listed them.
+func (g *Group) findUnlistedTenants() (tenantIDs []uint64) {
+	state := g.service.config.Metadata
+	location := state.GetArchiveLocation()
+	if location.GetNextId() == 0 || location.FollowsUpgrade {
+		return nil
+	}
+	for _, tenant := range state.ListGroupTenants(g.id) {
+		log := g.state.Logs[tenant.LogId]
+		// The other log of a move can have uploads.
+		isUnarchived := log == nil || log.GetArchive().Uploaded == groupstate.Progress{} &&
+			(log.Phase == groupstate.Active || metadata.IsRestoring(tenant))
+		mayHaveDroppedLog := tenant.SurvivingVersion != 0 // By a move that a recovery has lost.
+		if isUnarchived && !mayHaveDroppedLog && tenant.Id < location.NextId && g.listedNonces[tenant.Id] != location.Nonce {
+			tenantIDs = append(tenantIDs, tenant.Id)
+		}
+	}
+	return tenantIDs
+}
+
+// recordUnarchivedTenants lists in the bucket the group's tenants of which an earlier bucket has nothing. No segment can
+// tell a recovery or a restore that. A move or a restore can add such a tenant at any time.
 func (g *Group) recordUnarchivedTenants() {
-	s := g.service
-	a, location := s.archive, s.config.Metadata.GetArchiveLocation()
-	if location.GetNextId() == 0 || location.FollowsUpgrade || g.listedNonce == location.Nonce {
+	if g.isListing || len(g.findUnlistedTenants()) == 0 {
 		return
 	}
-	g.listedNonce = location.Nonce
+	g.isListing = true
 	g.term.ConfirmReads(func(failure *fairlogv1.Failure) {
-		if failure != nil || g.hasEnded {
-			g.listedNonce = 0
+		s, tenantIDs := g.service, g.findUnlistedTenants()
+		hasCurrentMetadata := s.config.Metadata.GetVersion() >= g.state.MetadataVersion // Older metadata can name a dropped log.
+		if g.isListing = failure == nil && !g.hasEnded && hasCurrentMetadata && s.acceptsLogs(); !g.isListing {
 			return
 		}
-		var tenantIDs []uint64
-		for _, tenant := range s.config.Metadata.ListGroupTenants(g.id) {
-			log := g.state.Logs[tenant.LogId]
-			isUnarchived := log == nil || log.GetArchive().Uploaded == groupstate.Progress{}
-			if isUnarchived && tenant.Id < location.NextId && tenant.SurvivingVersion == 0 { // A lost move can have dropped the log.
-				tenantIDs = append(tenantIDs, tenant.Id)
+		a, nonce := s.archive, s.verifiedNonce
+		s.runJob(func() error { return a.PutGroupCompletion(nonce, g.id, tenantIDs) }, func(err error) {
+			if g.isListing = false; err != nil {
+				return
 			}
-		}
-		if len(tenantIDs) == 0 {
-			return
-		}
-		s.runJob(func() error { return a.PutGroupCompletion(location.Nonce, g.id, tenantIDs) }, func(err error) {
-			if err != nil {
-				g.listedNonce = 0
+			for _, tenantID := range tenantIDs {
+				g.listedNonces[tenantID] = nonce
 			}
 		})
 	})

@@ -514,7 +514,6 @@ func TestRecoveryDoesNotWaitForAnUnwrittenTenantThatMovedDuringAChangeOfTheURL(t
 		s.loseAllButC()
 		s.advance(10 * time.Second)
 		problems := fmt.Sprint(s.c.process.engine.GetReport().Problems)
-		isWaiting := strings.Contains(problems, "completions/") && strings.Contains(problems, s.metadata.GetTenant(unwritten.id).Name)
-		knownissue.ExpectFailure(t, "recovery-waits-for-moved-tenant", isWaiting, "problems = %s, expected no wait for a copy", problems)
+		s.assertTrue(s.c.process.metadata.GetGroup(scriptGroupID).Recovery == nil, "problems = %s, expected a finished recovery", problems)
 	})
 }

@@ -2,14 +2,12 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // restoreUnwrittenTenants restores count tenants without records, which keep their IDs. It returns those in scriptGroupID.
@@ -46,7 +44,6 @@ func TestRecoveryDoesNotWaitForAnUnwrittenTenantThatWasRestoredAfterAChangeOfThe
 		s.loseAllButC()
 		s.advance(10 * time.Second)
 		problems := fmt.Sprint(s.c.process.engine.GetReport().Problems)
-		isWaiting := strings.Contains(problems, "completions/") && strings.Contains(problems, names[0])
-		knownissue.ExpectFailure(t, "recovery-waits-for-restored-tenant", isWaiting, "problems = %s, expected no wait for a copy", problems)
+		s.assertTrue(s.c.process.metadata.GetGroup(scriptGroupID).Recovery == nil, "problems = %s, expected a finished recovery", problems)
 	})
 }
