@@ -32,6 +32,8 @@ If the archived cluster had this cluster's key, earlier tokens are suspended unt
 	archiveID := command.Flags().String("archive-id", "", "the archive to use, if several clusters have written to that URL")
 	recoveryCount := command.Flags().Count("before-recovery",
 		"restore the tenants as they were before 'node recover' last discarded archived records; =2 selects the recovery before that")
+	acceptsUnverifiedCopy := command.Flags().Bool("accept-unverified-copy", false,
+		"also restore the tenants that were not verified after a change of --archive-url; they lack what only the earlier bucket has")
 	_ = command.MarkFlagRequired("archive-url")
 	command.RunE = runWithClient(func(connection *client.Client, names []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
@@ -42,7 +44,9 @@ If the archived cluster had this cluster's key, earlier tokens are suspended unt
 		if err != nil {
 			return newUsageError("--archive-url: %w", err)
 		}
-		source, err := restore.OpenSource(bucket, restore.Selection{ArchiveID: *archiveID, Names: names, RecoveryCount: *recoveryCount})
+		source, err := restore.OpenSource(bucket, restore.Selection{
+			ArchiveID: *archiveID, Names: names, RecoveryCount: *recoveryCount, AcceptsUnverifiedCopy: *acceptsUnverifiedCopy,
+		})
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/serving/restore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 func TestRestoreRefusesABucketThatTheClusterHasLeft(t *testing.T) {
@@ -49,9 +49,67 @@ func TestRestoreRefusesANewBucketBeforeTheSecondCopy(t *testing.T) {
 	a, location := archive.Open(bucket, ids[0], 1), &metadatapb.ArchiveLocation{NextId: 1 << 40, Nonce: 7}
 	source.requireNoError(errors.Join(a.PutLocation(location.Nonce), a.PutURLChange(location)))
 
-	result := startRestoreTarget(t).restoreBucket(bucket, 0)
-	knownissue.ExpectFailure(t, "restore-accepts-incomplete-copy", result.Error == "" && result.EndOffset == 1,
-		"result = %+v with 2 archived records, expected an error", result)
+	target, commandLine := startRestoreTarget(t), "restore --archive-url file://"+copyDirectory
+	target.checkCommand(commandLine, "", exitFailure, "--accept-unverified-copy")
+	source.requireNoError(copyBucketDirectory(original, bucket, ""))
+	target.checkCommand(commandLine+" --accept-unverified-copy", "", 0, "")
+	target.checkStdout("read payments", "first\nsecond\n")
+}
+
+func TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants(t *testing.T) {
+	createBucket := func() (string, objectstore.Bucket) {
+		address := "file://" + t.TempDir()
+		bucket, err := objectstore.Open(address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return address, bucket
+	}
+	clusterDirectory := t.TempDir()
+	startSource := func(address string) *processCluster {
+		return startProcessCluster(t, localcluster.Options{
+			NodeCount: 1, GroupCount: 1, Directory: clusterDirectory, ArchiveURL: address, ExtraArguments: []string{"--archive-interval=" + packInterval},
+		})
+	}
+	oldAddress, oldBucket := createBucket()
+	newAddress, newBucket := createBucket()
+	source, target := startSource(oldAddress), startRestoreTarget(t)
+	for _, name := range []string{"payments", "refunds", "unwritten"} {
+		source.checkCommand("tenant create "+name, "", 0, "")
+	}
+	source.checkCommand("append refunds", "first\n", 0, "")
+	source.waitForUploads()
+	source.requireNoError(copyBucketDirectory(oldBucket, newBucket, ""))
+	_, err := source.appendWithKey("payments", "segment", make([]byte, 1<<20))
+	source.requireNoError(err)
+	source.waitForUploads()
+	source.requireNoError(source.Stop())
+
+	source = startSource(newAddress)
+	ids, err := archive.ListIDs(newBucket)
+	source.requireNoError(err)
+	a, refunds := archive.Open(newBucket, ids[0], 1), &metadatapb.Tenant{Id: source.fetchTenant("refunds").TenantId}
+	source.waitUntil(source.newContext(), "the catalog, the list and the segment of the new location", func() bool {
+		catalog, _ := a.ReadCatalog()
+		head, _ := a.FindHead(refunds)
+		names, _ := newBucket.List(ids[0]+"/completions/", "", 1)
+		return catalog.GetLocation().GetNextId() != 0 && head.GetEndOffset() == 1 && len(names) == 1
+	})
+	source.requireNoError(source.Stop())
+	restoreBackup := func(expectedCode int, expectedText string) {
+		address, backup := createBucket()
+		source.requireNoError(copyBucketDirectory(newBucket, backup, ""))
+		target.checkCommand("restore --archive-url "+address, "", expectedCode, expectedText)
+	}
+	restoreBackup(exitFailure, `1 of 3 tenants could not be restored, first "payments": the archived cluster has not verified it`)
+
+	source.requireNoError(copyBucketDirectory(oldBucket, newBucket, ""))
+	source = startSource(newAddress)
+	source.waitForUploads()
+	restoreBackup(0, "")
+	if actual := target.fetchTenant("payments").Usage.GetEndOffset(); actual != 1 {
+		t.Errorf("end offset = %d, expected 1", actual)
+	}
 }
 
 func copyBucketDirectory(source, target objectstore.Bucket, directory string) error {

@@ -24,6 +24,8 @@ type History struct {
 	chain  Chain
 	head   segment // The zero value if there is none.
 	packed []Part  // What follows the chain, in order.
+	// headNonces has the nonce of each segment with the sequence number of head.
+	headNonces []uint64
 	// extendsReplica is set if the blocks are added to a replica's log, which can have appends beyond Log.
 	extendsReplica bool
 
@@ -59,6 +61,7 @@ func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOff
 			h.packed = append(h.packed, head.Part)
 		}
 		head, h.chain.Head, lastKeyTime = candidate, getSegmentID(candidate.getLink()), candidate.getLink().LastTime
+		h.headNonces = append(h.headNonces, h.chain.Head.Nonce)
 		h.includePart(candidate.Part, true) // Segments can have expired by the trim and the key horizon of any of them.
 	}
 	h.head, h.Log.EndOffset = head, max(h.Log.EndOffset, knownOffset)

@@ -12,7 +12,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
-	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 const (
@@ -83,6 +82,13 @@ func (a *Archive) readCompletedTenants(names []string, prefix string) (map[uint6
 	return isCompleted, nil
 }
 
+// parseLaterChange reports whether name records a change to a location that neither is known nor precedes it.
+func parseLaterChange(name string, known *metadatapb.ArchiveLocation) (nonce uint64, isLater bool) {
+	var nextID uint64
+	_, err := fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce)
+	return nonce, err == nil && nextID >= known.GetNextId() && nonce != known.GetNonce()
+}
+
 // checkLaterLocations returns the nonces of the recorded changes that do not precede known, except for its own.
 // It returns ErrLocationMissing if the bucket lacks known or one of their locations.
 func (a *Archive) checkLaterLocations(known *metadatapb.ArchiveLocation) (laterNonces []uint64, err error) {
@@ -96,8 +102,8 @@ func (a *Archive) checkLaterLocations(known *metadatapb.ArchiveLocation) (laterN
 		return nil, err
 	}
 	for _, name := range names {
-		var nextID, nonce uint64
-		if _, err := fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce); err != nil || nextID < known.GetNextId() || nonce == known.GetNonce() {
+		nonce, isLater := parseLaterChange(name, known)
+		if !isLater {
 			continue
 		}
 		if err := a.CheckLocation(nonce); errors.Is(err, ErrLocationMissing) {
@@ -152,6 +158,11 @@ func (a *Archive) newUnconfirmedCopyError(subject string, nonce uint64) error {
 		ErrCopyUnconfirmed, subject, a.root, getCompletionName(nonce))
 }
 
+// hashLocations returns the nonce of an operator's confirmation at the URL with urlHash; see CheckURLChanges.
+func hashLocations(laterNonces []uint64, knownNonce, urlHash uint64) uint64 {
+	return xxhash.Sum64(codec.AppendUvarints(codec.AppendUvarints(nil, laterNonces...), knownNonce, urlHash))
+}
+
 // CheckURLChanges fails if another bucket can have later objects of tenants. known is the location in the node's metadata,
 // or nil, and urlHash is of the node's URL. isVerified reports whether a segment follows a verification of its chain at known.
 //
@@ -166,7 +177,7 @@ func (a *Archive) CheckURLChanges(known *metadatapb.ArchiveLocation, urlHash uin
 		return err
 	}
 	if len(laterNonces) > 0 || known.GetNonce() != 0 && known.UrlHash != urlHash {
-		nonce := xxhash.Sum64(codec.AppendUvarints(nil, append(laterNonces, known.GetNonce(), urlHash)...))
+		nonce := hashLocations(laterNonces, known.GetNonce(), urlHash)
 		names, err := a.listDirectory(completionsDirectory)
 		if err == nil && !slices.Contains(names, getCompletionName(nonce)) {
 			return a.newUnconfirmedCopyError("any tenant", nonce)

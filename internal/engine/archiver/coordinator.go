@@ -46,7 +46,7 @@ func (c *coordinator) startDueWork(now time.Duration) {
 		c.createArchive(now, "")
 	case current != nil && c.missingArchiveID == current.GetID() && state.IsArchiveProvisional():
 		c.createArchive(now, current.GetID()) // Its creator can have had a wrong URL or an unmounted volume.
-	case c.isAvailable && c.catalogVersion != state.GetVersion():
+	case c.isAvailable && !c.needsLocation() && c.catalogVersion != state.GetVersion():
 		c.writeCatalog(now, current)
 	}
 	if c.isAvailable && !c.isMarking {
@@ -92,6 +92,7 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 		catalog.MetadataVersion, catalog.NextId, catalog.Tenants = cluster.Version, cluster.NextId, cluster.Tenants
 		catalog.RevokedTokenIds, catalog.DeletedNames = cluster.RevokedTokenIds, metadata.ListDeletedNames(cluster)
 		catalog.Provisional = cluster.ArchiveProvisional || cluster.ArchiveId != a.GetID()
+		catalog.Location = cluster.ArchiveLocation
 		earlierNames, err = a.PutCatalog(catalog, nonce)
 		return err
 	}, func(err error) {

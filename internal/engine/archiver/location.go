@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,7 +23,7 @@ import (
 // once it has a new segment, which has the content of its packs and follows a verified chain. The nonce of that segment
 // and of the later ones starts as that of the location does.
 
-const locationNonceMask = 0xffffffff << 32
+const locationNonceMask = archive.LocationNonceMask
 
 // lacksLocation reports whether the uploads of log may be only in a bucket that the cluster has left.
 func (s *Service) lacksLocation(log *groupstate.Log) bool {
@@ -123,7 +124,10 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 		}
 		err := probed.CheckLocation(nonce)
 		needsRecord := errors.Is(err, archive.ErrLocationMissing) || err == nil && isOwnChange
-		if needsRecord && recordedNonce != nonce && probed.PutURLChange(location) == nil {
+		if needsRecord && recordedNonce != nonce {
+			if putErr := probed.PutURLChange(location); putErr != nil { // A restore must find the record before any upload.
+				return cmp.Or(err, putErr)
+			}
 			recordedNonce = nonce
 		}
 		return err

@@ -28,6 +28,8 @@ type Selection struct {
 	Names []string
 	// RecoveryCount, unless it is 0, selects each tenant as it was before that many recoveries that discarded some of it.
 	RecoveryCount int
+	// AcceptsUnverifiedCopy also selects the tenants of which the bucket of an earlier URL can have more.
+	AcceptsUnverifiedCopy bool
 }
 
 // Source is an archive with the selected tenants. Its cluster can still be running.
@@ -35,8 +37,10 @@ type Source struct {
 	ID      string
 	archive *archive.Archive
 	// tenants is sorted by name.
-	tenants       []*archivedTenant
-	recoveryCount int
+	tenants               []*archivedTenant
+	recoveryCount         int
+	acceptsUnverifiedCopy bool
+	hasOutdatedSelection  bool // tenants is from a catalog that precedes a change of the URL.
 
 	catalogMutex sync.Mutex
 	catalog      *indexedCatalog // The newest that has been read.
@@ -46,15 +50,19 @@ type Source struct {
 
 type indexedCatalog struct {
 	*archivepb.Catalog
-	tenantsByID map[uint64]*metadatapb.Tenant
+	tenantsByID  map[uint64]*metadatapb.Tenant
+	copyEvidence archive.CopyEvidence
 }
 
-func indexCatalog(catalog *archivepb.Catalog) *indexedCatalog {
-	indexed := &indexedCatalog{Catalog: catalog, tenantsByID: make(map[uint64]*metadatapb.Tenant, len(catalog.Tenants))}
+func (s *Source) indexCatalog(catalog *archivepb.Catalog) (indexed *indexedCatalog, err error) {
+	indexed = &indexedCatalog{Catalog: catalog, tenantsByID: make(map[uint64]*metadatapb.Tenant, len(catalog.Tenants))}
 	for _, tenant := range catalog.Tenants {
 		indexed.tenantsByID[tenant.Id] = tenant
 	}
-	return indexed
+	if !s.acceptsUnverifiedCopy {
+		indexed.copyEvidence, err = s.archive.ReadCopyEvidence(catalog.Location)
+	}
+	return indexed, err
 }
 
 // archivedTenant has the entries with one name.
@@ -87,7 +95,10 @@ func OpenSource(bucket objectstore.Bucket, selection Selection) (*Source, error)
 	}
 	var sources []*Source
 	for _, id := range ids {
-		source := &Source{ID: id, archive: archive.Open(bucket, id, cachedManifestCount), recoveryCount: selection.RecoveryCount}
+		source := &Source{
+			ID: id, archive: archive.Open(bucket, id, cachedManifestCount),
+			recoveryCount: selection.RecoveryCount, acceptsUnverifiedCopy: selection.AcceptsUnverifiedCopy,
+		}
 		if err := source.selectTenants(selection.Names); err != nil && len(ids) > 1 {
 			return nil, fmt.Errorf("archive %s, one of %v that --archive-id can select: %w", id, ids, err)
 		} else if err != nil {
@@ -126,7 +137,10 @@ func (s *Source) selectTenants(names []string) error {
 	if catalog == nil || catalog.Provisional {
 		return err
 	}
-	s.catalog = indexCatalog(catalog)
+	if s.catalog, err = retryRequest(func() (*indexedCatalog, error) { return s.indexCatalog(catalog) }); err != nil {
+		return err
+	}
+	s.hasOutdatedSelection = s.catalog.copyEvidence.HasOutdatedCatalog
 	tenantsByName := map[string]*archivedTenant{}
 	for _, name := range names {
 		tenantsByName[name] = nil
@@ -195,6 +209,10 @@ func (s *Source) refreshCatalog() (*indexedCatalog, error) {
 	if actual := catalog.GetMetadataVersion(); actual < s.catalog.MetadataVersion {
 		return nil, fmt.Errorf("the bucket's newest catalog has metadata version %d, expected at least %d", actual, s.catalog.MetadataVersion)
 	}
-	catalog.NextId, s.catalog = max(catalog.NextId, s.catalog.NextId), indexCatalog(catalog)
+	indexed, err := s.indexCatalog(catalog)
+	if err != nil {
+		return nil, err
+	}
+	catalog.NextId, s.catalog = max(catalog.NextId, s.catalog.NextId), indexed
 	return s.catalog, nil
 }

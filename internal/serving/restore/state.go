@@ -19,6 +19,9 @@ func newUnrestorableError(format string, arguments ...any) error {
 
 var errDeleted = unrestorableError{errors.New("it has been deleted in the archived cluster")}
 
+var errUnverifiedCopy = unrestorableError{errors.New("the archived cluster has not verified it since a change of --archive-url, " +
+	"so the earlier bucket can have more of it: copy the objects that this bucket lacks, and then add --accept-unverified-copy")}
+
 // archivedState is one state of a tenant in the archive.
 type archivedState struct {
 	entry   *metadatapb.Tenant
@@ -107,6 +110,10 @@ func (s *Source) findStateBeforeRecovery(tenant *archivedTenant) (archivedState,
 
 // checkComplete refuses a history that is known to lack more than the changes that the archive's lag explains.
 func (s *Source) checkComplete(state archivedState) error {
+	evidence := state.catalog.copyEvidence
+	if s.hasOutdatedSelection || evidence.HasOutdatedCatalog || !evidence.CoversHistory(state.history, s.recoveryCount == 0) {
+		return errUnverifiedCopy
+	}
 	entry, endOffset := state.entry, state.history.Log.EndOffset
 	if expected := s.packs.heads[entry.Id].GetEndOffset(); endOffset < expected {
 		return fmt.Errorf("its objects end at offset %d, but an earlier listing reached offset %d", endOffset, expected)

@@ -474,7 +474,9 @@ type Catalog struct {
 	RevokedTokenIds []string                  `protobuf:"bytes,6,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
 	DeletedNames    []*metadatapb.DeletedName `protobuf:"bytes,7,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
 	// The cluster uploads no logs to this archive yet, and may replace it by another.
-	Provisional   bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The location that the metadata names. Releases before format version 3 do not set it.
+	Location      *metadatapb.ArchiveLocation `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *Catalog) GetProvisional() bool {
 	return false
 }
 
+func (x *Catalog) GetLocation() *metadatapb.ArchiveLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
 var File_internal_engine_archive_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
@@ -610,7 +619,7 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
 	"\x03end\x18\x05 \x01(\v2\x19.fairlog.archive.BoundaryR\x03end\x12\x1b\n" +
-	"\tlast_time\x18\x06 \x01(\x03R\blastTime\"\xc8\x02\n" +
+	"\tlast_time\x18\x06 \x01(\x03R\blastTime\"\x87\x03\n" +
 	"\aCatalog\x12)\n" +
 	"\x10metadata_version\x18\x01 \x01(\x04R\x0fmetadataVersion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12\x12\n" +
@@ -620,7 +629,8 @@ const file_internal_engine_archive_archivepb_archive_proto_rawDesc = "" +
 	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenants\x12*\n" +
 	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12B\n" +
 	"\rdeleted_names\x18\a \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12 \n" +
-	"\vprovisional\x18\b \x01(\bR\vprovisionalBAZ?github.com/hollowmere/fairlog/internal/engine/archive/archivepbb\x06proto3"
+	"\vprovisional\x18\b \x01(\bR\vprovisional\x12=\n" +
+	"\blocation\x18\t \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocationBAZ?github.com/hollowmere/fairlog/internal/engine/archive/archivepbb\x06proto3"
 
 var (
 	file_internal_engine_archive_archivepb_archive_proto_rawDescOnce sync.Once
@@ -636,14 +646,15 @@ func file_internal_engine_archive_archivepb_archive_proto_rawDescGZIP() []byte {
 
 var file_internal_engine_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_engine_archive_archivepb_archive_proto_goTypes = []any{
-	(*Manifest)(nil),               // 0: fairlog.archive.Manifest
-	(*Part)(nil),                   // 1: fairlog.archive.Part
-	(*Block)(nil),                  // 2: fairlog.archive.Block
-	(*Boundary)(nil),               // 3: fairlog.archive.Boundary
-	(*Link)(nil),                   // 4: fairlog.archive.Link
-	(*Catalog)(nil),                // 5: fairlog.archive.Catalog
-	(*metadatapb.Tenant)(nil),      // 6: fairlog.metadata.Tenant
-	(*metadatapb.DeletedName)(nil), // 7: fairlog.metadata.DeletedName
+	(*Manifest)(nil),                   // 0: fairlog.archive.Manifest
+	(*Part)(nil),                       // 1: fairlog.archive.Part
+	(*Block)(nil),                      // 2: fairlog.archive.Block
+	(*Boundary)(nil),                   // 3: fairlog.archive.Boundary
+	(*Link)(nil),                       // 4: fairlog.archive.Link
+	(*Catalog)(nil),                    // 5: fairlog.archive.Catalog
+	(*metadatapb.Tenant)(nil),          // 6: fairlog.metadata.Tenant
+	(*metadatapb.DeletedName)(nil),     // 7: fairlog.metadata.DeletedName
+	(*metadatapb.ArchiveLocation)(nil), // 8: fairlog.metadata.ArchiveLocation
 }
 var file_internal_engine_archive_archivepb_archive_proto_depIdxs = []int32{
 	1,  // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
@@ -656,11 +667,12 @@ var file_internal_engine_archive_archivepb_archive_proto_depIdxs = []int32{
 	3,  // 7: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
 	6,  // 8: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
 	7,  // 9: fairlog.archive.Catalog.deleted_names:type_name -> fairlog.metadata.DeletedName
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 10: fairlog.archive.Catalog.location:type_name -> fairlog.metadata.ArchiveLocation
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_archive_archivepb_archive_proto_init() }
