@@ -111,3 +111,7 @@ func (c *Client) Cluster() fairlogv1.ClusterServiceClient { return c.core.Cluste
 func (c *Client) ConnectNode(ctx context.Context, nodeID uint32) (grpc.ClientConnInterface, error) {
 	return c.core.ConnectNode(ctx, nodeID)
 }
+
+// ProbeConnection replaces the connection of ConnectNode if it is half-open, and does not wait for that.
+// Call it after a call on that connection has timed out.
+func (c *Client) ProbeConnection(nodeID uint32) { c.core.ProbeConnection(nodeID) }

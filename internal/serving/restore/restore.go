@@ -100,6 +100,7 @@ type tenantRestore struct {
 	firstCatalog *indexedCatalog
 	result       Result
 	leaderNodeID uint32 // From the last refusal.
+	calledNodeID uint32 // Of the last stream.
 	attemptCount int
 
 	// state is what the attempts copy. It stays the same while its objects exist, so that a running source cannot
@@ -135,6 +136,9 @@ func (t *tenantRestore) runAttempts(ctx context.Context) error {
 		if err == nil || isPermanent(err) || time.Since(stalledAt) > t.getStallTimeout() {
 			return err
 		}
+		if errors.Is(err, errNodeSilent) {
+			t.Client.ProbeConnection(t.calledNodeID)
+		}
 		if errors.Is(err, objectstore.ErrNotFound) {
 			t.state = archivedState{}
 			if err := t.Source.replaceDeletedPacks(ctx, t.result.ArchivedTenantID); err != nil {
@@ -161,9 +165,9 @@ func (t *tenantRestore) openStream(w watchdog) (logStream, error) {
 		return stream, cmp.Or(err, errors.New("the tenant has been deleted"))
 	}
 	nodeIDs := routes.Groups[0].ReplicaNodeIds
+	t.calledNodeID = cmp.Or(t.leaderNodeID, routes.Groups[0].LeaderNodeId, nodeIDs[t.attemptCount%len(nodeIDs)])
 	err = w.runStep(func() error {
-		connection, err := t.Client.ConnectNode(w.ctx,
-			cmp.Or(t.leaderNodeID, routes.Groups[0].LeaderNodeId, nodeIDs[t.attemptCount%len(nodeIDs)]))
+		connection, err := t.Client.ConnectNode(w.ctx, t.calledNodeID)
 		if err == nil {
 			stream.call, err = fairlogv1.NewClusterServiceClient(connection).RestoreLog(w.ctx)
 		}
