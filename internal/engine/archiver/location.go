@@ -118,6 +118,9 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 	nonce := location.GetNonce()
 	// In the new bucket, the record supersedes that of a change which a recovery of the metadata has lost.
 	isOwnChange := location.GetNextId() != 0 && !location.FollowsUpgrade && location.UrlHash == xxhash.Sum64String(s.config.URL)
+	// Each location is compared once, because the operator's second copy adds the earlier announcement again.
+	needsComparison := s.announcedLocation != nil && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) && s.comparedNonce != nonce
+	isSameBucket := true
 	s.runJob(func() error {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
@@ -130,12 +133,18 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 			}
 			recordedNonce = nonce
 		}
+		if err == nil && needsComparison {
+			isSameBucket, err = probed.IsAnnouncedBucket(location)
+		}
 		return err
 	}, func(err error) {
 		if s.recordedNonce = recordedNonce; isBucketFailure(err) {
 			s.nextProbeAt = s.failedAt + s.config.Interval/scansPerInterval
 		}
-		if errors.Is(err, archive.ErrLocationMissing) {
+		if err == nil {
+			s.comparedNonce = nonce
+		}
+		if errors.Is(err, archive.ErrLocationMissing) || err == nil && !isSameBucket {
 			s.announcedLocation = nil // If a copy brings the object, the use of this bucket is another change.
 		}
 		isCurrent := probed == s.getArchive()
@@ -171,8 +180,12 @@ func (s *Service) announceLocation(a *archive.Archive) {
 		nonceInput = codec.AppendUvarints(nonceInput, s.locationSalt, s.config.Metadata.GetTerm())
 	}
 	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: xxhash.Sum64(nonceInput) | 1}
-	isUpgrade := s.verifiedNonce == 0 && s.config.Metadata.GetArchiveLocation() != nil
+	replaced := s.config.Metadata.GetArchiveLocation()
+	isUpgrade := s.verifiedNonce == 0 && replaced != nil
 	s.runJob(func() error {
+		if err := a.PutAnnouncement(replaced, request.Location.Nonce); err != nil {
+			return err
+		}
 		if err := a.PutLocation(request.Location.Nonce); err != nil || !isUpgrade {
 			return err
 		}

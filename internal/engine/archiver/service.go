@@ -106,8 +106,9 @@ type Service struct {
 	missingArchiveID        string // The archive whose marker the last probe found to be missing.
 	verifiedNonce           uint64 // Of the location that the last probe looked for.
 	recordedNonce           uint64 // Of the last location that a probe has passed to PutURLChange.
+	comparedNonce           uint64 // Of the last location whose probe has succeeded.
 	locationSalt            uint64 // Random from the first announcement of a change on.
-	// announcedLocation is the cluster's last location with this node's URL, or nil if the bucket has lacked a later one.
+	// announcedLocation is the cluster's last location with this node's URL, or nil if a later one is in another bucket.
 	// Nodes with different URLs of one bucket thus do not keep replacing it.
 	announcedLocation *metadatapb.ArchiveLocation
 	failedAt          time.Duration

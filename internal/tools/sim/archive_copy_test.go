@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,38 +47,66 @@ func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
 	}
 }
 
-func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.archiveSegments(1)
-		s.waitForArchive()
-		newBucket, objects := new(bucket), map[string][]byte{}
-		s.readAllObjects("", objects)
-		putMissingObjects(&newBucket.Memory, objects)
-		s.bucket.copiesByURL = map[string]*bucket{"copy": newBucket}
-		s.tenant.hasLostAppends = true // The audit reads only the old bucket.
-		s.c.setIsolated(true)
-		s.restartWithURL("copy", s.a, s.b)
-		root, nonce := s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce
-		tenantDirectory := fmt.Sprintf("%s/tenants/%d/", root, s.tenant.id)
-		for _, directory := range []string{root + "/locations/", tenantDirectory} { // A copy into the old bucket.
-			names, err := newBucket.List(directory, "", 1000)
-			mustSucceed(err)
-			for _, name := range names {
-				object, err := newBucket.GetSuffix(directory+name, 1<<30)
-				mustSucceed(err)
-				mustSucceed(s.bucket.Memory.Put(directory+name, object))
-			}
+// uploadAfterReverseCopy changes the URL without c, copies the new bucket into the old one, and then appends at c.
+// It reports whether the replicas have evicted a segment that the bucket of the cluster's location lacks.
+func (s *script) uploadAfterReverseCopy(copiesAnnouncement, deletesAnnouncement bool) bool {
+	s.archiveSegments(1)
+	s.waitForArchive()
+	newBucket, objects := new(bucket), map[string][]byte{}
+	s.readAllObjects("", objects)
+	putMissingObjects(&newBucket.Memory, objects)
+	s.bucket.copiesByURL = map[string]*bucket{"copy": newBucket}
+	s.tenant.hasLostAppends = true // The audit reads only the old bucket.
+	s.c.setIsolated(true)
+	s.restartWithURL("copy", s.a, s.b)
+	root, nonce := s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce
+	tenantDirectory := fmt.Sprintf("%s/tenants/%d/", root, s.tenant.id)
+	directories, announcementDirectory := []string{root + "/locations/", tenantDirectory}, root+"/announcements/"
+	if copiesAnnouncement {
+		directories = append(directories, announcementDirectory)
+	}
+	for name := range objects {
+		if deletesAnnouncement && strings.HasPrefix(name, announcementDirectory) {
+			mustSucceed(s.bucket.Memory.Delete(name))
 		}
-		s.c.setIsolated(false)
-		s.advance(5 * time.Second)
-		s.moveLeader(s.c)
-		s.submitTo(s.c, s.newWrite(s.tenant, 1, objectBytes)).expectSuccess()
-		s.advance(5 * time.Second)
-		clear(objects)
-		s.readAllObjects(tenantDirectory, objects)
-		missingCount := putMissingObjects(&newBucket.Memory, objects)
-		isEvictedAtNewLocation := s.metadata.GetArchiveLocation().Nonce == nonce && s.getLocalStartOffset() == s.tenant.endOffset
-		knownissue.ExpectFailure(t, "copied-location-keeps-old-bucket-in-use", isEvictedAtNewLocation && missingCount > 0,
-			"the new bucket lacks %d segments at lag %v with isEvictedAtNewLocation = %t, expected 0", missingCount, s.getArchiveLag(), isEvictedAtNewLocation)
+	}
+	for _, directory := range directories {
+		names, err := newBucket.List(directory, "", 1000)
+		mustSucceed(err)
+		for _, name := range names {
+			object, err := newBucket.GetSuffix(directory+name, 1<<30)
+			mustSucceed(err)
+			mustSucceed(s.bucket.Memory.Put(directory+name, object))
+		}
+	}
+	s.c.setIsolated(false)
+	s.advance(5 * time.Second)
+	s.moveLeader(s.c)
+	s.submitTo(s.c, s.newWrite(s.tenant, 1, objectBytes)).expectSuccess()
+	s.advance(5 * time.Second)
+	clear(objects)
+	s.readAllObjects(tenantDirectory, objects)
+	missingCount := putMissingObjects(&newBucket.Memory, objects)
+	return missingCount > 0 && s.metadata.GetArchiveLocation().Nonce == nonce && s.getLocalStartOffset() == s.tenant.endOffset
+}
+
+func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T) {
+	for _, copiesAnnouncement := range []bool{false, true} {
+		t.Run(fmt.Sprintf("copiesAnnouncement=%t", copiesAnnouncement), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.assertTrue(!s.uploadAfterReverseCopy(copiesAnnouncement, false), "the location's bucket lacks an evicted segment")
+				s.expectProblem(s.a, "archive_failing", "has continued in another copy")
+				s.settings.archive.URL = ""
+				s.restartAllNodes()
+				s.expectCompleteRestore()
+			})
+		})
+	}
+}
+
+func TestNodeDetectsAReverseCopyWithDeletionsBeforeItsProbe(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		knownissue.ExpectFailure(t, "copied-location-keeps-old-bucket-in-use", s.uploadAfterReverseCopy(true, true),
+			"the location's bucket lacks an evicted segment")
 	})
 }
