@@ -10,9 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
-// fullExpiryPeriod is the number of full passes at a changed location, and then the number of passes for each full one.
-const fullExpiryPeriod = 24
-
 // deleteExpiredSegments removes, once in maxSegmentDelayIntervals, what the logs' heads no longer need.
 func (g *Group) deleteExpiredSegments(now time.Duration) {
 	if now >= g.nextExpiryAt {
@@ -26,11 +23,7 @@ func (g *Group) deleteExpiredSegments(now time.Duration) {
 // of the earlier bucket can restore their expired appends, and no node learns when that copy has ended.
 func (g *Group) resetExpiryAfterURLChange() {
 	location := g.service.config.Metadata.GetArchiveLocation()
-	if g.expiryNonce != location.GetNonce() {
-		g.expiryNonce, g.expiryPassCount = location.GetNonce(), 0
-	}
-	g.expiryPassCount++
-	if location.GetFollowsUpgrade() || g.expiryPassCount > fullExpiryPeriod && g.expiryPassCount%fullExpiryPeriod != 0 {
+	if location.GetFollowsUpgrade() {
 		return
 	}
 	for _, t := range g.trackers {

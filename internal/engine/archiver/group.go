@@ -44,9 +44,6 @@ type Group struct {
 	nextExpiryAt time.Duration
 	listedNonces map[uint64]uint64 // By tenant ID, the last location at which recordUnarchivedTenants has listed it.
 	isListing    bool
-	// expiryPassCount counts the passes of deleteExpiredSegments at the location with expiryNonce.
-	expiryPassCount int
-	expiryNonce     uint64
 
 	packs       packCollector
 	coordinator *coordinator // Set in the metadata group.

@@ -22,9 +22,7 @@ func putMissingObjects(target *objectstore.Memory, objects map[string][]byte) (o
 }
 
 func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
-	for description, delays := range map[string]struct{ beforeCopy, afterCopy time.Duration }{
-		"first day": {0, 260 * archiveInterval}, "second day": {25 * 240 * archiveInterval, 25 * 240 * archiveInterval},
-	} {
+	for description, copyDelay := range map[string]time.Duration{"first day": 0, "second day": 25 * 240 * archiveInterval} {
 		t.Run(description, func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
 				s.archiveSegments(3)
@@ -35,11 +33,11 @@ func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
 				logEpoch := s.openBucketView().packed[s.tenant.id][0].LogEpoch
 				s.restartWithURL("copy", s.listMachines()...)
 				s.trimAndExpireKeys(s.tenant.endOffset)
-				s.advance(delays.beforeCopy)
+				s.advance(copyDelay)
 				expected := len(s.listSegments(s.tenant))
 				putMissingObjects(&s.bucket.Memory, objects)
 				s.assertTrue(len(s.listSegments(s.tenant)) > expected, "the copy has restored no segment")
-				s.advance(delays.afterCopy)
+				s.advance(260 * archiveInterval)
 				actual, packedOffsets := len(s.listSegments(s.tenant)), s.listPackedOffsets(logEpoch)
 				s.assertTrue(actual == expected && packedOffsets == nil, "%d segments and the packed offsets %v, expected %d and none", actual, packedOffsets, expected)
 			})
