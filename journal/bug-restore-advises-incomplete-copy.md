@@ -12,4 +12,4 @@
 
 **Test.** `TestRestoreRefusesABucketThatTheClusterHasLeft`.
 
-**Remains.** A restore that is run [directly on B](bug-restore-accepts-incomplete-copy.md) gives no error.
+A restore that was run [directly on B](bug-restore-accepts-incomplete-copy.md) needed another fix.

@@ -12,5 +12,5 @@
 
 **Test.** `TestRecoveryIgnoresTheVerificationOfAMissedChangeOfTheURL`.
 
-**Remains, by reading.** A failed put is repeated only at the node's next probe. The first location after an upgrade is not recorded, because a survivor that has missed it must not wait.
-In both cases a restore can still fail until the object that it names is deleted.
+**Remains, by reading.** The first location after an upgrade is not recorded, because a survivor that has missed it must not wait.
+A restore can then still fail until the object that it names is deleted.

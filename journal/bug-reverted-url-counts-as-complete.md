@@ -15,4 +15,4 @@ It also resumed its uploads to A under B's location once a copy had brought that
 
 **Tests.** `TestSecondSpellingOfANewURLIsNoEvidenceOfACopy`, which now allows no completion, and `TestNodeAnnouncesItsURLAgainAfterACopyOfAMissingLocation`.
 
-**[Remains](bug-copied-location-keeps-old-bucket-in-use.md).** If a copy brings B's location to A before a running node with A has looked for it, that node cannot tell A from another URL of B, and uploads to A until its restart.
+A copy that brings B's location to A before a running node with A has looked for it needed [another fix](bug-copied-location-keeps-old-bucket-in-use.md).

@@ -6,10 +6,11 @@
 
 **Cause.** A leader repeated a log's pass only after its start or its key horizon had advanced.
 
-**Fix.** After a change of the URL, the first 24 hourly passes of each term and location cover all logs from before the change. So does every 24th afterwards, because no node learns when the copy has ended.
+**Fix.** After a change of the URL, every hourly pass covers all logs from before the change, because no node learns when the copy has ended.
 
-**Rejected on paper.** The finder's patch had only the first 24 passes, and so missed a later copy. Hourly passes without an end would cost requests for every idle tenant.
+**Failed attempt.** The finder's patch did that in the first 24 passes of each term, and the first fix also in every 24th afterwards, to save requests. The finder's script still failed:
+its keys expire only after the clocks have settled for 10 minutes, which at its interval of 100 ms are 25 passes. It passes now.
 
-**Cost.** Each such pass takes the listings and reads of a term's first one, for each of those logs that has expired keys. After a copy that ends later than the hourly passes, the segments stay for up to a day.
+**Cost.** In a cluster whose URL has ever changed, each pass takes the listings and reads of a term's first one, for each of those logs that has expired keys, also if it is idle.
 
 **Test.** `TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket`.
