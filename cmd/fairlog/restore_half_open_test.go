@@ -43,7 +43,7 @@ func TestRestoreReplacesAHalfOpenConnection(t *testing.T) {
 	routes, err := target.sdk.Cluster().GetRoutes(target.newContext(), &fairlogv1.GetRoutesRequest{Tenants: []string{"other"}})
 	target.requireNoError(err)
 	follower := target.describeNode(routes.Groups[0].LeaderNodeId%3 + 1) // The SDK probes the connection of its own calls.
-	var droppedAddress atomic.Value // The local address of the first RestoreLog call.
+	var droppedAddress atomic.Value                                      // The local address of the first RestoreLog call.
 	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return halfOpenConnection{connection, func() bool { return droppedAddress.Load() == connection.LocalAddr().String() }}, err

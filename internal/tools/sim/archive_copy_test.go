@@ -65,7 +65,7 @@ func (s *script) uploadAfterReverseCopy(copiesAnnouncement, deletesAnnouncement 
 	}
 	for name := range objects {
 		if deletesAnnouncement && strings.HasPrefix(name, announcementDirectory) {
-			mustSucceed(s.bucket.Memory.Delete(name))
+			mustSucceed(s.bucket.Delete(name))
 		}
 	}
 	for _, directory := range directories {
