@@ -11,7 +11,7 @@ The log then had 0 of 100 records, also under a hold and with a complete archive
 every data group commits the recovered metadata and reports those logs. The tenant continues in the one with the highest ID, in a new epoch at its end. Another recovery restarts the search.
 It chooses no log from before the tenant's last epoch, and none from after a recovery, whose epoch can be lost. That recovery raises the format version to 3, so no earlier release meets the new command.
 
-**Rejected.** Refusing the recovery while two members of another group are down. After the loss of two zones, those nodes never start.
+**Rejected.** Refusing the recovery while two members of another group are down. After the loss of two zones, those nodes never start. [A narrower refusal](bug-metadata-recovery-ignores-down-nodes.md) exempts such zones.
 
 **Cost.** A tenant whose listed log has ended is unavailable until every data group has a leader or is recovered. The status reports `recovery_waiting`.
 
@@ -22,3 +22,4 @@ It chooses no log from before the tenant's last epoch, and none from after a rec
 - A recovered source that has missed the seal looks like a log that never moved, so every tenant of its group would have to wait for every other group.
   `TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget` is expected to fail: it keeps 3 of 5 records.
 - A recovered target can be incomplete or have uncommitted records, and its recovery repairs only the logs that the metadata lists.
+  `TestRecoveredTargetOfALostMoveKeepsItsAppends` is expected to fail: it keeps 0 of 5 records.

@@ -61,6 +61,23 @@ func (term *Term) mayBeCurrentLog(logID uint64) bool {
 	return log != nil && log.Phase != groupstate.Importing && metadata.MayContinueInLog(state.GetTenant(log.TenantID), term.groupID, logID)
 }
 
+// isLogOfLostTenant reports whether the group has the complete log logID of a tenant whose creation is lost.
+// It excludes a restored tenant, whose epochs are lost too.
+func (term *Term) isLogOfLostTenant(logID uint64) bool {
+	log := term.state.Logs[logID]
+	return log.Phase != groupstate.Importing && log.KeyHasher == nil && term.set.metadata.IsLogOfLostTenant(log.TenantID, logID)
+}
+
+// ListLostTenantLogs returns the logs for the next RegisterLostTenants.
+func (term *Term) ListLostTenantLogs() (logs []*metadatapb.FoundLog) {
+	for _, logID := range term.state.ListLogIDs() {
+		if len(logs) < metadata.MaxRegisteredLogCount && term.isLogOfLostTenant(logID) && term.set.metadata.GetGroup(term.groupID) != nil {
+			logs = append(logs, &metadatapb.FoundLog{TenantId: term.state.Logs[logID].TenantID, GroupId: term.groupID, LogId: logID})
+		}
+	}
+	return logs
+}
+
 // ReportUnlistedLogs calls done with the logs that a LogSearch can choose, once they cannot change. After a failure it does not call done.
 func (term *Term) ReportUnlistedLogs(done func(*metadatapb.ReportUnlistedLogs)) {
 	report := &metadatapb.ReportUnlistedLogs{GroupId: term.groupID, MetadataVersion: term.set.metadata.GetVersion()}

@@ -81,7 +81,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
 	if request.Groups[0].Id == GroupID {
 		firstLostID := cmp.Or(s.firstLostID, s.nextID)
-		s.firstLostID = 0
+		s.firstLostID, s.lostHistoryStartIDs = 0, append(slices.Clip(s.lostHistoryStartIDs), firstLostID)
 		s.requireLogVerification(firstLostID + searchedIDCount)
 		s.requireGroupReports(request.DownNodeIds, firstLostID)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.

@@ -40,25 +40,26 @@ type State struct {
 	tokenSuspension   atomic.Pointer[metadatapb.TokenSuspension]
 	checksum          atomic.Pointer[Checksum] // Cache of ComputeChecksum.
 
-	mutex              sync.RWMutex
-	nextID             uint64
-	firstLostID        uint64 // As in metadatapb.Cluster.
-	pointCapacity      uint64
-	foundingGroupCount uint32
-	nodes              []*metadatapb.Node  // Sorted by ID. Copied on write.
-	groups             []*metadatapb.Group // Indexed by ID. Copied on write.
-	orderedTenants     *btree.BTreeG[*metadatapb.Tenant]
-	tenantsByGroup     *btree.BTreeG[*metadatapb.Tenant] // By group, and then by name.
-	tenantsByID        map[uint64]*metadatapb.Tenant
-	tenantsByName      map[string]*metadatapb.Tenant
-	tenantsByLog       map[uint64]*metadatapb.Tenant
-	searchingTenants   map[uint64]*metadatapb.Tenant // By ID.
-	movingTenants      []*metadatapb.Tenant          // Sorted by ID. Copied on write.
-	tombstones         []*metadatapb.Tombstone       // Copied on write.
-	deletedNames       []*metadatapb.DeletedName     // Copied on write.
-	mayHaveLostTenants bool
-	revokedTokenIDs    *btree.BTreeG[string]
-	shares             shareTable
+	mutex               sync.RWMutex
+	nextID              uint64
+	firstLostID         uint64 // As in metadatapb.Cluster.
+	pointCapacity       uint64
+	foundingGroupCount  uint32
+	nodes               []*metadatapb.Node  // Sorted by ID. Copied on write.
+	groups              []*metadatapb.Group // Indexed by ID. Copied on write.
+	orderedTenants      *btree.BTreeG[*metadatapb.Tenant]
+	tenantsByGroup      *btree.BTreeG[*metadatapb.Tenant] // By group, and then by name.
+	tenantsByID         map[uint64]*metadatapb.Tenant
+	tenantsByName       map[string]*metadatapb.Tenant
+	tenantsByLog        map[uint64]*metadatapb.Tenant
+	searchingTenants    map[uint64]*metadatapb.Tenant // By ID.
+	movingTenants       []*metadatapb.Tenant          // Sorted by ID. Copied on write.
+	tombstones          []*metadatapb.Tombstone       // Copied on write.
+	deletedNames        []*metadatapb.DeletedName     // Copied on write.
+	mayHaveLostTenants  bool
+	lostHistoryStartIDs []uint64 // Copied on write.
+	revokedTokenIDs     *btree.BTreeG[string]
+	shares              shareTable
 	archiveState
 }
 
@@ -75,7 +76,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextID, s.firstLostID, s.pointCapacity = cluster.NextId, cluster.FirstLostId, cluster.PointCapacity
-	s.foundingGroupCount = cluster.FoundingGroupCount
+	s.foundingGroupCount, s.lostHistoryStartIDs = cluster.FoundingGroupCount, cluster.LostHistoryStartIds
 	s.term.Store(cluster.Term)
 	s.formatVersion.Store(cluster.FormatVersion)
 	s.isBalancingPaused.Store(cluster.BalancingPaused)
@@ -118,7 +119,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		Nodes: slices.Clip(s.nodes), Groups: slices.Clip(s.groups), Tombstones: slices.Clip(s.tombstones),
 		ArchiveId: s.archiveID, IdReservation: s.idReservation, Erasures: s.erasures, ArchiveNodeIds: s.archiveNodeIDs,
 		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
-		ArchiveLocation: s.archiveLocation, TokenSuspension: s.tokenSuspension.Load(),
+		ArchiveLocation: s.archiveLocation, TokenSuspension: s.tokenSuspension.Load(), LostHistoryStartIds: s.lostHistoryStartIDs,
 		CatalogTime: s.catalogTime, SuspendingCatalog: s.suspendingCatalog, MayHaveLostTenants: s.mayHaveLostTenants,
 		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
 	}
@@ -200,6 +201,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return nil
 	case *metadatapb.Command_ReportUnlistedGroups:
 		s.reportUnlistedGroups(operation.ReportUnlistedGroups)
+		return nil
+	case *metadatapb.Command_RegisterLostTenants:
+		s.registerLostTenants(operation.RegisterLostTenants)
 		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)

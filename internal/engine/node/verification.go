@@ -20,12 +20,17 @@ func (l *leadership) verifyLogs() {
 	needsReport := slices.ContainsFunc(n.metadata.ListSearchingTenants(), func(tenant *metadatapb.Tenant) bool {
 		return metadata.AwaitsLogReport(tenant, l.group.id)
 	}) && len(metadata.ListUnreportedNodes(n.metadata.GetNodes())) == 0
-	if !isNeeded && !needsReport {
+	lostTenants := &metadatapb.RegisterLostTenants{Logs: l.ListLostTenantLogs()}
+	if !isNeeded && !needsReport && len(lostTenants.Logs) == 0 {
 		l.verifiedTopologyVersion = n.metadata.GetTopologyVersion()
 		return
 	}
 	// An attempt can go to the lost metadata leader, so the next one does not wait for its timeout.
 	l.nextVerificationAt = n.loop.Now() + recoveryRetryDelay
+	if len(lostTenants.Logs) > 0 {
+		command := &metadatapb.Command{Operation: &metadatapb.Command_RegisterLostTenants{RegisterLostTenants: lostTenants}}
+		n.ProposeMetadata(command, func(*fairlogv1.Failure) {})
+	}
 	if needsReport {
 		l.ReportUnlistedLogs(func(report *metadatapb.ReportUnlistedLogs) {
 			command := &metadatapb.Command{Operation: &metadatapb.Command_ReportUnlistedLogs{ReportUnlistedLogs: report}}

@@ -193,6 +193,40 @@ func TestLogAfterALostIDSkipIsContinuedOrErased(t *testing.T) {
 	}
 }
 
+func TestIntactLogOfALostTenantIsServedUntilItsDeletion(t *testing.T) {
+	for _, move := range []string{"none", "sealed", "complete"} {
+		t.Run("move="+move, func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+				s.appendRecords(3)
+				source := s.findLeader(sourceGroupID).findLog(sourceGroupID, s.metadata.GetTenant(s.tenant.id).LogId)
+				if move != "none" {
+					s.startMoveToGroup(4)
+					s.waitFor("the seal", func() bool { return source.Phase == groupstate.Sealed })
+				}
+				if move == "complete" {
+					s.advance(5 * time.Second)
+					s.appendRecords(2)
+				}
+				s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+				s.assertTrue(s.metadata.GetTenant(s.tenant.id) == nil, "the recovery has kept the creation")
+				s.waitFor("the tenant", func() bool { return s.metadata.GetTenant(s.tenant.id) != nil })
+				s.tenant.request.Name = fmt.Sprintf("recovered-%d", s.tenant.id)
+				s.appendRecords(2)
+				s.advance(5 * time.Second)
+				keptOffset := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
+				s.assertTrue(keptOffset >= s.tenant.endOffset-2, "end of the first epoch = %d, expected %d", keptOffset, s.tenant.endOffset-2)
+				s.tenant.isDeleted = true
+				s.proposeUntil(makeDeletion(s.tenant), func() bool { return s.metadata.GetTenant(s.tenant.id) == nil }, nil)
+				s.advance(time.Minute)
+				for _, m := range s.listMemberMachines(sourceGroupID) {
+					s.assertTrue(len(s.metadata.ListErased(m.id)) == 1 && s.metadata.GetTenant(s.tenant.id) == nil, "node %d has not erased the tenant", m.id)
+				}
+			})
+		})
+	}
+}
+
 func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
 	runLostMetadataScript(t, 6, func(s *script) {
 		members := s.listMemberMachines(sourceGroupID)

@@ -116,9 +116,11 @@ type Cluster struct {
 	// Set from a recovery of the metadata group, or a restore under the same key, until an operator accepts the earlier tokens.
 	TokenSuspension *TokenSuspension `protobuf:"bytes,62,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	// Set only in the metadata that a recovery starts from, if that has renumbered IDs: the counter before them.
-	FirstLostId   uint64 `protobuf:"varint,63,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstLostId uint64 `protobuf:"varint,63,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
+	// For each recovery of the metadata group, the value of the ID counter from which its lost history has continued.
+	LostHistoryStartIds []uint64 `protobuf:"varint,64,rep,packed,name=lost_history_start_ids,json=lostHistoryStartIds,proto3" json:"lost_history_start_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -331,6 +333,13 @@ func (x *Cluster) GetFirstLostId() uint64 {
 		return x.FirstLostId
 	}
 	return 0
+}
+
+func (x *Cluster) GetLostHistoryStartIds() []uint64 {
+	if x != nil {
+		return x.LostHistoryStartIds
+	}
+	return nil
 }
 
 // TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost.
@@ -1511,6 +1520,7 @@ type Command struct {
 	//	*Command_VerifyLogs
 	//	*Command_ReportUnlistedLogs
 	//	*Command_ReportUnlistedGroups
+	//	*Command_RegisterLostTenants
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -1767,6 +1777,15 @@ func (x *Command) GetReportUnlistedGroups() *ReportUnlistedGroups {
 	return nil
 }
 
+func (x *Command) GetRegisterLostTenants() *RegisterLostTenants {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RegisterLostTenants); ok {
+			return x.RegisterLostTenants
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -1959,6 +1978,10 @@ type Command_ReportUnlistedGroups struct {
 	ReportUnlistedGroups *ReportUnlistedGroups `protobuf:"bytes,62,opt,name=report_unlisted_groups,json=reportUnlistedGroups,proto3,oneof"`
 }
 
+type Command_RegisterLostTenants struct {
+	RegisterLostTenants *RegisterLostTenants `protobuf:"bytes,63,opt,name=register_lost_tenants,json=registerLostTenants,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -2034,6 +2057,8 @@ func (*Command_VerifyLogs) isCommand_Operation() {}
 func (*Command_ReportUnlistedLogs) isCommand_Operation() {}
 
 func (*Command_ReportUnlistedGroups) isCommand_Operation() {}
+
+func (*Command_RegisterLostTenants) isCommand_Operation() {}
 
 func (*Command_StartArchive) isCommand_Operation() {}
 
@@ -2844,6 +2869,51 @@ func (x *UnlistedGroup) GetVoters() []uint64 {
 	return nil
 }
 
+// RegisterLostTenants lists again the tenants whose creation a recovery has lost, and whose logs a group with a quorum has.
+type RegisterLostTenants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logs          []*FoundLog            `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterLostTenants) Reset() {
+	*x = RegisterLostTenants{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterLostTenants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterLostTenants) ProtoMessage() {}
+
+func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterLostTenants.ProtoReflect.Descriptor instead.
+func (*RegisterLostTenants) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RegisterLostTenants) GetLogs() []*FoundLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
 // AdoptLogs replaces the logs of tenants by others that a move has left on the survivor of a recovery.
 // It skips each one unless both groups are still being recovered.
 type AdoptLogs struct {
@@ -2855,7 +2925,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2937,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2950,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -2906,7 +2976,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2988,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3001,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -2985,7 +3055,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3067,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3080,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -3065,7 +3135,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3147,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3160,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -3144,7 +3214,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3226,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3239,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3248,7 +3318,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3330,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3343,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3308,7 +3378,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3390,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3403,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -3367,7 +3437,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3449,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3462,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -3451,7 +3521,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3533,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3546,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -3520,7 +3590,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3602,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3615,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -3576,7 +3646,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3658,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3671,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -3646,7 +3716,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3728,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3741,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -3707,7 +3777,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3789,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3802,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -3761,7 +3831,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3843,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3891,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3903,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +3947,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3959,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4014,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4026,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4074,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4086,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4099,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -4068,7 +4138,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4150,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4163,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4142,7 +4212,8 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\xe2\t\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x97\n" +
+	"\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -4173,7 +4244,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x12suspending_catalog\x180 \x01(\tR\x11suspendingCatalog\x12)\n" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12L\n" +
 	"\x10token_suspension\x18> \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\"\n" +
-	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\"^\n" +
+	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\x123\n" +
+	"\x16lost_history_start_ids\x18@ \x03(\x04R\x13lostHistoryStartIds\"^\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
 	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\x9e\x04\n" +
@@ -4287,7 +4359,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
-	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\x8a\x12\n" +
+	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xe7\x12\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4318,7 +4390,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vverify_logs\x18< \x01(\v2\x1c.fairlog.metadata.VerifyLogsH\x00R\n" +
 	"verifyLogs\x12X\n" +
 	"\x14report_unlisted_logs\x18= \x01(\v2$.fairlog.metadata.ReportUnlistedLogsH\x00R\x12reportUnlistedLogs\x12^\n" +
-	"\x16report_unlisted_groups\x18> \x01(\v2&.fairlog.metadata.ReportUnlistedGroupsH\x00R\x14reportUnlistedGroups\x12E\n" +
+	"\x16report_unlisted_groups\x18> \x01(\v2&.fairlog.metadata.ReportUnlistedGroupsH\x00R\x14reportUnlistedGroups\x12[\n" +
+	"\x15register_lost_tenants\x18? \x01(\v2%.fairlog.metadata.RegisterLostTenantsH\x00R\x13registerLostTenants\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -4408,7 +4481,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x1f.fairlog.metadata.UnlistedGroupR\x06groups\"7\n" +
 	"\rUnlistedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\x04R\x06voters\"\xb3\x01\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06voters\"E\n" +
+	"\x13RegisterLostTenants\x12.\n" +
+	"\x04logs\x18\x01 \x03(\v2\x1a.fairlog.metadata.FoundLogR\x04logs\"\xb3\x01\n" +
 	"\tAdoptLogs\x12B\n" +
 	"\tadoptions\x18\x01 \x03(\v2$.fairlog.metadata.AdoptLogs.AdoptionR\tadoptions\x1ab\n" +
 	"\bAdoption\x12$\n" +
@@ -4511,7 +4586,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -4541,36 +4616,37 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*ReportUnlistedLogs)(nil),      // 25: fairlog.metadata.ReportUnlistedLogs
 	(*ReportUnlistedGroups)(nil),    // 26: fairlog.metadata.ReportUnlistedGroups
 	(*UnlistedGroup)(nil),           // 27: fairlog.metadata.UnlistedGroup
-	(*AdoptLogs)(nil),               // 28: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 29: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 30: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 31: fairlog.metadata.ArchiveLocation
-	(*Origin)(nil),                  // 32: fairlog.metadata.Origin
-	(*LogState)(nil),                // 33: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 34: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 35: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 36: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 37: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 38: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 39: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 40: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 41: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 42: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 43: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 44: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 45: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 46: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 47: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 48: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 49: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 50: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 51: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 52: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 53: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 54: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 55: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 56: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 57: fairlog.v1.CancelMoveRequest
+	(*RegisterLostTenants)(nil),     // 28: fairlog.metadata.RegisterLostTenants
+	(*AdoptLogs)(nil),               // 29: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 30: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 31: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 32: fairlog.metadata.ArchiveLocation
+	(*Origin)(nil),                  // 33: fairlog.metadata.Origin
+	(*LogState)(nil),                // 34: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 35: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 36: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 37: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 38: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 39: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 40: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 41: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 42: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 43: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 44: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 45: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 46: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 47: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 48: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 49: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 50: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 51: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 52: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 53: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 54: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 55: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 56: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 57: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 58: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	3,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -4578,10 +4654,10 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	7,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	12, // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	13, // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	36, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	39, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	34, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	31, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	37, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	40, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	35, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	32, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
 	2,  // 9: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
 	0,  // 10: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
 	27, // 11: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
@@ -4589,64 +4665,66 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	6,  // 13: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
 	14, // 14: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
 	8,  // 15: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	32, // 16: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	33, // 16: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
 	10, // 17: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
 	9,  // 18: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
 	11, // 19: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	47, // 20: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	48, // 21: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	49, // 22: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	50, // 23: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	48, // 20: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	49, // 21: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	50, // 22: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	51, // 23: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
 	16, // 24: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	51, // 25: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	52, // 26: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	52, // 27: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	52, // 25: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	53, // 26: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	53, // 27: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
 	20, // 28: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
 	21, // 29: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	53, // 30: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	54, // 31: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	54, // 30: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	55, // 31: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
 	19, // 32: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
 	22, // 33: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	55, // 34: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	56, // 35: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	56, // 34: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	57, // 35: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
 	23, // 36: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	29, // 37: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	28, // 38: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	30, // 37: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	29, // 38: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
 	24, // 39: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
 	25, // 40: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
 	26, // 41: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
-	30, // 42: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	37, // 43: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	38, // 44: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	40, // 45: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	35, // 46: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	57, // 47: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	17, // 48: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	18, // 49: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	41, // 50: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	11, // 51: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	42, // 52: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	43, // 53: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	2,  // 54: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	44, // 55: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	9,  // 56: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	27, // 57: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
-	45, // 58: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	31, // 59: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	7,  // 60: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	33, // 61: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	13, // 62: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	2,  // 63: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	7,  // 64: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	46, // 65: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	46, // 66: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	40, // 67: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 68: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	28, // 42: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
+	31, // 43: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	38, // 44: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	39, // 45: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	41, // 46: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	36, // 47: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	58, // 48: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	17, // 49: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	18, // 50: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	42, // 51: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	11, // 52: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	43, // 53: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	44, // 54: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	2,  // 55: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	45, // 56: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	9,  // 57: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	27, // 58: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	9,  // 59: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
+	46, // 60: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	32, // 61: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	7,  // 62: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	34, // 63: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	13, // 64: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	2,  // 65: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	7,  // 66: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	47, // 67: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	47, // 68: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	41, // 69: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	6,  // 70: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -4677,6 +4755,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_VerifyLogs)(nil),
 		(*Command_ReportUnlistedLogs)(nil),
 		(*Command_ReportUnlistedGroups)(nil),
+		(*Command_RegisterLostTenants)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -4699,7 +4778,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
