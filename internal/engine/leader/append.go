@@ -170,6 +170,10 @@ func (op *operation) checkConditions() bool {
 		op.refuseConfirmed(metadata.RefuseAmbiguousOffset(t.record, request.ExpectedOffset))
 		return false
 	}
+	if nodeapi.IsAppendMarker(request.Key) { // After expected_offset, with which an import probes the key for a fence.
+		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "idempotency_key %q is reserved for the marker of an import", request.Key))
+		return false
+	}
 	return !op.refuseWithoutSpace()
 }
 
@@ -209,8 +213,18 @@ func (op *operation) assignOffsets() record.Append {
 
 // finishProposal records that the batch holds the append. From here on it cannot be refused.
 func (op *operation) finishProposal() {
+	op.renewAppendMarker()
 	op.markProposed()
 	for _, successor := range op.takeSuccessors() {
 		successor.checkPredecessor()
+	}
+}
+
+// renewAppendMarker follows op's append in its entry. No append can store the marker, so it needs no lock or lookup.
+func (op *operation) renewAppendMarker() {
+	t, marker := op.tenant, nodeapi.DeriveAppendMarker(op.request.Key)
+	if marker != nil && t.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		draft := t.term.next.draft
+		draft.Commands = draft.Commands.Fence(t.logID, marker, t.assignCommitTime())
 	}
 }

@@ -11,11 +11,13 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/serving/clientcore"
 )
 
 // An import's first key expires before its later records do, and a run that does not find that key would append
 // them again. So an import also fences a marker key after its appends, which therefore expires last.
+// A killed process can miss its last fence, so from format version 3 the leader fences a second marker with each append.
 
 const (
 	// minMarkerInterval limits the rate of an import's fences.
@@ -85,8 +87,11 @@ func (m *Importer) resumeAfterPause(ctx context.Context, records [][]byte) error
 	if max(time.Since(last.resultTime), time.Since(last.resultTime.Round(0))) < maxUncheckedIdleTime {
 		return nil
 	}
-	if err := m.checkOwnership(ctx, last.key, records); err != nil {
-		return err
+	if last.key != m.checkedKey { // A second check would find the marker that follows the first one.
+		if err := m.checkOwnership(ctx, last.key, records); err != nil {
+			return err
+		}
+		m.checkedKey = last.key
 	}
 	m.tryRenewMarker(ctx)
 	return nil
@@ -131,19 +136,22 @@ func isBulk(records [][]byte) bool {
 	return fairlogv1.ComputeCost(payloadBytes, len(records)) > fairlogv1.MaxPointCost
 }
 
-// hasUnexpiredState reports whether the tenant holds the import's marker, or a key of its oldest retained records.
+// hasUnexpiredState reports whether the tenant holds a marker of the import, or a key of its oldest retained records.
 func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
-	switch _, err := m.probeKey(ctx, m.formatMarkerKey(), [][]byte{nil}); {
-	case errors.Is(err, client.ErrKeyFenced):
-		return true, nil
-	case !errors.Is(err, errNoKeyState):
-		return false, err
+	for _, marker := range []string{m.formatMarkerKey(), m.formatKeyPrefix() + nodeapi.AppendMarkerSuffix} {
+		switch _, err := m.probeKey(ctx, marker, [][]byte{nil}); {
+		case errors.Is(err, client.ErrKeyFenced):
+			return true, nil
+		case !errors.Is(err, errNoKeyState):
+			return false, err
+		}
 	}
 	return m.hasRetainedKey(ctx)
 }
 
 // hasRetainedKey reports whether the log's first maxUnmarkedTime has an append of the import whose key is still stored.
 // That finds the appends after the last marker of a killed process: once the marker has expired, the log starts after it.
+// Only appends from before format version 3 need this, because they have no append marker.
 func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
 	request := client.ReadRequest{Tenant: m.options.Tenant, Position: client.Position{TenantID: m.tenantID}}
 	scanContext := metadata.AppendToOutgoingContext(ctx, clientcore.ImportIDHeader, m.options.ID)

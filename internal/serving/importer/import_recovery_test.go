@@ -172,3 +172,20 @@ func TestCompleteImportSendsNoAppendThatIsRefused(t *testing.T) {
 	}})
 	requireImportError(t, node, "a\nb\n", nil)
 }
+
+func TestIdleImportIsNotSupersededByItsOwnMarker(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{})
+	connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	job := New(connection, Options{Tenant: mocknode.TenantName, ID: "test"})
+	job.progress.AppendedRecordCount, job.last = 1, storedAppend{key: "import/test/0/0", resultTime: time.Now().Add(-25 * time.Hour)}
+	node.ExpireKey(job.last.key, time.Now())
+	for index := range 2 { // The first append has no result when the second one is read.
+		if err := job.resumeAfterPause(t.Context(), [][]byte{[]byte("x")}); err != nil {
+			t.Fatalf("resumeAfterPause before append %d = %v, expected no error", index, err)
+		}
+	}
+}

@@ -84,6 +84,7 @@ type Importer struct {
 	runNumber    int
 	recordIndex  uint64        // Number of records before the next append.
 	hasSent      bool          // This process has sent an append that may be new.
+	checkedKey   string        // The lastKey of the last checkOwnership that succeeded.
 	appendSignal chan struct{} // Has an element while a new append is not followed by a renewal of the marker.
 	pendingCount atomic.Int32  // The appends that may be new and have no result yet.
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -56,6 +57,9 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 		})
 	}
 	n.keys[request.IdempotencyKey] = keyEntry{firstOffset: endOffset, digest: digest, recordCount: recordCount}
+	if marker := nodeapi.DeriveAppendMarker([]byte(request.IdempotencyKey)); marker != nil && n.options.RenewsAppendMarkers {
+		n.keys[string(marker)] = keyEntry{fenceToken: 1}
+	}
 	close(n.appended)
 	n.appended = make(chan struct{})
 	return &fairlogv1.AppendResult{FirstOffset: endOffset, RecordCount: recordCount, LogEpoch: logEpoch}

@@ -32,6 +32,8 @@ type Options struct {
 	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
 	// IgnoresImportID applies a PERMISSION_DENIED of CheckRead also to a Read with clientcore.ImportIDHeader, as earlier releases do.
 	IgnoresImportID bool
+	// RenewsAppendMarkers fences the result of nodeapi.DeriveAppendMarker with each append, as format version 3 does.
+	RenewsAppendMarkers bool
 	// CheckLookup, if set, can refuse a LookupKey.
 	CheckLookup func(request *fairlogv1.KeyRequest) *fairlogv1.Failure
 	// CheckResolve, if set, can refuse a ResolveKey.
