@@ -199,11 +199,11 @@ func (op *operation) makeEnvelope() record.Append {
 func (op *operation) assignOffsets() record.Append {
 	t, request := op.tenant, op.request
 	t.ensureLog()
+	envelope := op.makeEnvelope()
+	envelope.CommitTime = t.assignAppendTime()
 	if op.firstOffset = t.endOffset; op.replacesFence {
 		op.recordReplacedFence()
 	}
-	envelope := op.makeEnvelope()
-	envelope.CommitTime = t.assignCommitTime()
 	t.advanceEnd(&envelope)
 	if request.Pipeline != nil {
 		request.Pipeline.EndOffset = t.endOffset

@@ -37,6 +37,7 @@ type termClock struct {
 type logClock struct {
 	commitTime, elapsed int64
 	readingCount        uint64
+	hasAppend           bool // An append of this reading has commitTime.
 }
 
 func (term *Term) startClock() {
@@ -109,6 +110,17 @@ func (t *tenant) assignCommitTime() int64 {
 		commitTime = max(commitTime, t.clock.continueTo(reading.elapsed))
 		t.clock = logClock{commitTime: commitTime, elapsed: reading.elapsed, readingCount: reading.readingCount}
 	}
+	return t.clock.commitTime
+}
+
+// assignAppendTime is assignCommitTime for an append. From format version 3, the result is above that of every earlier
+// append, so that a key horizon, which is a commit time, can follow a trim between any two.
+func (t *tenant) assignAppendTime() int64 {
+	t.assignCommitTime()
+	if t.clock.hasAppend && t.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		t.clock.commitTime++
+	}
+	t.clock.hasAppend = true
 	return t.clock.commitTime
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -38,19 +39,30 @@ func TestNewestTrimmedAppendsLeaveTheBucket(t *testing.T) {
 	}
 }
 
-// trimWithinOneCommitTime returns the log after a trim between its last two appends, which share a commit time.
-func (s *script) trimWithinOneCommitTime() *groupstate.Log {
+// trimWithinOneEntry returns the log after a trim between its last two appends, which a leader at formatVersion has stored in one entry.
+func (s *script) trimWithinOneEntry(formatVersion uint32) *groupstate.Log {
 	var answers []*answer
 	leader := s.getTenantLeader()
+	setFormatVersion := func(version uint32) {
+		cluster := leader.process.metadata.Snapshot()
+		cluster.FormatVersion = version
+		leader.process.metadata.Restore(cluster)
+	}
+	setFormatVersion(formatVersion)
 	for range 8 {
 		answers = append(answers, s.submitTo(leader, s.newWrite(s.tenant, 1, 10)))
 	}
 	for _, result := range answers {
 		result.expectSuccess()
 	}
+	setFormatVersion(metadata.MaxFormatVersion)
 	s.advance(260 * archiveInterval)
 	log := s.trimAndExpireKeys(s.tenant.endOffset - 1)
-	s.assertTrue(log.Start.PreviousCommitTime == log.LastTime, "commit times %d and %d, expected equal ones", log.Start.PreviousCommitTime, log.LastTime)
+	actual, expected := log.LastTime-log.Start.PreviousCommitTime, int64(0)
+	if formatVersion >= metadata.FormatVersion3 {
+		expected = 1
+	}
+	s.assertTrue(actual == expected, "the last two commit times differ by %d ns, expected %d", actual, expected)
 	return log
 }
 
@@ -60,7 +72,7 @@ func TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
 				s.settings.archive.LocalAge = localAge
 				s.restartAllNodes()
-				log := s.trimWithinOneCommitTime()
+				log := s.trimWithinOneEntry(metadata.FormatVersion2)
 				s.assertTrue(log.KeyHorizon == log.LastTime, "KeyHorizon = %d, expected %d", log.KeyHorizon, log.LastTime)
 			})
 		})
@@ -69,9 +81,18 @@ func TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey(t *testing.T) {
 
 func TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		expected := s.trimWithinOneCommitTime().Start.Offset
+		expected := s.trimWithinOneEntry(metadata.FormatVersion2).Start.Offset
 		actual := s.findFirstArchivedOffset()
 		knownissue.ExpectFailure(t, "newest-trimmed-keys-never-expire", actual < expected,
 			"the bucket has the appends from offset %d, expected %d", actual, expected)
+	})
+}
+
+func TestTrimmedAppendInTheEntryOfARetainedOneLeavesTheBucket(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		log := s.trimWithinOneEntry(metadata.FormatVersion3)
+		s.assertTrue(log.KeyHorizon == log.LastTime, "KeyHorizon = %d, expected %d", log.KeyHorizon, log.LastTime)
+		actual := s.findFirstArchivedOffset()
+		s.assertTrue(actual == log.Start.Offset, "the bucket has the appends from offset %d, expected %d", actual, log.Start.Offset)
 	})
 }
