@@ -62,6 +62,7 @@ type call struct {
 	hasDefaultFirstSent bool // request.FirstSentTime is the time of issue.
 
 	forwardedTokenID string // Set by ForwardAppend.
+	skipsSearch      bool   // The call fails with LeaderUnknown instead of waiting for a leader.
 
 	costBytes      int
 	chargedBytes   int // Acquired from buffer.

@@ -70,6 +70,8 @@ func (c *Client) routeCall(call *call) *node {
 		c.requestResolution(tenant, lookupLocal)
 	case c.checkWithBackoff(tenant.group.leader):
 		return tenant.group.leader
+	case call.skipsSearch:
+		c.finishCall(call, LeaderUnknown, nil)
 	default:
 		waitInList(&tenant.group.waitingCalls, call)
 		c.startSearch(tenant.group)
@@ -243,4 +245,24 @@ func (c *Client) LoadRoutes(ctx context.Context, tenants ...string) error {
 		}
 	}
 	return firstError
+}
+
+// LeaderUnknown is the refusal for WithoutLeaderSearch. It is compared by identity, and never modified.
+var LeaderUnknown = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "no leader of the tenant's group is known")
+
+type skipSearchKey struct{}
+
+// WithoutLeaderSearch returns a context whose unary calls fail with LeaderUnknown whenever they would wait for a leader.
+// The caller can then release its resources, and wait with LocateLeader.
+func WithoutLeaderSearch(ctx context.Context) context.Context {
+	return context.WithValue(ctx, skipSearchKey{}, true)
+}
+
+// LocateLeader calls done once the leader of tenant is known, or the client's RetryPolicy has ended the search.
+// done runs on any goroutine, and must not block.
+func (c *Client) LocateLeader(ctx context.Context, tenant string, done func(error)) {
+	c.submitCall(&call{
+		ctx: ctx, request: AppendRequest{Tenant: tenant}, class: classLocate, isReadOnly: true,
+		done: func(_ AppendResult, err error) { done(err) },
+	})
 }

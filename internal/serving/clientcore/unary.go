@@ -112,6 +112,7 @@ func invokeLeader[Response any](ctx context.Context, c *Client, method string, r
 		request:        AppendRequest{Tenant: request.GetTenant(), TenantID: *tenantIDField, Retry: policy},
 		class:          classRead,
 		isReadOnly:     true,
+		skipsSearch:    ctx.Value(skipSearchKey{}) != nil,
 		finishedSignal: make(chan struct{}),
 	}
 	logEpoch := *logEpochField

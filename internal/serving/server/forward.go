@@ -137,7 +137,7 @@ func forwardThrough[Request, Response any](
 		if _, isRead := any(request).(*fairlogv1.ReadRequest); isRead && mayRepeat && failure.GetReason() == fairlogv1.Reason_TIMEOUT {
 			continue // It has no effect, and can wait at the leader for longer than an attempt.
 		}
-		if !isMisrouted(failure) || failure.Outcome != fairlogv1.Outcome_NOT_STORED {
+		if !isMisrouted(failure) || failure.Outcome != fairlogv1.Outcome_NOT_STORED || failure == clientcore.LeaderUnknown {
 			return response, s.convertRemoteFailure(ctx, failure)
 		}
 		if !mayRepeat { // The attempt has ended without a leader.

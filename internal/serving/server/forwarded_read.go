@@ -37,15 +37,21 @@ func estimateForwardedMemory(appends []record.Append) (memoryBytes int) {
 	return memoryBytes
 }
 
+func (s *Server) selectReadPeers(account *gate.Account) *peerClient {
+	if account.HasReadLargePage() {
+		return s.largePagePeers
+	}
+	return s.peers
+}
+
 // readFromLeader is readLocally for a tenant that another node leads.
 func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
 	if failure := startRead(ctx, target.account, gate.ForwardedReads); failure != nil {
 		return 0, failure
 	}
 	defer target.account.Release(gate.ForwardedReads, 1)
-	peers := s.peers
-	if target.account.HasReadLargePage() {
-		peers = s.largePagePeers
+	peers := s.selectReadPeers(target.account)
+	if peers == s.largePagePeers {
 		usualBytes := usualForwardedFactor * int(request.MaxBytes)
 		if target.reservedBytes == 0 && usualBytes > freeForwardedBytes && target.account.GetHolder(gate.ResponseBytes).HasHeadroom() {
 			target.tryReserve(usualBytes) // It saves the leader a second read.
@@ -54,6 +60,9 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 	request = request.CloneVT()
 	request.ReservedBytes = uint32(min(max(target.reservedBytes, freeForwardedBytes), math.MaxUint32))
 	request.SkipsArchive = mode.skipsArchive // A leader of an earlier release ignores it.
+	if mode.isSingleAttempt {
+		ctx = clientcore.WithoutLeaderSearch(ctx)
+	}
 	response, failure := forwardThrough(ctx, s, peers, (*clientcore.Client).ForwardRead, request, mode.isSingleAttempt)
 	if failure != nil {
 		return 0, failure

@@ -48,7 +48,7 @@ type page struct {
 // readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
 type readMode struct {
 	isTailing, skipsArchive bool
-	isSingleAttempt         bool // A forwarded read is not repeated until the deadline.
+	isSingleAttempt         bool // A forwarded read is not repeated until the deadline, and can fail with clientcore.LeaderUnknown.
 	isLocalOnly             bool // The read is not forwarded.
 }
 

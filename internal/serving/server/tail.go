@@ -328,6 +328,9 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		t.markReady(position)
 		return nil
 	}
+	if failure == clientcore.LeaderUnknown {
+		return t.awaitLeader(position)
+	}
 	position.isRetried = t.caller.mayForward && (isMisrouted(failure) || failure.GetReason() == fairlogv1.Reason_TIMEOUT)
 	if failure != nil {
 		return t.handleFailure(position, failure)
@@ -355,6 +358,23 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	} else {
 		t.watchPosition(position)
 	}
+	return nil
+}
+
+// awaitLeader queues position once this node has found its leader. Until then, it holds no worker and none of gate.ForwardedReads.
+func (t *tailStream) awaitLeader(position *tailPosition) error {
+	core, failure := t.server.selectReadPeers(t.caller.account).getClient()
+	if failure != nil {
+		return t.handleFailure(position, failure)
+	}
+	core.LocateLeader(t.ctx, position.name, func(err error) {
+		if err == nil {
+			t.markReady(position)
+			return
+		}
+		position.isRemote, position.isRetried = true, true
+		time.AfterFunc(unavailableRetryDelay, func() { t.watchPosition(position) })
+	})
 	return nil
 }
 

@@ -13,8 +13,8 @@ const (
 	minWorkersPerGroup = 2
 )
 
-// groupQueues serves the positions of one Tail whose reads may be forwarded. Such a read takes seconds while its group has
-// no leader, so each group has its own queue and workers. A worker holds one of gate.Calls, which bounds its page's memory.
+// groupQueues serves the positions of one Tail whose reads may be forwarded. Such a read takes seconds while its leader does
+// not answer, so each group has its own queue and workers. A worker holds one of gate.Calls, which bounds its page's memory.
 type groupQueues struct {
 	// sharedWorkerCount is the total up to which a group gets more than minWorkersPerGroup.
 	sharedWorkerCount int

@@ -16,7 +16,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -189,37 +188,6 @@ func TestOneGroupWithoutALeaderDelaysNoneOfMoreGroupsThanWorkers(t *testing.T) {
 	})
 }
 
-func TestFirstAttemptsOfEightGroupsDelayNoOtherGroup(t *testing.T) {
-	isServed := false
-	synctest.Test(t, func(*testing.T) {
-		readEnds := map[string]chan struct{}{"available": make(chan struct{}), "unavailable": make(chan struct{})}
-		close(readEnds["available"])
-		defer close(readEnds["unavailable"])
-		queues, servedCount := newGroupQueues(readEnds)
-		for index := range uint32(8 * minWorkersPerGroup) {
-			queues.tryAddPosition(groupQueueKey{groupID: index % 8}, &tailPosition{name: "unavailable"})
-		}
-		synctest.Wait()
-		queues.tryAddPosition(groupQueueKey{groupID: 8}, &tailPosition{name: "available"})
-		synctest.Wait()
-		isServed = servedCount.Load() == 1
-	})
-	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isServed, "the available group is served = %t, expected true", isServed)
-}
-
-func TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse(t *testing.T) {
-	readEnd := make(chan struct{})
-	close(readEnd)
-	queues, _ := newGroupQueues(map[string]chan struct{}{"": readEnd})
-	for queues.calls.Pool.GetUsed() <= queues.calls.Pool.GetCapacity()/2 {
-		if other := (&fairpool.Holder{Pool: queues.calls.Pool}); !other.TryAcquire(1) {
-			t.Fatal("TryAcquire of another holder = false, expected true")
-		}
-	}
-	isQueued := queues.tryAddPosition(groupQueueKey{groupID: 1}, new(tailPosition))
-	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isQueued, "the read avoids the stream's own worker = %t, expected true", isQueued)
-}
-
 func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
@@ -235,19 +203,45 @@ func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {
 	}
 }
 
-// A forwarded read is reserved just after the local read that the test counts.
-func TestFirstAttemptsOfManyTailsLeaveAForwardedReadToAnother(t *testing.T) {
-	var readCount atomic.Int32
-	f := startFixtureWithReadHook(t, func(*fixture, nodeapi.ReadRequest, func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
-		readCount.Add(1)
-		return false
-	})
-	f.runOnLoop(func() { f.cluster.leaderNodeID = 0 })
-	streamCount := f.follower.getCapacity(gate.ForwardedReads)
-	for range streamCount {
-		openTail(f.admin, f.follower.log, "alpha", "beta")
+// An attempt of 5 s for each position would exceed testTimeout, in a worker and in one of gate.ForwardedReads.
+func TestPositionsWithoutALeaderHoldNoWorkerAndNoForwardedRead(t *testing.T) {
+	for _, hasScarceCalls := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasScarceCalls=", hasScarceCalls), func(t *testing.T) {
+			t.Parallel()
+			var readCount atomic.Int32
+			f := startFixtureWithReadHook(t, func(*fixture, nodeapi.ReadRequest, func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+				readCount.Add(1)
+				return false
+			})
+			names := make([]string, 32)
+			for index := range names {
+				names[index] = f.createTenant(f.leader, fmt.Sprint("tenant-", index)).Name
+				must(f.leader.log.Append(f.admin, newAppend(names[index], "key", "x")))
+			}
+			f.runOnLoop(func() { f.cluster.leaderNodeID = 0 })
+			streamCount, otherCallCount := f.follower.getCapacity(gate.ForwardedReads), 0
+			if hasScarceCalls {
+				otherCallCount = f.follower.getCapacity(gate.Calls)/2 + 1
+				if failure := f.follower.gate.GetAccount(f.leader.metadata.GetTenantByName("beta").Id).TryAcquire(gate.Calls, otherCallCount); failure != nil {
+					t.Fatal(failure)
+				}
+			}
+			var tails []fairlogv1.LogService_TailClient
+			for range streamCount {
+				tails = append(tails, openTail(f.admin, f.follower.log, names...))
+			}
+			f.waitUntil("each position has been read, and holds no worker and no forwarded read", func() bool {
+				return int(readCount.Load()) >= streamCount*len(names) &&
+					f.follower.getUsed(gate.ForwardedReads) == 0 && f.follower.getUsed(gate.Calls) <= streamCount+otherCallCount
+			})
+			f.runOnLoop(func() { f.cluster.leaderNodeID = 1 })
+			for _, tail := range tails {
+				for range names {
+					if response, err := tail.Recv(); len(response.GetRecords()) != 1 {
+						t.Fatalf("response after the election = %v, error = %v, expected 1 record", response, err)
+					}
+				}
+			}
+		})
 	}
-	f.waitUntil("each position has been read", func() bool { return int(readCount.Load()) >= 2*streamCount })
-	isReserved := f.follower.gate.GetAccount(0).GetHolder(gate.ForwardedReads).TryAcquire(1)
-	knownissue.AllowFailure(t, "tail-retries-exhaust-forwarded-reads", !isReserved, "another stream's read is reserved at once = %t, expected true", isReserved)
 }
