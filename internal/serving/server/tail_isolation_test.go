@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/serving/auth"
 	"github.com/hollowmere/fairlog/internal/serving/gate"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -186,6 +187,37 @@ func TestOneGroupWithoutALeaderDelaysNoneOfMoreGroupsThanWorkers(t *testing.T) {
 			t.Errorf("servedCount = %d and reserved calls = %d, expected %d and 0", servedCount.Load(), queues.calls.GetUsed(), groupCount*positionsPerGroup)
 		}
 	})
+}
+
+func TestFirstAttemptsOfEightGroupsDelayNoOtherGroup(t *testing.T) {
+	isServed := false
+	synctest.Test(t, func(*testing.T) {
+		readEnds := map[string]chan struct{}{"available": make(chan struct{}), "unavailable": make(chan struct{})}
+		close(readEnds["available"])
+		defer close(readEnds["unavailable"])
+		queues, servedCount := newGroupQueues(readEnds)
+		for index := range uint32(8 * minWorkersPerGroup) {
+			queues.tryAddPosition(groupQueueKey{groupID: index % 8}, &tailPosition{name: "unavailable"})
+		}
+		synctest.Wait()
+		queues.tryAddPosition(groupQueueKey{groupID: 8}, &tailPosition{name: "available"})
+		synctest.Wait()
+		isServed = servedCount.Load() == 1
+	})
+	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isServed, "the available group is served = %t, expected true", isServed)
+}
+
+func TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse(t *testing.T) {
+	readEnd := make(chan struct{})
+	close(readEnd)
+	queues, _ := newGroupQueues(map[string]chan struct{}{"": readEnd})
+	for queues.calls.Pool.GetUsed() <= queues.calls.Pool.GetCapacity()/2 {
+		if other := (&fairpool.Holder{Pool: queues.calls.Pool}); !other.TryAcquire(1) {
+			t.Fatal("TryAcquire of another holder = false, expected true")
+		}
+	}
+	isQueued := queues.tryAddPosition(groupQueueKey{groupID: 1}, new(tailPosition))
+	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isQueued, "the read avoids the stream's own worker = %t, expected true", isQueued)
 }
 
 func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {

@@ -39,23 +39,24 @@ func TestNewestTrimmedAppendsLeaveTheBucket(t *testing.T) {
 	}
 }
 
+func (m *machine) setFormatVersion(version uint32) {
+	cluster := m.process.metadata.Snapshot()
+	cluster.FormatVersion = version
+	m.process.metadata.Restore(cluster)
+}
+
 // trimWithinOneEntry returns the log after a trim between its last two appends, which a leader at formatVersion has stored in one entry.
 func (s *script) trimWithinOneEntry(formatVersion uint32) *groupstate.Log {
 	var answers []*answer
 	leader := s.getTenantLeader()
-	setFormatVersion := func(version uint32) {
-		cluster := leader.process.metadata.Snapshot()
-		cluster.FormatVersion = version
-		leader.process.metadata.Restore(cluster)
-	}
-	setFormatVersion(formatVersion)
+	leader.setFormatVersion(formatVersion)
 	for range 8 {
 		answers = append(answers, s.submitTo(leader, s.newWrite(s.tenant, 1, 10)))
 	}
 	for _, result := range answers {
 		result.expectSuccess()
 	}
-	setFormatVersion(metadata.MaxFormatVersion)
+	leader.setFormatVersion(metadata.MaxFormatVersion)
 	s.advance(260 * archiveInterval)
 	log := s.trimAndExpireKeys(s.tenant.endOffset - 1)
 	actual, expected := log.LastTime-log.Start.PreviousCommitTime, int64(0)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 // listPackedOffsets returns the first offsets of the tenant's appends in the packs of logEpoch.
@@ -81,10 +83,12 @@ func TestTrimmedAppendWithAnUnexpiredKeyStaysInThePacksFromBeforeARecovery(t *te
 		s.appendRecords(1)
 		s.advance(time.Second)
 		leader := s.getTenantLeader()
+		leader.setFormatVersion(metadata.FormatVersion2)
 		for range 8 { // The last two share a commit time, so the retained one keeps both keys.
 			s.submitTo(leader, s.newWrite(s.tenant, 1, 10))
 		}
 		s.advance(time.Second)
+		leader.setFormatVersion(metadata.MaxFormatVersion)
 		s.bucket.isDown = false
 		s.waitForArchive()
 		s.waitForRest()
