@@ -16,11 +16,20 @@ Found by a model that tested the clients. An import was interrupted after 600 li
   That [refused unused IDs too](bug-printed-import-id-is-refused.md) and [missed rewritten files](bug-rewritten-file-is-stored-again.md), so the node now searches the pages for such a token.
 - The marker is also renewed before the append that follows a pause or starts a later run, and each second while an append is pending. The check reads the log's first 10 s.
 
-**Not built.** An append that renews a fence atomically, or a lookup by key prefix. Either is a new request. Reading the whole log would take hours for each daily import.
+**Third fix.** An append was still missed if it committed over 10 s after the last successful renewal, the process was killed before the next one, and the log was later trimmed to over 10 s and a page before it.
+From format version 3, the leader recognizes a key `import/ID/RUN/INDEX`, and fences a second marker in the same entry and with the same commit time. That marker expires exactly with the import's last key.
+Its name has a NUL, and no append can store it, so the fence needs no lookup and replaces no user's key. No request or command changes.
 
-**Open.** An append is still missed if it commits over 10 s after the last successful renewal, the process is killed before the next one, and the log is later trimmed to over 10 s and a page before it.
+**Not built.**
+- Sending an attempt only after a recent renewal. A network or a paused node can delay it without limit, and refused fences would stop the import.
+- Renewing `import/ID/marker` at the leader. A program that has stored that key would lose it.
+- Reading the whole log would take hours for each daily import.
 
-**Tests.** `import_progress_test.go` in the importer. `TestKilledImportIsFoundLongAfterItsLastMarker` is expected to fail.
+**Open.** Appends from before format version 3 have no second marker.
+
+**Tests.** `import_progress_test.go` in the importer, and `append_marker_test.go` there and in the leader. `TestKilledImportFromBeforeFormatVersion3IsFoundLongAfterItsLastMarker` is expected to fail.
+On three nodes, the second marker of a point and of a bulk append survived a kill of all nodes. Its expiry was not run there, because it takes at least an hour.
 
 **Cost.** Up to 10 fences a second for each import, and a lookup and a fence before the first line after a pause of 2 s. In a tenant that has forgotten keys, the first run of a named import or a file reads
 the log's first 10 s, and fails if that needs an unavailable archive.
+Each append after the first adds a fence of up to about 275 bytes to its entry, which no share or fence rate counts.

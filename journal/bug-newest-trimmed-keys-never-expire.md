@@ -17,5 +17,8 @@ It also failed `TestPartHasTheDateOfItsKeyHorizon`, whose setup needs a pack to 
 **Tests.** `TestNewestTrimmedAppendsLeaveTheBucket`, and `TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey`, which fails if the search's result is ignored.
 `TestExpiredAppendsLeaveASegmentThatRetainedOnesKeep` and `TestExpiredAppendsLeaveThePacksFromBeforeARecovery` required the last trimmed append to stay, and now require its removal.
 
-**Expected to fail.** `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`: 4 trimmed appends of one entry stay with its retained one.
-A horizon is a commit time, so their keys stay, and a restore derives those keys from the appends. A fix needs an offset in the horizon, in the replicated state and in the archive's format. It was not tried.
+**Second fix.** The appends of one entry shared a commit time, so 4 trimmed ones stayed with its retained one. From format version 3, the leader gives each append of a log 1 ns more than the one before it in the entry.
+No command or format changes. `TestTrimmedAppendInTheEntryOfARetainedOneLeavesTheBucket` covers it. The three tests that need equal commit times now store them at format version 2, with the same checks.
+
+**Expected to fail.** `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`, for appends from before format version 3.
+A horizon is a commit time, so their keys stay, and a restore derives those keys from the appends. They would need an offset in the horizon, in the replicated state and in the archive's format, which was not built.

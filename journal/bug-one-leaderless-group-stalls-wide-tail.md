@@ -8,4 +8,4 @@
 
 **Test.** `TestOneGroupWithoutALeaderDelaysNoneOfMoreGroupsThanWorkers`. `TestRetriesOfOneGroupDelayNoOtherGroup` required the refusal of the 17th group, which was the cause. It now checks the limit of 16 workers directly.
 
-**Cost.** While reads without a leader occupy all 16 workers, the other forwarded reads wait for them. [Retries occupy none](bug-tail-retries-exhaust-forwarded-reads.md), so that ends with the first attempts.
+**Cost.** While reads at silent leaders occupy all 16 workers, the other forwarded reads wait for them. [Positions without a leader occupy none](bug-tail-retries-exhaust-forwarded-reads.md).

@@ -13,5 +13,17 @@ After the first attempts, each record took at most 0.01 s, with killed and with 
 
 **Cost.** One more round trip for each retry.
 
-**Limit.** Each position's first attempt still holds a forwarded read for 5 s, as do the retries that get none of the node's 1,024 `remote_watches`.
-`TestFirstAttemptsOfManyTailsLeaveAForwardedReadToAnother` is expected to fail.
+**Second fix.** Each position's first attempt still held a worker and a forwarded read for 5 s, as did the retries that got none of the node's `remote_watches`.
+A Tail's read now returns as soon as the forwarding client would search for a leader. The position waits for that search as a call without a goroutine, and after 5 s in the remote watch.
+That costs one more local read after a leader change. `TestPositionsWithoutALeaderHoldNoWorkerAndNoForwardedRead` has 1,024 such positions, and times out without the fix.
+
+The longest delay of an available tenant's record, on six nodes with nine streams that each follow 30 tenants in 10 groups without a quorum. One run each:
+
+| Two nodes are | First fix | Second fix |
+|---|---|---|
+| Killed before the streams start | 13.5 s | under 0.01 s |
+| Paused before | 9.7 s | under 0.01 s |
+| Killed afterwards | 4.9 s | under 0.01 s |
+| Paused afterwards | 19.5 s | 0.2 s. With a record every 20 ms, 0.48, 0.51 and 0.55 s |
+
+**Limit.** A read that has been sent to a silent leader holds both until the client detects the silence, as in the last row.

@@ -16,5 +16,7 @@ On six nodes, a new stream's first record of the healthy tenant took under 0.1 s
 
 **Cost.** A forwarded Tail of several tenants holds up to 16 more calls and concurrent reads.
 
-**Limit.** The first attempts in eight groups without a leader can occupy all 16 workers. None starts while half of the node's `calls` are in use: the reads then share the stream's workers, as after the first fix.
+**Third fix.** A position [waits for a leader without a worker](bug-tail-retries-exhaust-forwarded-reads.md).
+
+**Limit.** Reads that have been sent to the silent leaders of eight groups can occupy all 16 workers until the silence is detected, which took about 0.5 s. None starts while half of the node's `calls` are in use: the reads then share the stream's workers, as after the first fix.
 `TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` and `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` are expected to fail.

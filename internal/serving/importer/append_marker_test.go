@@ -10,12 +10,24 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
-// The log is that of a process whose renewals failed while its second append was pending, and that was then killed.
 func TestKilledImportIsFoundLongAfterItsLastMarker(t *testing.T) {
-	node := mocknode.Start(t, mocknode.Options{RenewsAppendMarkers: true})
+	if actual := resumeKilledImport(t, mocknode.Options{RenewsAppendMarkers: true}); actual != 0 {
+		t.Errorf("duplicateCount = %d, expected 0", actual)
+	}
+}
+
+func TestKilledImportFromBeforeFormatVersion3IsFoundLongAfterItsLastMarker(t *testing.T) {
+	actual := resumeKilledImport(t, mocknode.Options{})
+	knownissue.ExpectFailure(t, "import-resume-expired-key", actual > 0, "duplicateCount = %d, expected 0", actual)
+}
+
+// resumeKilledImport resumes a process whose renewals failed while its second append was pending, and that was then killed.
+func resumeKilledImport(t *testing.T, options mocknode.Options) (duplicateCount int) {
+	node := mocknode.Start(t, options)
 	connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +46,5 @@ func TestKilledImportIsFoundLongAfterItsLastMarker(t *testing.T) {
 	if _, err := runImport(t.Context(), node, strings.NewReader("x\nx\n"), false); err != nil && !errors.Is(err, ErrProgressExpired) {
 		t.Fatal(err)
 	}
-	if actual := len(node.GetRecords()); actual != len(keys) {
-		t.Errorf("record count = %d, expected %d", actual, len(keys))
-	}
+	return len(node.GetRecords()) - len(keys)
 }
