@@ -17,9 +17,12 @@ It chooses no log from before the tenant's last epoch, and none from after a rec
 
 **Tests.** `TestTenantContinuesInTheIntactTargetOfALostMove` fails in 9 of its 12 cases without the fix. `TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport` covers later recoveries.
 
-**Still open.** The target is dropped as before if either group of the lost move is recovered too, unless one node rebuilds both. The loss is reported. Neither fix was attempted:
+**Still open.** The target is dropped as before if either group of the lost move is recovered too, unless one node rebuilds both. The loss is reported.
 
 - A recovered source that has missed the seal looks like a log that never moved, so every tenant of its group would have to wait for every other group.
   `TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget` is expected to fail: it keeps 3 of 5 records.
+  An attempt made the recovered log's epoch provisional while two nodes were down, and searched before it served. It kept 5 of 5, and the simulator's other recovery tests passed.
+  But after the loss of two zones of six nodes, a read of a recovered tenant failed until the second survivor's recovery. It was not kept: it puts the search into each such recovery,
+  and it removes an epoch that the archive may already have recorded, which was not tested.
 - A recovered target can be incomplete or have uncommitted records, and its recovery repairs only the logs that the metadata lists.
-  `TestRecoveredTargetOfALostMoveKeepsItsAppends` is expected to fail: it keeps 0 of 5 records.
+  `TestRecoveredTargetOfALostMoveKeepsItsAppends` is expected to fail: it keeps 0 of 5 records. No fix was attempted.
