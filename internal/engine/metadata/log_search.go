@@ -54,17 +54,21 @@ func resetLogSearch(updated *metadatapb.Tenant) {
 
 // excludeFromLogSearches resets every LogSearch, because lostGroups can have lost a log that they have reported.
 func (s *State) excludeFromLogSearches(lostGroups []*metadatapb.RecoverGroups_LostGroup) {
+	var lostIDs []uint32
+	for _, lost := range lostGroups {
+		lostIDs = append(lostIDs, lost.Id)
+	}
 	for _, group := range s.groups {
+		isLost := slices.Contains(lostIDs, group.Id)
 		for _, tenant := range s.listGroupTenants(group.Id) {
 			if tenant.LogSearch == nil {
 				continue
 			}
 			updated := proto.CloneOf(tenant)
 			resetLogSearch(updated)
-			for _, lost := range lostGroups {
-				if search := updated.LogSearch; !slices.Contains(search.ExcludedGroupIds, lost.Id) {
-					search.ExcludedGroupIds = append(search.ExcludedGroupIds, lost.Id)
-				}
+			// Without a move, a tenant stays in a lost group until finishRecovery ends its search.
+			if search := updated.LogSearch; !isLost || tenant.TargetLogId != 0 {
+				search.ExcludedGroupIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(search.ExcludedGroupIds, lostIDs))))
 			}
 			s.replaceTenant(tenant, updated)
 		}

@@ -116,6 +116,8 @@ type Node struct {
 	archiver *archiver.Service
 	erasure  erasureWatch
 
+	adoptionWaiters []adoptionWaiter
+
 	largeLog largeLogThreshold
 }
 

@@ -34,7 +34,11 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
 		}
 	}
-	isRebuilt := (&recovery.Plan{Command: request}).RebuildsGroup
+	rebuiltGroupIDs := map[uint32]bool{}
+	for _, lost := range request.Groups {
+		rebuiltGroupIDs[lost.Id] = true
+	}
+	isRebuilt := func(groupID uint32) bool { return rebuiltGroupIDs[groupID] }
 	for _, lost := range request.Groups {
 		if g := n.groupsByID[lost.Id]; g != nil {
 			lost.CommittedEnds = recovery.ListCommittedEnds(n.store.Logs, append(g.state.ListLogIDs(), g.copies.ListCopiedLogs()...))
@@ -208,8 +212,23 @@ func (g *group) hasSnapshotData() bool {
 	})
 }
 
+// adoptionWaiter is a call of adoptLogs.
+type adoptionWaiter struct {
+	groupID uint32
+	done    func()
+}
+
 // adoptLogs calls done once the metadata names the best log that this node has of each tenant with a log in groupID.
 func (n *Node) adoptLogs(groupID uint32, done func()) {
+	if n.adoptionWaiters = append(n.adoptionWaiters, adoptionWaiter{groupID, done}); len(n.adoptionWaiters) == 1 {
+		n.loop.Post(n.checkAdoptions)
+	}
+}
+
+// checkAdoptions serves all adoptionWaiters at once, because ListAdoptions visits the logs of every rebuilt group.
+func (n *Node) checkAdoptions() {
+	waiters := n.adoptionWaiters
+	n.adoptionWaiters = nil
 	survivor := recovery.Survivor{Metadata: n.metadata, States: map[uint32]*groupstate.State{}, Logs: n.store.Logs}
 	for _, g := range n.groups {
 		if record := n.metadata.GetGroup(g.id); isRecoveredHere(n.metadata.GetNode(n.id), record) {
@@ -223,18 +242,35 @@ func (n *Node) adoptLogs(groupID uint32, done func()) {
 			}
 		}
 	}
-	retry := func() { n.loop.After(recoveryRetryDelay, func() { n.adoptLogs(groupID, done) }) }
-	if survivor.AwaitsCopy(groupID) || survivor.AwaitsSalvage(groupID) {
-		retry()
+	var remaining, ready []adoptionWaiter
+	blockedGroupIDs := survivor.ListGroupsAwaitingSalvage()
+	for _, waiter := range waiters {
+		if survivor.AwaitsCopy(waiter.groupID) || slices.Contains(blockedGroupIDs, waiter.groupID) {
+			remaining = append(remaining, waiter)
+		} else {
+			ready = append(ready, waiter)
+		}
+	}
+	if n.retryAdoptions(remaining); len(ready) == 0 {
 		return
 	}
 	request := &metadatapb.AdoptLogs{Adoptions: survivor.ListAdoptions()}
 	if len(request.Adoptions) == 0 {
-		done()
+		for _, waiter := range ready {
+			waiter.done()
+		}
 		return
 	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_AdoptLogs{AdoptLogs: request}}
-	n.ProposeMetadata(command, func(*fairlogv1.Failure) { retry() })
+	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.retryAdoptions(ready) })
+}
+
+func (n *Node) retryAdoptions(waiters []adoptionWaiter) {
+	n.loop.After(recoveryRetryDelay, func() {
+		for _, waiter := range waiters {
+			n.adoptLogs(waiter.groupID, waiter.done)
+		}
+	})
 }
 
 // awaitAdoptions calls done once the group's tenants are final. The metadata group cannot wait for its own command.

@@ -30,12 +30,15 @@ func (s *Survivor) AwaitsCopy(groupID uint32) bool {
 	})
 }
 
-// AwaitsSalvage reports whether a group has a log that is better than its tenant's current one, unless a running
+// ListGroupsAwaitingSalvage returns the groups with a log that is better than its tenant's current one, unless a running
 // Salvage extends that.
-func (s *Survivor) AwaitsSalvage(groupID uint32) bool {
-	return slices.ContainsFunc(s.listBetterLogs(), func(adoption *metadatapb.AdoptLogs_Adoption) bool {
-		return adoption.GroupId == groupID && s.isCurrentLogInSalvage(adoption)
-	})
+func (s *Survivor) ListGroupsAwaitingSalvage() (groupIDs []uint32) {
+	for _, adoption := range s.listBetterLogs() {
+		if s.isCurrentLogInSalvage(adoption) {
+			groupIDs = append(groupIDs, adoption.GroupId)
+		}
+	}
+	return groupIDs
 }
 
 // ListAdoptions returns the tenants of which a move has left a better log on the survivor than the current one.
