@@ -281,5 +281,5 @@ func (l *logSalvage) mergeTimes(archived *groupstate.Log) {
 	}
 	l.lacksKeys = l.lacksKeys && archived.EndOffset < l.localStart.Offset
 	log.FirstTime = cmp.Or(archived.FirstTime, log.FirstTime)
-	l.State.AdvanceTime(log, archived.LastTime)
+	l.raiseLastTime(archived.LastTime)
 }

@@ -173,6 +173,13 @@ func (l *logSalvage) adoptRecords() {
 	})
 }
 
+// raiseLastTime ignores a commitTime that the log's timeline covers, because AdvanceTime would reset the ages of its last span.
+func (l *logSalvage) raiseLastTime(commitTime int64) {
+	if commitTime > l.log.LastTime || l.log.Timeline.IsEmpty() {
+		l.State.AdvanceTime(&l.log, commitTime)
+	}
+}
+
 // adoptTrim treats the appends that neither the node nor the chain has as trimmed.
 func (l *logSalvage) adoptTrim() {
 	if l.localStart.Offset > l.log.GetLocalStart().Offset {
@@ -205,7 +212,7 @@ func (l *logSalvage) discardLaterKeys(cursor []byte) {
 		if err == nil && len(page) > 0 {
 			var lastTime int64
 			lastTime, err = l.Indexes.Keys.DiscardKeysFrom(l.id, page, l.log.EndOffset)
-			l.State.AdvanceTime(&l.log, lastTime)
+			l.raiseLastTime(lastTime)
 		}
 		switch {
 		case err != nil:
