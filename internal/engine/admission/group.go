@@ -63,11 +63,12 @@ type Group struct {
 	committedCount int            // Those that the leader has also applied.
 
 	// As of the last Scheduler.StartRound.
-	members       []Member
-	path          *path
-	isBlocked     bool
-	needsSlowDisk bool // Every majority has a slow disk.
-	isStalled     bool // Its oldest uncommitted entry has reached stallTime.
+	members        []Member
+	path           *path
+	isBlocked      bool
+	needsSlowDisk  bool // Every majority has a slow disk.
+	starvesCatchUp bool // A reachable member has Window.IsCatchUpStarved.
+	isStalled      bool // Its oldest uncommitted entry has reached stallTime.
 	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
 	memberLag, unusualMemberLag time.Duration
 }
@@ -198,8 +199,9 @@ func (g *Group) readSource(elapsed time.Duration) {
 
 func (g *Group) readMembers(commitLag time.Duration) {
 	s, slowMargin := g.scheduler, 0
-	g.memberLag, g.unusualMemberLag = 0, 0
+	g.memberLag, g.unusualMemberLag, g.starvesCatchUp = 0, 0, false
 	for index, member := range g.members {
+		g.starvesCatchUp = g.starvesCatchUp || member.Window.IsCatchUpStarved && member.State != Unreachable
 		if member.IsVoter && member.Window.Slow {
 			slowMargin++
 		} else if member.IsVoter {
@@ -230,7 +232,9 @@ func (g *Group) countLaggingBytes(position int) int {
 }
 
 // isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
-func (g *Group) isGivingWay() bool { return g.needsSlowDisk || g.path != nil && g.path.isCatchingUp }
+func (g *Group) isGivingWay() bool {
+	return g.needsSlowDisk || g.starvesCatchUp || g.path != nil && g.path.isCatchingUp
+}
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
 func (g *Group) canServe(kind queueKind) bool {
@@ -279,6 +283,8 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 		return w.sizeBytes
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes
+	case g.starvesCatchUp: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
+		return min(minWindowBytes, w.minBytes)
 	case g.path.isCatchingUp:
 		return w.minBytes
 	default:

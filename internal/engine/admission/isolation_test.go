@@ -448,3 +448,15 @@ func TestBusyPayerKeepsItsShareWhileFloodsGiveWayToASlowDevice(t *testing.T) {
 	c.runFor(5 * time.Second)
 	payer.expectLatency(t, 100*time.Millisecond)
 }
+
+func TestFloodsAndImportsOfAllLeadersGiveWayToAStarvedCatchUp(t *testing.T) {
+	runCases(t, map[string]load{"floods": largeFloodLoad, "imports": importLoad}, func(t *testing.T, background load) {
+		c, payments := startPayments(smallDisk)
+		others := c.addPopulation(background)
+		c.nodes[0].isCatchUpStarved = true
+		c.runFor(2 * time.Second)
+		c.runFor(time.Second)
+		payments.expectLatency(t, maxP99)
+		others.expectMaxGoodput(t, 0.5*smallDisk.bandwidth)
+	})
+}

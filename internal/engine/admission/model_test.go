@@ -54,9 +54,9 @@ type node struct {
 	windows     [nodeCount]*admission.Window
 	fairRates   [nodeCount]float64 // From the last status of each neighbor.
 	bulkRates   [nodeCount]float64
-	// state and isSlow are what the leaders know of the node.
-	state  admission.MemberState
-	isSlow bool
+	// state, isSlow and isCatchUpStarved are what the leaders know of the node.
+	state                    admission.MemberState
+	isSlow, isCatchUpStarved bool
 
 	inbox                  []*request
 	links                  [nodeCount][]message // To this node, by sender.
@@ -114,7 +114,7 @@ func (g *group) AppendMembers(members []admission.Member) []admission.Member {
 	for offset := range nodeCount {
 		index := (g.leader.index + offset) % nodeCount
 		replica, window := g.leader.cluster.nodes[index], g.leader.windows[index]
-		window.Slow = replica.isSlow
+		window.Slow, window.IsCatchUpStarved = replica.isSlow, replica.isCatchUpStarved
 		members = append(members, admission.Member{
 			Window: window, State: replica.state, IsVoter: true, DurableIndex: g.durableIndexes[index],
 		})

@@ -38,6 +38,8 @@ type Window struct {
 	PathDelay
 	// Slow is set while the disk's fsync service time is far above normal.
 	Slow bool
+	// IsCatchUpStarved is set while the disk is too congested for the reads of another replica's catch-up.
+	IsCatchUpStarved bool
 
 	sizeBytes int // Of the last path that has used the disk.
 	// laggingBytes is the over-share and bulk cost that a majority has flushed and this disk has not, as of the last

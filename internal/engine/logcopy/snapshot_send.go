@@ -72,6 +72,9 @@ func (g *Group) AbandonScatteredReplays() {
 		if entryCount <= maxScatteredEntryCount || isRepeat && entryCount > previousCount/2 || g.prefersReplay() {
 			continue
 		}
+		if g.Store.Logs.HasUnsortedAppendsAt(leader.GetPinnedPosition(follower, 0)) { // A snapshot would take the same reads.
+			continue
+		}
 		abandonedCounts[follower.ID] = entryCount
 		leader.RequireSnapshot(follower)
 		g.Logger.Info("a follower's entries are scattered on disk, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))

@@ -13,6 +13,9 @@ const (
 	// own size, which bounds the extra writes. Half of both suffices while space is low.
 	pinnedSegmentCount = 4
 	pinnedSizeFactor   = 4
+	// On a congested disk the copies would displace appends, so they wait until the chunks pin 1/pinnedSpaceDivisor
+	// of the free space.
+	pinnedSpaceDivisor = 8
 	// relocationInterval separates the checks. relocationRetryDelay follows a chunk that could not be read.
 	relocationInterval   = 250 * time.Millisecond
 	relocationRetryDelay = 10 * time.Second
@@ -42,7 +45,10 @@ func (s *Service) relocateStagedChunks() {
 	}
 	// The copies must not take the space that trims need. One segment is always allocated ahead.
 	hasRoom := stagedBytes <= max(store.WAL.GetSegmentBytes(), store.GetSpace().FreeBytes/2)
-	if hasRoom && endPosition-oldestPosition > maxPinnedBytes {
+	pinnedBytes := endPosition - oldestPosition
+	isPostponed := store.GetPacer().IsCongested() && store.GetSpace().Level == storage.SpaceAvailable &&
+		pinnedBytes < store.GetSpace().FreeBytes/pinnedSpaceDivisor
+	if hasRoom && pinnedBytes > maxPinnedBytes && !isPostponed {
 		s.isRelocating = true
 		oldest.relocateChunksBelow(endPosition - maxPinnedBytes/2)
 	}

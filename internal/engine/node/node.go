@@ -88,8 +88,9 @@ type Node struct {
 	startedAt time.Duration
 	tickCount int
 
-	receiveWindowBytes uint64
-	maxLogMemoryBytes  int // Of all replicas.
+	receiveWindowBytes  uint64
+	catchUpStarvedUntil time.Duration
+	maxLogMemoryBytes   int // Of all replicas.
 
 	indexes    groupstate.Indexes
 	groups     []*group // Sorted by ID.

@@ -1,18 +1,24 @@
 package node
 
 import (
+	"time"
+
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/pacer"
 )
 
 const (
 	// minCatchUpBytes is the least catch-up payload in flight to a healthy disk, which other groups may depend on.
 	minCatchUpBytes = 1 << 20
 	// maxDiskReaders is the number of groups that catch a peer up from disk at a time. A group that has
-	// finished needs no further reads, so a few at a time end sooner than all at once.
-	maxDiskReaders = 2
+	// finished needs no further reads, so a few at a time end sooner than all at once. Each has one small
+	// read in the device's queue, and the pacer always admits four.
+	maxDiskReaders = 4
+	// starvedCatchUpTime spans the pauses between the reads of a catch-up.
+	starvedCatchUpTime = time.Second
 )
 
 // getMaxUnsyncedBytes returns the WAL backlog at which the node takes no more entries, as a leader or a follower.
@@ -87,6 +93,20 @@ func (n *Node) sendEntries() {
 			p.Link.AddSentBytes(sentBytes)
 		}
 	})
+}
+
+// detectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this
+// node's congested disk.
+func (n *Node) detectStarvedCatchUp(now time.Duration) bool {
+	if budget := n.store.GetPacer(); budget.IsCongested() && budget.HasJobs(pacer.CatchUp) {
+		n.forEachFollower(func(_ *group, follower *replica.Follower, p *peers.Peer) {
+			isReading := follower.IsFedFromDisk() || follower.IsAwaitingSnapshot()
+			if isReading && follower.IsReachable() && !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull {
+				n.catchUpStarvedUntil = now + starvedCatchUpTime
+			}
+		})
+	}
+	return now < n.catchUpStarvedUntil
 }
 
 // hasFastQuorum reports whether the group commits without its slow disks.

@@ -34,6 +34,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change witness.C
 
 // applyStatus passes the condition of a node's disk to its window.
 func (n *Node) applyStatus(p *peers.Peer) {
+	p.Window.IsCatchUpStarved = p.Status.CatchUpStarved
 	p.Window.Slow = p.Status.Slow
 }
 
@@ -56,6 +57,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel = uint32(n.store.GetSpace().Level)
 	status.FairRate, status.BulkRate = n.scheduler.GetFairRate(), n.scheduler.GetBulkRate()
+	status.CatchUpStarved = n.detectStarvedCatchUp(now)
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {

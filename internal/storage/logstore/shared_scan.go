@@ -140,7 +140,7 @@ func (w *scanWindow) areSeeksCostly() bool {
 // scanAhead loads the window after used, so that the disk works while the readers are served.
 func (s *Store) scanAhead(used *scanWindow) {
 	position := used.End()
-	isOnlyOnDisk := position+uint64(used.Length) <= s.options.WAL.GetCacheStart() && s.hasUnsortedAppendsAt(position)
+	isOnlyOnDisk := position+uint64(used.Length) <= s.options.WAL.GetCacheStart() && s.HasUnsortedAppendsAt(position)
 	if !used.areSeeksCostly() || !isOnlyOnDisk {
 		return
 	}
@@ -149,7 +149,8 @@ func (s *Store) scanAhead(used *scanWindow) {
 	}
 }
 
-func (s *Store) hasUnsortedAppendsAt(position uint64) bool {
+// HasUnsortedAppendsAt reports whether the index points into the WAL segment that contains position.
+func (s *Store) HasUnsortedAppendsAt(position uint64) bool {
 	return slices.ContainsFunc(s.tables.current, func(t *table) bool {
 		return slices.ContainsFunc(t.walRanges, func(r positionRange) bool { return r.start <= position && position < r.end })
 	})

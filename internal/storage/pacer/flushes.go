@@ -39,6 +39,11 @@ func (p *Pacer) IsCongested() bool {
 	return !p.IsIdle() && p.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
 }
 
+// HasJobs reports whether a job of priority is queued or running.
+func (p *Pacer) HasJobs(priority Priority) bool {
+	return p.classes[priority].runningCount+len(p.classes[priority].queue) > 0
+}
+
 // IsContended reports whether jobs wait for a disk that has no room for more, so that fewer WAL flushes would help them.
 func (p *Pacer) IsContended() bool { return p.window.size < 1 && p.isWindowFull() }
 

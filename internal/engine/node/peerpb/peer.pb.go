@@ -242,6 +242,8 @@ type Status struct {
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	// The same for bulk work. A program of format version 2 leaves it 0, so no neighbor gives way to it.
 	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
+	// The sender's disk is too congested for the reads of a follower's catch-up, so floods and imports give way.
+	CatchUpStarved bool `protobuf:"varint,84,opt,name=catch_up_starved,json=catchUpStarved,proto3" json:"catch_up_starved,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
 	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
@@ -433,6 +435,13 @@ func (x *Status) GetBulkRate() float64 {
 		return x.BulkRate
 	}
 	return 0
+}
+
+func (x *Status) GetCatchUpStarved() bool {
+	if x != nil {
+		return x.CatchUpStarved
+	}
+	return false
 }
 
 func (x *Status) GetProbeClockNs() int64 {
@@ -1376,7 +1385,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xe2\a\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x8c\b\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1401,7 +1410,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12*\n" +
 	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
-	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12$\n" +
+	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12(\n" +
+	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +

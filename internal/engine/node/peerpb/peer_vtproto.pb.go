@@ -65,6 +65,7 @@ func (m *Status) CloneVT() *Status {
 	r.DiskDelayMicroseconds = m.DiskDelayMicroseconds
 	r.FairRate = m.FairRate
 	r.BulkRate = m.BulkRate
+	r.CatchUpStarved = m.CatchUpStarved
 	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.MaxTenantCount = m.MaxTenantCount
@@ -528,6 +529,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.CatchUpStarved {
+		i--
+		if m.CatchUpStarved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BulkRate != 0 {
 		i -= 8
@@ -1666,6 +1679,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.BulkRate != 0 {
 		n += 10
+	}
+	if m.CatchUpStarved {
+		n += 3
 	}
 	if m.DiskDelayMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskDelayMicroseconds))
@@ -2892,6 +2908,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkRate = float64(math.Float64frombits(v))
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStarved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatchUpStarved = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
@@ -5986,6 +6022,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkRate = float64(math.Float64frombits(v))
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStarved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatchUpStarved = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+func TestFollowerGetsNoSnapshotOfUnsortedRecords(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(15 * time.Second)})
+		s.startPayments(500 * time.Microsecond)
+		s.advance(3 * time.Second)
+		s.c.stopNode(false)
+		s.advance(10 * time.Second)
+		missedIndex := s.a.getReplicaReport().AppliedIndex
+		s.c.restartNode()
+		s.waitFor("the catch-up", func() bool { return s.c.getReplicaReport().AppliedIndex >= missedIndex })
+		s.assertTrue(s.counts[scatteredReplayLog] == 0, "abandoned replay count = %d, expected 0", s.counts[scatteredReplayLog])
+	})
+}
+
+// runCongestedDiskScript floods six groups, whose leaders together saturate disks of 60 MB/s.
+func runCongestedDiskScript(t *testing.T, body func(s *script)) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.diskBandwidth = 6, 60e6
+	runScriptWith(t, sizes, func(s *script) {
+		s.workload.isRunning = true
+		for groupID := range uint32(sizes.groupCount) {
+			flooder := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1, RetentionAge: durationpb.New(50 * time.Second)})
+			s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1, Weight: 100}) // It keeps the flood's share small.
+			var sendNext func()
+			sendNext = func() {
+				if s.workload.isRunning {
+					s.sendLoadWrite(&load{}, s.newWrite(flooder, 1, 2000), sendNext)
+				}
+			}
+			for range 60 {
+				sendNext()
+			}
+		}
+		s.advance(2 * time.Second)
+		body(s)
+	})
+}
+
+func TestStagedChunksAreNotCopiedOnACongestedDiskWithFreeSpace(t *testing.T) {
+	runCongestedDiskScript(t, func(s *script) {
+		s.submit(route{machine: s.waitForLeader(), timeout: time.Minute}, s.newWrite(s.tenant, 2, 60_000), attemptOptions{chunkInterval: 2 * time.Second})
+		state := s.c.process.engine.GetGroupState(scriptGroupID)
+		s.waitFor("a staged chunk", state.HasStagedChunks)
+		expected := state.ListStagedChunks()[0].Record.Position
+		s.advance(time.Second)
+		actual := state.ListStagedChunks()[0].Record.Position
+		s.assertTrue(actual == expected, "position of the staged chunk = %d, expected %d", actual, expected)
+	})
+}
+
+func TestFloodsGiveWayToACatchUpFromACongestedDisk(t *testing.T) {
+	runCongestedDiskScript(t, func(s *script) {
+		s.c.stopNode(false)
+		s.advance(3 * time.Second)
+		s.c.restartNode()
+		s.advance(500 * time.Millisecond)
+		log := s.a.process.store.WAL
+		startPosition := log.GetEndPosition()
+		s.advance(2 * time.Second)
+		actual, limit := (log.GetEndPosition()-startPosition)/2, uint64(0.3*s.settings.diskBandwidth)
+		s.assertTrue(actual < limit, "the source's WAL grew by %d bytes per second during the catch-up, expected less than %d", actual, limit)
+		s.waitFor("the catch-up", func() bool { return s.c.process.engine.GetReport().Ready })
+	})
+}
