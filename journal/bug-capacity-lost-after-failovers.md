@@ -1,6 +1,6 @@
 # Capacity did not return after failovers
 
-Found by `workloads/failover.yaml`, in a model's [measurement of other fixes](cost-of-fixes.md#capacity-after-failovers). **Fixed.**
+Found by `workloads/failover.yaml`, in a model's [measurement of other fixes](cost-of-fixes.md#capacity-after-failovers). **Fixed for that workload.**
 
 **Symptom.** 25 to 40 s after a zone's restart, tenants above their share got 70 to 88% of their earlier rate, and the payments' p99 was up to 48 ms.
 
@@ -49,6 +49,7 @@ While a catch-up is starved, simulated floods get 5 to 16 MB/s instead of 20 to 
 ## What remains
 
 - A catch-up is far slower if one node leads all groups, because the other was recently slow. That was the run of 38 s, in which floods got a quarter of their rate until its end.
+- On simulated disks of 60 MB/s beside six closed loops, three groups caught up at once and two gained slowly. The busiest lost ground for all of 20 s, which was not traced. Without the fixes three did. That part of the test is expected to fail.
 - With 40% steal time, a group had no quorum for 7.3 s after the loss of the zone. Its replica had probably not caught up from the partition before.
 
 **Tests.** `TestFollowerGetsNoSnapshotOfUnsortedRecords`, `TestFloodsGiveWayToACatchUpFromACongestedDisk`, `TestFloodsAndImportsOfAllLeadersGiveWayToAStarvedCatchUp` and `TestStagedChunksAreNotCopiedOnACongestedDiskWithFreeSpace`.

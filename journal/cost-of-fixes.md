@@ -46,4 +46,4 @@ Two series of three alternating runs of `failover.yaml`, on 32 cores. The limits
 Without steal time, 02f6e83 had 15 to 21% less capacity afterwards than a20f767. The second series was to separate its change of admission from the commits between them, but steal time makes it inconclusive.
 In it, 9ce0526 refused payments in each run, and had outages of 8.6 and 7.5 s after the loss of the zone.
 
-In the five runs with that sample, two to four nodes of the restarted zone led no group at about 100 s. They may still have been catching up, which holds floods at the least window. That was not traced.
+In the five runs with that sample, two to four nodes of the restarted zone led no group at about 100 s. They [were still catching up](bug-capacity-lost-after-failovers.md).
