@@ -64,6 +64,12 @@ func NewSet(groupID uint32, term *leader.Term, loop eventloop.Loop, state *metad
 // Count returns the number of moves in progress.
 func (s *Set) Count() int { return len(s.moves) }
 
+// AwaitsShortRound reports whether the move into targetLogID has run maxMoveRounds, and its latest was too long for a seal.
+func (s *Set) AwaitsShortRound(targetLogID uint64) bool {
+	m := s.moves[targetLogID]
+	return m != nil && m.roundCount >= maxMoveRounds && m.lastRoundTime >= longRoundTime
+}
+
 // move copies a tenant into this group, as bulk work of that tenant. The source keeps serving until
 // the last round, which seals it. From format version 3, the metadata redirects the tenant before that round, and the
 // target serves from its activation, so the tenant never waits for the metadata group. CompleteMove then frees the source.

@@ -64,6 +64,10 @@ func TestMoveSealsItsSourceOnlyAfterShortRounds(t *testing.T) {
 		if test.expectedCopyCount == 0 && source.log.Phase == groupstate.Sealed {
 			t.Errorf("copyTime=%v: the source is sealed, expected it to stay active", test.copyTime)
 		}
+		actual := moves.AwaitsShortRound(f.Metadata.GetTenantByName("a").TargetLogId)
+		if expected := test.expectedCopyCount == 0; actual != expected {
+			t.Errorf("copyTime=%v: AwaitsShortRound = %t, expected %t", test.copyTime, actual, expected)
+		}
 		if test.expectedCopyCount > 0 && (!hasMoved || source.copyCount != test.expectedCopyCount) {
 			t.Errorf("copyTime=%v: hasMoved=%t after %d copies, expected true after %d",
 				test.copyTime, hasMoved, source.copyCount, test.expectedCopyCount)

@@ -63,6 +63,11 @@ func (n *Node) listMoveProblems() (problems []*fairlogv1.Problem) {
 				"The last round of a move from group %d waits for commits in group %d and then in the metadata group. Its tenant may be unavailable.",
 				record.GroupId, record.TargetGroupId)})
 		}
+		if l := n.findLeadership(record.TargetGroupId); l != nil && l.moves.AwaitsShortRound(record.TargetLogId) {
+			problems = append(problems, &fairlogv1.Problem{Kind: "move_slow", Severity: "warning", Message: fmt.Sprintf(
+				"A move from group %d to group %d waits for a round that is short enough to interrupt its tenant. The source serves the tenant.",
+				record.GroupId, record.TargetGroupId)})
+		}
 	}
 	return problems
 }
