@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -63,6 +65,12 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 	if !loaded.authorities.AppendCertsFromPEM([]byte(loaded.files[0])) {
 		return false, fmt.Errorf("%s has no PEM certificate", CAFileName)
 	}
+	// A damaged block prevents neither a start, nor a renewal with the bundle of that start.
+	if current := s.current.Load(); current != nil && current.files[0] != loaded.files[0] {
+		if err := checkBundle(loaded.files[0]); err != nil {
+			return false, err
+		}
+	}
 	if loaded.certificate, err = tls.X509KeyPair([]byte(loaded.files[1]), []byte(loaded.files[2])); err != nil {
 		return false, err
 	}
@@ -89,6 +97,21 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 	}
 	s.current.Store(loaded)
 	return true, nil
+}
+
+// checkBundle fails if bundle has a certificate that AppendCertsFromPEM silently skips.
+func checkBundle(bundle string) error {
+	text := strings.ReplaceAll(bundle, "\x00", "") // The markers of a block in UTF-16 count too.
+	markerCount, validCount := strings.Count(text, " CERTIFICATE--"), 0
+	for block, rest := pem.Decode([]byte(bundle)); block != nil; block, rest = pem.Decode(rest) {
+		if x509.NewCertPool().AppendCertsFromPEM(pem.EncodeToMemory(block)) {
+			validCount++
+		}
+	}
+	if markerCount > 2*validCount {
+		return fmt.Errorf("%s has %d certificates, of which only %d are valid PEM blocks", CAFileName, (markerCount+1)/2, validCount)
+	}
+	return nil
 }
 
 // RemoveByteOrderMarks prepares PEM text for its decoder, which silently skips a block that follows such a mark.

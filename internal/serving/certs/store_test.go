@@ -129,3 +129,33 @@ func TestByteOrderMarkHidesNoAuthority(t *testing.T) {
 		t.Errorf("handshake error = %v, expected trust in both authorities", err)
 	}
 }
+
+func TestReloadRefusesABundleWithADamagedAuthority(t *testing.T) {
+	directory := t.TempDir()
+	store, path := createStore(t, directory, t.TempDir()), filepath.Join(directory, CAFileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	authority := string(data)
+	for added, isValid := range map[string]bool{
+		"# ----- comment\n" + strings.ReplaceAll(authority, "\n", "\r\n"): true,
+
+		"  " + authority:                          false,
+		authority[:200]:                           false,
+		authority[200:]:                           false,
+		authority[:40] + authority[44:]:           false,
+		strings.TrimSpace(authority) + authority:  false,
+		strings.ReplaceAll(authority, "", "\x00"): false,
+	} {
+		if err := os.WriteFile(path, []byte(authority+added), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := store.Reload(); (err == nil) != isValid {
+			t.Errorf("Reload() = %v after adding %.40q, expected success = %v", err, added, isValid)
+		}
+		if _, err := Open(directory); err != nil {
+			t.Errorf("Open() = %v after adding %.40q, expected success", err, added)
+		}
+	}
+}
