@@ -107,6 +107,23 @@ groups:
           summary: "The archive lacks the last {{ $value | humanizeDuration }} of groups that {{ $labels.instance }} leads"
           description: A restore would lose them, and the disks fill meanwhile. `fairlog status` has the cause.
 
+      - alert: FairlogErasureOverdue
+        expr: fairlog_oldest_unerased_log_seconds > 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not erased a log that was dropped {{ $value | humanizeDuration }} ago"
+
+      # One version has one checksum, so more checksums than versions show a difference.
+      - alert: FairlogMetadataDiverged
+        expr: |
+          count by (job) (count_values by (job) ("value", fairlog_metadata_checksum))
+            > count by (job) (count_values by (job) ("value", fairlog_metadata_version))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes have different metadata at one version, so a tenant can get two logs
+          description: Change no tenant. `fairlog status` names the nodes.
+
       # The metric has the severity label.
       - alert: FairlogNodeProblem
         expr: fairlog_node_problems{severity!="info", kind!="archive_lagging"} > 0

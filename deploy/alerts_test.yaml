@@ -64,3 +64,22 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="FairlogDiskNearlyFull", instance="small"}', value: 1}
+  - name: diverged metadata and an overdue erasure alert, and a node that only lags does not
+    interval: 1m
+    input_series:
+      - {series: 'fairlog_metadata_version{job="split", instance="a"}', values: 5x10}
+      - {series: 'fairlog_metadata_version{job="split", instance="b"}', values: 5x10}
+      - {series: 'fairlog_metadata_checksum{job="split", instance="a"}', values: 1x10}
+      - {series: 'fairlog_metadata_checksum{job="split", instance="b"}', values: 2x10}
+      - {series: 'fairlog_metadata_version{job="lag", instance="a"}', values: 5x10}
+      - {series: 'fairlog_metadata_version{job="lag", instance="b"}', values: 4x10}
+      - {series: 'fairlog_metadata_checksum{job="lag", instance="a"}', values: 1x10}
+      - {series: 'fairlog_metadata_checksum{job="lag", instance="b"}', values: 2x10}
+      - {series: 'fairlog_oldest_unerased_log_seconds{job="lag"}', values: 80000x10}
+      - {series: 'fairlog_oldest_unerased_log_seconds{job="overdue"}', values: 90000x10}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="FairlogMetadataDiverged", job="split"}', value: 1}
+          - {labels: '{alertname="FairlogErasureOverdue", job="overdue"}', value: 1}

@@ -102,7 +102,8 @@ func (m metricWriter) addGate(g *gate.Gate) {
 }
 
 func (m metricWriter) addNode(report *fairlogv1.NodeReport) {
-	m.addGauge("metadata_version", "Index of the last applied metadata command.", float64(report.MetadataVersion))
+	m.addGauge("metadata_version", "Index of the last applied metadata command.", float64(report.MetadataChecksum.GetVersion()))
+	m.addGauge("metadata_checksum", "Low 32 bits of the checksum of the metadata at that version.", float64(uint32(report.MetadataChecksum.GetValue())))
 	m.addGauge("clock_skew_seconds", "This node's wall clock minus the cluster's time.", report.ClockSkewSeconds)
 	m.addGauge("queued_bytes", "Cost of the requests that wait for admission.", float64(report.QueuedBytes))
 	m.addCounter("appends_total", "Appends stored by this node's leaders.", float64(report.StoredAppendCount))
