@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -27,6 +28,9 @@ func (s clusterService) GetUsageHistory(
 	tenantID := c.TenantID
 	if request.Tenant != "" {
 		tenant, failure := s.authorizeTenant(ctx, auth.AllScopes, request.Tenant, 0)
+		if failure == nil && c.TenantID == 0 { // A tenant's token names the ID itself.
+			tenant, failure = s.confirmTenantName(ctx, request.Tenant)
+		}
 		if failure != nil {
 			return nil, newStatusError(failure)
 		}
@@ -61,6 +65,38 @@ func (s clusterService) GetUsageHistory(
 		row.Tenant = s.metadata.GetTenant(row.TenantId).GetName()
 	}
 	return response, nil
+}
+
+// confirmTenantName returns the tenant that has name now. Without a metadata quorum, it fails only if another node
+// knows a later tenant of that name.
+func (s *Server) confirmTenantName(ctx context.Context, name string) (*metadatapb.Tenant, *fairlogv1.Failure) {
+	ctx, cancelHalf := withHalfOfDeadline(ctx)
+	defer cancelHalf()
+	isCurrent := s.syncMetadata(ctx) == nil
+	nextID := s.metadata.GetNextID()
+	tenant, failure := s.lookUpTenant(getCaller(ctx), name, 0)
+	if failure != nil || isCurrent {
+		return tenant, failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var isReused atomic.Bool
+	for _, node := range s.listRegisteredNodes() {
+		calls.Go(func() {
+			if connection, failure := s.peers.connectNode(ctx, node.Id); failure == nil {
+				request := &fairlogv1.GetRoutesRequest{Tenants: []string{name}, LocalOnly: true}
+				response, err := fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, request)
+				if err == nil && len(response.Routes) > 0 && response.Routes[0].TenantId >= nextID {
+					isReused.Store(true)
+				}
+			}
+		})
+	}
+	if calls.Wait(); isReused.Load() {
+		return nil, newUnavailable("node %d could not update its metadata, and tenant %q was created again", s.options.NodeID, name)
+	}
+	return tenant, s.checkCallToken(ctx)
 }
 
 // usageQueryTable limits the work that a tenant's own tokens cause on all nodes. It is safe for concurrent use.

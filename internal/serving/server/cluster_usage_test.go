@@ -70,3 +70,14 @@ func TestDrainedNodeCopiesItsUsageToAnotherZone(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleNodeReturnsNoUsageOfADeletedNamesake(t *testing.T) {
+	f := startFixture(t)
+	f.freezeMetadata(f.follower)
+	f.recordUsage("alpha")
+	must(f.leader.cluster.DeleteTenant(f.admin, &fairlogv1.DeleteTenantRequest{Name: "alpha"}))
+	f.createTenant(f.leader, "alpha")
+	must(f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{Tenant: "beta"}))
+	_, err := f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{Tenant: "alpha"})
+	f.expectRefusal("GetUsageHistory", err, fairlogv1.Reason_UNAVAILABLE)
+}
