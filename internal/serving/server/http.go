@@ -94,7 +94,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		Handler:        mux,
 		ReadTimeout:    handshakeTimeout, // For the headers, and for a body without a valid token.
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
+		MaxHeaderBytes: maxHeaderBytes - 4096, // net/http adds the size of its buffer.
 		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 }

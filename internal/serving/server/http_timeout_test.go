@@ -3,10 +3,14 @@ package server
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 func TestOnlyABodyWithAValidTokenOutlastsTheHandshakeTimeout(t *testing.T) {
@@ -35,4 +39,34 @@ func TestOnlyABodyWithAValidTokenOutlastsTheHandshakeTimeout(t *testing.T) {
 	expectStatus(anonymous, http.StatusOK)
 	must(fmt.Fprint(valid, body))
 	expectStatus(valid, http.StatusOK)
+}
+
+func TestHTTPHeadersAreLimitedToMaxHeaderBytes(t *testing.T) {
+	const prefix, suffix = "GET /healthz HTTP/1.0\r\nX: ", "\r\n\r\n"
+	f := startFixture(t)
+	for sizeBytes, expected := range map[int]string{maxHeaderBytes: " 200 ", maxHeaderBytes + 1: " 431 "} {
+		socket := must((&net.Dialer{}).DialContext(t.Context(), "tcp", f.leader.httpAddress))
+		t.Cleanup(func() { _ = socket.Close() })
+		must(fmt.Fprint(socket, prefix+strings.Repeat("a", sizeBytes-len(prefix+suffix))+suffix))
+		if line := must(bufio.NewReader(socket).ReadString('\n')); !strings.Contains(line, expected) {
+			t.Errorf("status line = %q for %d bytes, expected %q", line, sizeBytes, expected)
+		}
+	}
+}
+
+func TestUnfinishedGRPCHeadersEndAtTheHandshakeTimeout(t *testing.T) {
+	f := startFixture(t)
+	for _, frame := range []string{"\x00\x00\x01\x01\x00\x00\x00\x00\x01\x83", "\x00\x00\x02\x01\x04\x00\x00\x00\x01\x83"} {
+		socket := must((&net.Dialer{}).DialContext(t.Context(), "tcp", f.leader.grpcAddress))
+		t.Cleanup(func() { _ = socket.Close() })
+		must(fmt.Fprint(socket, http2.ClientPreface))
+		must(0, http2.NewFramer(socket, nil).WriteSettings())
+		must(fmt.Fprint(socket, frame))
+		readErrors := make(chan error, 1)
+		go func() { readErrors <- getError(io.Copy(io.Discard, socket)) }()
+		f.waitUntil("the connection is closed", func() bool {
+			f.leader.sweepConnections(time.Now().Add(handshakeTimeout))
+			return len(readErrors) > 0
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -37,6 +38,9 @@ type streamTable struct {
 	reader         *bufio.Reader
 	remainingBytes int    // Of the current frame.
 	lastHeadersID  uint32 // The stream of the last HEADERS frame.
+	endsHeaders    bool   // The current frame is the last of a call's headers.
+
+	headersStartTime atomic.Pointer[time.Time] // Set while headers are unfinished that precede a valid token.
 
 	written frameScanner
 
@@ -77,7 +81,9 @@ func (t *streamTable) Read(buffer []byte) (int, error) {
 		}
 	}
 	byteCount, err := t.reader.Read(buffer[:min(len(buffer), t.remainingBytes)])
-	t.remainingBytes -= byteCount
+	if t.remainingBytes -= byteCount; t.remainingBytes == 0 && t.endsHeaders {
+		t.headersStartTime.Store(nil)
+	}
 	return byteCount, err
 }
 
@@ -89,9 +95,13 @@ func (t *streamTable) startFrame() error {
 	header := frameHeader(peeked)
 	dataBytes := header.getLength()
 	t.remainingBytes = frameHeaderBytes + dataBytes
+	t.endsHeaders = header.hasFlag(http2.FlagHeadersEndHeaders) // Only CONTINUATION, which has the same flag, can follow unfinished headers.
 	switch header.getType() {
 	case http2.FrameHeaders:
 		t.lastHeadersID = header.getStreamID()
+		if t.source.payer.Load() == nil { // A payer's debt can stop the reads for longer than handshakeTimeout.
+			t.headersStartTime.Store(new(time.Now()))
+		}
 	case http2.FrameRSTStream:
 		t.closeStream(header.getStreamID())
 	case http2.FrameData:
@@ -187,6 +197,11 @@ func (t *streamTable) closeStream(streamID uint32) {
 	if s != nil {
 		s.changeState(func() { s.isClosed = true })
 	}
+}
+
+func (t *streamTable) hasExpiredHeaders(now time.Time) bool {
+	startTime := t.headersStartTime.Load()
+	return startTime != nil && now.Sub(*startTime) >= handshakeTimeout
 }
 
 // hasStalledStream reports whether the client has not accepted the end of a call whose handler returned before endTime.

@@ -40,7 +40,7 @@ func (s *Server) sweepConnections(now time.Time) {
 			s.sweepCall(c, now)
 		}
 		swept.releaseEndedTokens(isValid)
-		if streams := swept.streams.Load(); streams != nil && streams.hasStalledStream(now.Add(-sendTimeout)) {
+		if streams := swept.streams.Load(); streams != nil && (streams.hasStalledStream(now.Add(-sendTimeout)) || streams.hasExpiredHeaders(now)) {
 			_ = swept.Close()
 		}
 	}
