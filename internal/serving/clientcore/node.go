@@ -175,13 +175,17 @@ func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 	}, c.config.DialOptions)
 }
 
+// maxSentTokenBytes exceeds every valid token and fits a node's limit of headers, so that the node can refuse a longer one by name.
+const maxSentTokenBytes = 4096
+
 // getCurrentToken omits the byte order mark and the line end of a token that was read from a file.
 func (c *Config) getCurrentToken() string {
 	token := c.Token
 	if c.GetToken != nil {
 		token = c.GetToken()
 	}
-	return strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	return token[:min(len(token), maxSentTokenBytes)]
 }
 
 // isTokenReplaced reports whether failure refuses streamToken, and a new stream would have another token.
