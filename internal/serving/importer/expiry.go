@@ -50,7 +50,10 @@ func (m *Importer) formatMarkerKey() string { return m.formatKeyPrefix() + "mark
 // result of a duplicate, or an error such as a conflict or a fence, which LookupKey does not report. If a
 // recovery has discarded the import's last append, that is the error, whatever the state of key.
 func (m *Importer) probeKey(ctx context.Context, key string, records [][]byte) (client.AppendResult, error) {
-	probe := m.newAppend(key, records)
+	return m.sendProbe(ctx, m.newAppend(key, records))
+}
+
+func (m *Importer) sendProbe(ctx context.Context, probe client.AppendRequest) (client.AppendResult, error) {
 	probe.ExpectedOffset, probe.LogEpoch = new(uint64(math.MaxUint64)), probe.After.LogEpoch
 	result, err := m.client.Append(ctx, probe)
 	// Any recovery also discards the expected offset. EndOffset is then the end of the last append's epoch.
@@ -137,9 +140,14 @@ func isBulk(records [][]byte) bool {
 }
 
 // hasUnexpiredState reports whether the tenant holds a marker of the import, or a key of its oldest retained records.
+// It ignores the marker that verifyOwnMarker has verified.
 func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
 	for _, marker := range []string{m.formatMarkerKey(), m.formatKeyPrefix() + nodeapi.AppendMarkerSuffix} {
-		switch _, err := m.probeKey(ctx, marker, [][]byte{nil}); {
+		probe := m.newAppend(marker, [][]byte{nil})
+		if marker == m.formatMarkerKey() {
+			probe.FenceToken = m.getLastAppend().verifiedToken
+		}
+		switch _, err := m.sendProbe(ctx, probe); {
 		case errors.Is(err, client.ErrKeyFenced):
 			return true, nil
 		case !errors.Is(err, errNoKeyState):
@@ -219,6 +227,8 @@ func (m *Importer) renewMarkerAfterAppends(ctx context.Context) {
 		case <-time.After(pendingMarkerInterval):
 			if m.pendingCount.Load() > 0 {
 				m.tryRenewMarker(ctx)
+			} else {
+				m.verifyOwnMarker(ctx)
 			}
 			continue
 		case <-ctx.Done():
@@ -237,6 +247,30 @@ func (m *Importer) renewMarker(ctx context.Context) error {
 	if m.GetProgress().GetRecordCount() == 0 {
 		return nil
 	}
-	_, err := m.client.ResolveKey(ctx, m.newKeyRequest(m.formatMarkerKey()))
+	marker, err := m.client.ResolveKey(ctx, m.newKeyRequest(m.formatMarkerKey()))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.markerToken = max(m.markerToken, marker.FenceToken)
 	return err
+}
+
+// verifyOwnMarker sets verifiedToken to markerToken if no other process has appended before that fence.
+// The fence is newer than the last append, so it can outlast that key without being evidence of a takeover.
+func (m *Importer) verifyOwnMarker(ctx context.Context) {
+	m.mutex.Lock()
+	last, token := m.last, m.markerToken
+	m.mutex.Unlock()
+	if token == last.verifiedToken {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, finalMarkerTimeout)
+	defer cancel()
+	if key, err := m.client.LookupKey(ctx, m.newKeyRequest(last.takeoverKey)); err != nil || key.State != client.KeyNotFound || m.checkLastKey(ctx) != nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.last.key == last.key {
+		m.last.verifiedToken = token
+	}
 }

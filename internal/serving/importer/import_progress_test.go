@@ -245,3 +245,42 @@ func TestMarkerPrecedesTheAppendAfterAPauseAndIsRenewedWhileItIsPending(t *testi
 	node.ExpireKey(markerKey, time.Time{})
 	waitForMarker(t, node)
 }
+
+// A trim up to the import's last record expires its keys, but not the marker that follows them.
+func TestIdleImportWhoseOwnMarkerOutlastsItsKeys(t *testing.T) {
+	for hasLaterRun, expected := range map[bool]error{false: nil, true: ErrSuperseded} {
+		t.Run(fmt.Sprint("hasLaterRun=", hasLaterRun), func(t *testing.T) {
+			node := mocknode.Start(t, mocknode.Options{})
+			connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = connection.Close() }()
+			job := New(connection, Options{Tenant: mocknode.TenantName, ID: "test"})
+			result, err := connection.Append(t.Context(), job.newAppend(job.formatNextKey(), [][]byte{[]byte("a")}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if hasLaterRun { // The process is paused between its append and the renewal.
+				requireImportError(t, node, "a\nb\n", nil)
+			}
+			job.recordProgress(result, false, 0)
+			if err := job.renewMarker(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if hasLaterRun {
+				job.verifyOwnMarker(t.Context())
+			} else {
+				go job.renewMarkerAfterAppends(t.Context())
+				for deadline := time.Now().Add(20 * time.Second); job.getLastAppend().verifiedToken == 0 && time.Now().Before(deadline); {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			node.ExpireKey("import/test/0/0", time.Now())
+			node.ExpireKey("import/test/1/1", time.Now())
+			if err := job.checkOwnership(t.Context(), result.Key, [][]byte{[]byte("b")}); !errors.Is(err, expected) {
+				t.Errorf("checkOwnership = %v, expected %v", err, expected)
+			}
+		})
+	}
+}

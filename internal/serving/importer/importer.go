@@ -88,16 +88,19 @@ type Importer struct {
 	appendSignal chan struct{} // Has an element while a new append is not followed by a renewal of the marker.
 	pendingCount atomic.Int32  // The appends that may be new and have no result yet.
 
-	mutex    sync.Mutex
-	progress Progress     // Protected by mutex.
-	last     storedAppend // Protected by mutex.
+	mutex       sync.Mutex
+	progress    Progress     // Protected by mutex.
+	last        storedAppend // Protected by mutex.
+	markerToken uint64       // The newest fence token that renewMarker has received. Protected by mutex.
 }
 
 // storedAppend is the last append that the import has stored or verified. The zero value means that there is none.
 type storedAppend struct {
-	key          string
-	nextPosition client.Position
-	resultTime   time.Time
+	key           string
+	nextPosition  client.Position
+	resultTime    time.Time
+	takeoverKey   string // The first key of a process that resumes the import after this append.
+	verifiedToken uint64 // Set by verifyOwnMarker.
 }
 
 func (m *Importer) getLastAppend() storedAppend {
@@ -160,8 +163,10 @@ func (m *Importer) finishImport(ctx context.Context) error {
 func (m *Importer) formatKeyPrefix() string { return "import/" + m.options.ID + "/" }
 
 // formatKey returns the key that the next append has in a run.
-func (m *Importer) formatKey(runNumber int) string {
-	return fmt.Sprintf("%s%d/%d", m.formatKeyPrefix(), runNumber, m.recordIndex)
+func (m *Importer) formatKey(runNumber int) string { return m.formatKeyAt(runNumber, m.recordIndex) }
+
+func (m *Importer) formatKeyAt(runNumber int, recordIndex uint64) string {
+	return fmt.Sprintf("%s%d/%d", m.formatKeyPrefix(), runNumber, recordIndex)
 }
 
 func (m *Importer) formatNextKey() string { return m.formatKey(m.runNumber) }
@@ -216,6 +221,7 @@ func (m *Importer) recordProgress(result client.AppendResult, skipped bool, inpu
 		default:
 		}
 	}
+	m.last.takeoverKey = m.formatKeyAt(m.runNumber+1, m.progress.GetRecordCount())
 }
 
 // advancePast makes the append after result, which is stored, the next one.

@@ -42,7 +42,7 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 		return &fairlogv1.AppendResult{FirstOffset: entry.firstOffset, RecordCount: entry.recordCount, Duplicate: true, LogEpoch: logEpoch}
 	case entry.recordCount > 0:
 		return refuse(fairlogv1.Reason_KEY_CONFLICT)
-	case entry.fenceToken != request.FenceToken:
+	case entry.fenceToken != 0 && entry.fenceToken != request.FenceToken:
 		return refuse(fairlogv1.Reason_KEY_FENCED)
 	case request.AfterKey != "" && n.keys[request.AfterKey].recordCount == 0:
 		return refuse(fairlogv1.Reason_PREDECESSOR_MISSING)
