@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -316,4 +318,28 @@ func TestTokenFromAFileIsTrimmedOrRefused(t *testing.T) {
 	}
 	_, err := cluster.newClient(client.Config{Token: "\xff\xfet\x00", Retry: oneAttempt}).Append(newContext(t), newRequest("a", "key"))
 	requireFailure(t, err, client.ErrNotStored, fairlogv1.Reason_UNAUTHENTICATED)
+}
+
+func TestTimeoutDuringARetryNamesTheEarlierRefusal(t *testing.T) {
+	cluster := startCluster(t)
+	ctx, cancel := context.WithCancel(newContext(t))
+	defer cancel()
+	var hasRefused atomic.Bool
+	cluster.update(func() {
+		cluster.unaryHook = func(callContext context.Context, _ uint32, request any) error {
+			if _, isList := request.(*fairlogv1.ListTenantsRequest); !isList {
+				return nil
+			}
+			if !hasRefused.Swap(true) {
+				return newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the token is suspended"))
+			}
+			cancel()
+			<-callContext.Done()
+			return callContext.Err()
+		}
+	})
+	_, err := cluster.newClient(client.Config{}).Cluster().ListTenants(ctx, &fairlogv1.ListTenantsRequest{})
+	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "the token is suspended") {
+		t.Errorf("error = %v, expected the cancellation and the refusal", err)
+	}
 }

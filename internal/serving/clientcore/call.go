@@ -107,6 +107,7 @@ type call struct {
 	tokenRedirectCount int
 	isUnknown          bool // Some attempt may have had an effect.
 	lastFailure        *fairlogv1.Failure
+	lastRefusal        *fairlogv1.Failure // The last failure that has started a hold.
 
 	writerLink
 }

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -215,6 +216,12 @@ func (c *Client) finishCall(call *call, failure *fairlogv1.Failure, cause error)
 		if call.isUnknown && failure.Outcome == fairlogv1.Outcome_NOT_STORED && failure.Reason != fairlogv1.Reason_KEY_CONFLICT {
 			failure = withOutcome(failure, fairlogv1.Outcome_UNKNOWN)
 			failure.Message += " (an earlier attempt may have been stored)"
+		}
+		// A deadline can end a retry before the node has repeated its refusal.
+		isUnanswered := failure.Reason == fairlogv1.Reason_TIMEOUT || failure.Reason == fairlogv1.Reason_UNAVAILABLE && failure != LeaderUnknown
+		if refusal := call.lastRefusal; isUnanswered && !strings.Contains(failure.Message, refusal.GetMessage()) {
+			failure = failure.CloneVT()
+			failure.Message += "; earlier answer: " + refusal.Message
 		}
 		call.err = newError(failure, cause)
 		if plain, ok := call.err.(*Error); ok { //nolint:errorlint // Typed errors are refusals.

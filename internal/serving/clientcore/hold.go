@@ -42,6 +42,7 @@ func (c *Client) startHold(call *call, failure *fairlogv1.Failure) {
 	if call.policy.IgnoreRetryAfter && failure.Reason == fairlogv1.Reason_THROTTLED {
 		return
 	}
+	call.lastRefusal = failure
 	delay := min(failure.RetryAfter.AsDuration(), maxHoldDuration)
 	if delay <= 0 {
 		delay = defaultRetryDelay
