@@ -234,3 +234,16 @@ A model that had written none of the changes read them, in total and commit by c
 | `recoverOnCWithoutLoss` | As strict: the model discards no append. Its new test fails without the version check of `LIST_SOURCES` |
 | `TestIdleTailDoesNotContinueInARecreatedTenant` | It fails if the confirmed ID is not stored or not used, or if a lookup is not retried |
 | `TestTailConfirmsTenantIDsConcurrently` | It fails with one lookup at a time |
+
+## Fifth review: append markers, distinct commit times and Tails without a leader
+
+A model that had written none of the changes read them and ran the mutations below. The verdicts are model-labelled.
+
+| Changed | Verdict |
+|---|---|
+| `TestFirstAttemptsOfManyTailsLeaveAForwardedReadToAnother` | Wrong, by reading: it sampled the pool once while reads were starting, and allowed either result |
+| Its replacement, `TestPositionsWithoutALeaderHoldNoWorkerAndNoForwardedRead` | Stricter, although it waits for an empty pool instead of one free read at once. It fails without `WithoutLeaderSearch`, with a copy of `LeaderUnknown`, with a retry that does not wait, and without the wakeup. Only `TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader`, of the two, covers a search that times out |
+| `TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey` at format version 2 | Not wrong, but format version 3 cannot create its precondition, which it still asserts. As strict: the trim and the expiry run at version 3, and it fails if the horizon passes the shared time |
+| `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`, likewise | As strict, and still an expected failure. Its counterpart for version 3 fails without the 1 ns step, and with a horizon that is 1 ns too high |
+| `TestTrimmedAppendWithAnUnexpiredKeyStaysInThePacksFromBeforeARecovery`, likewise | As strict: it fails if the horizon passes the shared time, or if a redaction includes the horizon's own time. It has no counterpart with appends of version 3 |
+| `TestKilledImportIsFoundLongAfterItsLastMarker` | As strict: the old case remains as an expected failure. The new one depends on the mock's marker, so it was repeated on three nodes with advanced clocks. The marker outlasted the earlier keys and then expired, also after a move, a restore and a recovery |
