@@ -159,6 +159,8 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 func (s *Service) recordOwnLocation() {
 	if location := s.config.Metadata.GetArchiveLocation(); location.GetUrlHash() == xxhash.Sum64String(s.config.URL) {
 		s.announcedLocation = location
+	} else if location.GetNextId() <= s.announcedLocation.GetNextId() { // A recovery of the metadata has lost the announcement.
+		s.announcedLocation = nil
 	}
 }
 
