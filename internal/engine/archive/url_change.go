@@ -89,6 +89,21 @@ func parseLaterChange(name string, known *metadatapb.ArchiveLocation) (nonce uin
 	return nonce, err == nil && nextID >= known.GetNextId() && nonce != known.GetNonce()
 }
 
+// FindLaterNextID returns the highest NextId of the recorded changes that do not precede known, except for its own, or 0.
+func (a *Archive) FindLaterNextID(known *metadatapb.ArchiveLocation) (nextID uint64, err error) {
+	names, err := a.listDirectory(urlChangesDirectory)
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range slices.Backward(names) {
+		if nonce, isLater := parseLaterChange(name, known); isLater {
+			_, err = fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce)
+			break
+		}
+	}
+	return nextID, err
+}
+
 // checkLaterLocations returns the nonces of the recorded changes that do not precede known, except for its own.
 // It returns ErrLocationMissing if the bucket lacks known or one of their locations.
 func (a *Archive) checkLaterLocations(known *metadatapb.ArchiveLocation) (laterNonces []uint64, err error) {

@@ -184,7 +184,10 @@ func (s *Service) announceLocation(a *archive.Archive) {
 	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: xxhash.Sum64(nonceInput) | 1}
 	replaced := s.config.Metadata.GetArchiveLocation()
 	isUpgrade := s.verifiedNonce == 0 && replaced != nil
-	s.runJob(func() error {
+	s.runJob(func() (err error) {
+		if request.Location.NextId, err = a.FindLaterNextID(replaced); err != nil {
+			return err
+		}
 		if err := a.PutAnnouncement(replaced, request.Location.Nonce); err != nil {
 			return err
 		}

@@ -116,7 +116,10 @@ func (s *State) startArchive(request *metadatapb.StartArchive) {
 	if request.Location != nil && isSuccessor && s.HasFormatVersion(FormatVersion3) {
 		location := &metadatapb.ArchiveLocation{UrlHash: request.Location.UrlHash, Nonce: request.Location.Nonce}
 		if s.archiveLocation != nil {
-			// NextId also orders the locations.
+			// NextId also orders the locations, so it must exceed that of one which a recovery has lost.
+			if lostNextID := request.Location.NextId; lostNextID < maxRestoredNextID {
+				s.skipThroughID(lostNextID)
+			}
 			location.NextId, location.FollowsUpgrade = max(s.nextID, s.archiveLocation.NextId+1), s.archiveLocation.Nonce == 0
 		}
 		s.archiveLocation = location

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
@@ -106,5 +107,18 @@ func TestNodeDetectsAReverseCopyWithDeletionsBeforeItsProbe(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		knownissue.ExpectFailure(t, "copied-location-keeps-old-bucket-in-use", s.uploadAfterReverseCopy(true, true),
 			"the location's bucket lacks an evicted segment")
+	})
+}
+
+func TestChangeOfTheURLSupersedesALostChangeWithAHigherCounter(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		a, lost := s.openBucketView().archive, &metadatapb.ArchiveLocation{NextId: s.metadata.GetNextID() + 1<<36, Nonce: 7}
+		mustSucceed(a.PutLocation(lost.Nonce))
+		mustSucceed(a.PutURLChange(lost))
+		s.restartWithURL("copy", s.listMachines()...)
+		s.waitForArchive()
+		evidence, err := a.ReadCopyEvidence(s.metadata.GetArchiveLocation())
+		s.assertTrue(err == nil && !evidence.HasOutdatedCatalog, "HasOutdatedCatalog = %t, error = %v, expected false and nil", evidence.HasOutdatedCatalog, err)
 	})
 }
