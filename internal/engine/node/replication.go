@@ -13,6 +13,8 @@ import (
 const (
 	// minCatchUpBytes is the least catch-up payload in flight to a healthy disk, which other groups may depend on.
 	minCatchUpBytes = 1 << 20
+	// maxBatchCatchUpBytes bounds the payload that one batch of events copies for the catch-ups that no commit waits for.
+	maxBatchCatchUpBytes = 1 << 20
 	// maxDiskReaders is the number of groups that catch a peer up from disk at a time. A group that has
 	// finished needs no further reads, so a few at a time end sooner than all at once. Each has one small
 	// read in the device's queue, and the pacer always admits four.
@@ -63,12 +65,16 @@ func (n *Node) sendEntries() {
 			p.DiskReaderCount++
 		}
 	})
+	batchBudgetBytes := maxBatchCatchUpBytes
 	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
 		isCatchUp := !follower.IsLive()
 		isUrgent := isCatchUp && g.NeedsCatchUpForQuorum()
 		if isCatchUp && !p.Status.Slow && !isUrgent {
 			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
+		}
+		if isCatchUp && !isUrgent {
+			budgetBytes = min(budgetBytes, batchBudgetBytes)
 		}
 		// One slow flush must not make a follower fall behind, because the other follower may fail next.
 		isPersistentlySlow := p.Status.Slow && n.balance.leaders.IsSlow(p.ID)
@@ -88,6 +94,7 @@ func (n *Node) sendEntries() {
 		p.InFlightBytes += sentBytes
 		if isCatchUp {
 			p.CatchUpBytes += sentBytes
+			batchBudgetBytes -= sentBytes
 		}
 		if isSpare {
 			p.Link.AddSentBytes(sentBytes)

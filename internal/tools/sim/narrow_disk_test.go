@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/transport"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -78,5 +79,27 @@ func TestFloodsGiveWayToACatchUpFromACongestedDisk(t *testing.T) {
 			knownissue.AllowFailure(s.t, "capacity-lost-after-failovers", s.now >= deadline, "the catch-up has not ended after %v", stepTimeout)
 			s.assertTrue(s.now < deadline, "the catch-up has not ended after %v", stepTimeout)
 		}
+	})
+}
+
+// The event loop copies those entries, and admits no append meanwhile.
+func TestOneBatchSendsABoundedPartOfACatchUp(t *testing.T) {
+	runLoadScriptAt(t, 1e9, func(s *script) {
+		const maxBatchBytes = 3 << 19
+		s.startSteadyWrites(scriptGroupID, 0)
+		s.c.disk.isStalled = true
+		s.advance(4 * time.Second)
+		batchTime, batchBytes, peakBytes := s.now, 0, 0
+		s.getLink(s.a.id, s.c.id).dropsFrame = func(_ transport.Class, frame []byte) bool {
+			if s.now != batchTime {
+				batchTime, batchBytes = s.now, 0
+			}
+			batchBytes += len(frame)
+			peakBytes = max(peakBytes, batchBytes)
+			return false
+		}
+		s.c.disk.isStalled, s.c.disk.syncDelay = false, 30*time.Millisecond
+		s.advance(time.Second)
+		s.assertTrue(peakBytes > 0 && peakBytes <= maxBatchBytes, "one batch sent %d bytes, expected 1 to %d", peakBytes, maxBatchBytes)
 	})
 }
