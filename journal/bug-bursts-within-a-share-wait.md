@@ -26,6 +26,23 @@ In single runs, the first fix alone gave 33, and admitting every point append at
 
 **Tests.** `TestPeriodicBurstsStayFastBesideImports`, `TestBurstAfterAnIdleTimeIsWithinTheEarlierShare`, `TestLateCommitHalvesTheBulkWindowOnAFastPath` and `TestImportsWaitForALaggingReplicaBeforeANewBacklog`.
 
+## The worst tenant
+
+**It still misses the limit in about half of the runs.** A trace of 14 runs on 32 cores showed two kinds of tenant:
+
+- **A quiet one,** with 300 to 800 appends, whose p99 is set by four to eight of them. Its leader's event loop paused during a burst: as it copied megabytes for a follower that had been slow, or as it took frames while its own disk was stalled.
+- **The busiest,** which exceeds its share in a burst. The excess waits for a replica that lags or has used its credit, and is not flagged slow. That happens in the first half second of the 30 ms flushes. No fix was tried.
+
+One batch of events now copies at most 1 MiB for catch-ups that no commit waits for (`TestOneBatchSendsABoundedPartOfACatchUp`). Four alternating runs:
+
+| Build | Worst tenant, ms | Commits over 18 ms |
+|---|---|---|
+| Before | **50.9**, **46.3**, 18.6, 16.5 | 204, 39, 3, 7 |
+| That bound, and no copies of staged chunks in their first 2 s | **26.0**, **22.4**, 18.7, 17.2 | 28, 24, 10, 0 |
+
+The second change was not kept, since those copies were not among the slowest events. The bound alone then had **72.7**, 14.7 and **25.5** ms, the first with up to 11% steal time.
+Imports got 589, 1,138 and 1,463 MB/s in those runs. That is less than above, but no run without the bound is beside them, so its cost is unknown. The workload was not run without its imports again.
+
 ## Bursts that arrive in one instant
 
 The fix took the large burst beside imports from 38 to 24 ms, and three of them from 47 to 30. The figures below precede it.

@@ -33,6 +33,9 @@ The second fix was not measured alone on real processes.
 |---|---|---|---|---|---|
 | a73ad9d | 0.82, 0.88, 0.86 | 137, 143, 156 | 112, 126, 134 | No, no, no | 2/1, 0/1, 0/1 |
 | The fixes | 1.43, 1.35, 1.01 | 80, 130, 174 | 114, 176, 176 | No, yes, yes | 38/16, 24/0, 1/1 |
+| Without the trace, and with [a bound on each batch](bug-bursts-within-a-share-wait.md#the-worst-tenant) | 1.086, 1.094, 0.995 | 156, 164, 176 | 169, 179, 175 | Yes, yes, yes | At most 25, 20 and 0 |
+
+In that last series the p99 was 17.4, 16.5 and 14.0 ms, and the zone caught up in 26, 16 and 14 s.
 
 ## Cost
 
