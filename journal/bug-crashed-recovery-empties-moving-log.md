@@ -21,6 +21,8 @@ A restarted recovery also commits an empty metadata command first, and so knows 
 **Cost.** After a restart, a recovery continues only once the metadata group has a leader. A group can wait for the salvage of another, and thus for the bucket.
 
 **Tests.** `TestCrashDuringARecoveryKeepsAMovingLog`. `TestCrashesDoNotChangeTheResultOfARecovery` runs each seed with and without up to eight crashes, and compares what the recoveries keep and report.
+`TestRestartedRecoverySalvagesOnlyAfterAMetadataCommit` fails without the empty command, and with `SyncMetadata` instead of it.
+The first test fails only without both parts of the fix, so none of these isolates the guard of adoptions.
 
 Of its first 2,500 seeds, two differed only in a key horizon that follows the time of the salvage, which it now allows.
 Seed 692 fails without a crash, also before this fix: the recovery applies an unacknowledged cancellation of a move, and the model still expects the target's records.
