@@ -25,7 +25,7 @@ A restarted recovery also commits an empty metadata command first, and so knows 
 The first test fails only without both parts of the fix, so none of these isolates the guard of adoptions.
 
 Of its first 2,500 seeds, two differed only in a key horizon that follows the time of the salvage, which it now allows.
-Seed 692 fails without a crash, also before this fix: the recovery applies an unacknowledged cancellation of a move, and the model still expects the target's records.
+Seed 692 failed without a crash, through [an error of the model](replaced-tests.md#crashes-during-a-recovery).
 On real processes, the finder's load passed 6 recoveries with 193 kills.
 
 **Not covered.** A crash before any checkpoint has the recovery's command. By reading, it can lose the last seconds of a snapshot's copy, whose offsets the command lists as committed.

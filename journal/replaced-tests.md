@@ -247,3 +247,11 @@ A model that had written none of the changes read them and ran the mutations bel
 | `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`, likewise | As strict, and still an expected failure. Its counterpart for version 3 fails without the 1 ns step, and with a horizon that is 1 ns too high |
 | `TestTrimmedAppendWithAnUnexpiredKeyStaysInThePacksFromBeforeARecovery`, likewise | As strict: it fails if the horizon passes the shared time, or if a redaction includes the horizon's own time. It has no counterpart with appends of version 3 |
 | `TestKilledImportIsFoundLongAfterItsLastMarker` | As strict: the old case remains as an expected failure. The new one depends on the mock's marker, so it was repeated on three nodes with advanced clocks. The marker outlasted the earlier keys and then expired, also after a move, a restore and a recovery |
+## Crashes during a recovery
+
+A model that had written neither `TestCrashesDoNotChangeTheResultOfARecovery` nor its fix reviewed the first change, and made the second. The verdicts are model-labelled.
+
+| Changed | Verdict |
+|---|---|
+| The comparison of key horizons, after seeds 1238 and 1822 | The test was wrong: both horizons are 25 hours before the salvage, which the crashes shift by 5.6 and 3.2 s. The replacement was **looser:** all horizons before the run counted as equal, so a horizon that a restart raised by 30 minutes passed both seeds. Now only those count as equal that are the key expiry age before a time of the recovery, and that mutation fails both |
+| `findSurvivingTargetEnd`, after seed 692 | The model was wrong. The recovery applies the survivor's `cancel_move`, whose outcome was `UNKNOWN`, and that drops the target's 219 records. It keeps all 217 of the survivor, and reports offset 213. The model now ignores a target only if the salvaged metadata has canceled its move |

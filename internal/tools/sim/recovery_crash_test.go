@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
@@ -72,6 +73,9 @@ func TestRestartedRecoveryStartsTheEpochAtTheEndOfTheMoveTarget(t *testing.T) {
 	})
 }
 
+// salvageTimeHorizon replaces a key horizon that is the key expiry age before a time of the recovery.
+const salvageTimeHorizon = -1
+
 // recoveryResult is what a recovery keeps and reports of one tenant.
 type recoveryResult struct {
 	startOffset, endOffset, epochStartOffset uint64
@@ -104,12 +108,13 @@ func runRandomRecovery(t *testing.T, seed uint64, hasCrashes bool) (results map[
 	if err := s.runScenario(func() {
 		s.loseQuorumDuringMoves()
 		s.bucket.extraDelay = drawElement(random, 0, 20*time.Millisecond, 100*time.Millisecond)
+		startTime := s.getWallTime()
 		s.recoverLostGroups()
 		if hasCrashes {
 			s.repeat(100*time.Millisecond, s.confirmRecoveringDisk)
 			s.scheduleRecoveryCrashes(1+random.IntN(8), drawElement(random, 30*time.Millisecond, 300*time.Millisecond, time.Second))
 		}
-		results = s.waitForRecoveryResults()
+		results = s.waitForRecoveryResults(startTime)
 		s.advance(time.Second)
 		s.finishRun()
 	}); err != nil {
@@ -183,7 +188,7 @@ func (s *script) scheduleRecoveryCrashes(crashCount int, maxDelay time.Duration)
 }
 
 // waitForRecoveryResults returns, by tenant ID, the last state of each rebuilt log before its new epoch.
-func (s *script) waitForRecoveryResults() map[uint64]recoveryResult {
+func (s *script) waitForRecoveryResults(startTime int64) map[uint64]recoveryResult {
 	results := map[uint64]recoveryResult{}
 	for deadline := s.now + 2*progressTimeout; s.isRecovering(); s.advance(100 * time.Microsecond) {
 		if s.now >= deadline {
@@ -194,9 +199,10 @@ func (s *script) waitForRecoveryResults() map[uint64]recoveryResult {
 			survivorID := metadata.GetNodeID(s.metadata.GetGroup(record.GroupId).Recovery.GetReplicaId())
 			if survivorID != 0 && s.getMachine(survivorID).process.isServing() {
 				log := cmp.Or(s.getMachine(survivorID).findLog(record.GroupId, record.LogId), &groupstate.Log{})
-				result := recoveryResult{startOffset: log.Start.Offset, endOffset: log.EndOffset}
-				if log.KeyHorizon != 0 { // A horizon below every key of the run is derived from the time of the salvage.
-					result.keyHorizon = max(log.KeyHorizon, epochNanoseconds)
+				result := recoveryResult{startOffset: log.Start.Offset, endOffset: log.EndOffset, keyHorizon: log.KeyHorizon}
+				// A salvage can derive the horizon from its own time, which crashes delay.
+				if salvageTime := log.KeyHorizon + leader.GetKeyExpiryAge(record); startTime <= salvageTime && salvageTime <= s.getWallTime() {
+					result.keyHorizon = salvageTimeHorizon
 				}
 				results[t.id] = result
 			}

@@ -83,6 +83,12 @@ func (s *simulation) findSurvivingTargetEnd(record *metadatapb.Tenant, command *
 	if slices.ContainsFunc(command.Groups, func(group *metadatapb.RecoverGroups_LostGroup) bool { return group.Id == record.TargetGroupId }) {
 		return 0
 	}
+	if (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID) { // The survivor's unapplied entries can cancel the move.
+		salvaged := s.getMachine(command.NodeId).process.engine.SalvageMetadata(command.MaxLogId).GetTenant(record.Id)
+		if record.Move.GetCancelable() && salvaged.GetLogId() == record.LogId && salvaged.TargetLogId == 0 {
+			return 0
+		}
+	}
 	for _, m := range s.listMachines() {
 		if m.process.isServing() {
 			if log := cmp.Or(m.process.engine.GetGroupState(record.TargetGroupId), &groupstate.State{}).Logs[record.TargetLogId]; log != nil {
