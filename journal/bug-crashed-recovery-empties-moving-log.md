@@ -28,4 +28,4 @@ Of its first 2,500 seeds, two differed only in a key horizon that follows the ti
 Seed 692 failed without a crash, through [an error of the model](replaced-tests.md#crashes-during-a-recovery).
 On real processes, the finder's load passed 6 recoveries with 193 kills.
 
-**Not covered.** A crash before any checkpoint has the recovery's command. By reading, it can lose the last seconds of a snapshot's copy, whose offsets the command lists as committed.
+A crash before any checkpoint has the recovery's command was [another bug](bug-unsaved-snapshot-hides-loss.md).

@@ -247,6 +247,7 @@ A model that had written none of the changes read them and ran the mutations bel
 | `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`, likewise | As strict, and still an expected failure. Its counterpart for version 3 fails without the 1 ns step, and with a horizon that is 1 ns too high |
 | `TestTrimmedAppendWithAnUnexpiredKeyStaysInThePacksFromBeforeARecovery`, likewise | As strict: it fails if the horizon passes the shared time, or if a redaction includes the horizon's own time. It has no counterpart with appends of version 3 |
 | `TestKilledImportIsFoundLongAfterItsLastMarker` | As strict: the old case remains as an expected failure. The new one depends on the mock's marker, so it was repeated on three nodes with advanced clocks. The marker outlasted the earlier keys and then expired, also after a move, a restore and a recovery |
+
 ## Crashes during a recovery
 
 A model that had written neither `TestCrashesDoNotChangeTheResultOfARecovery` nor its fix reviewed the first change, and made the second. The verdicts are model-labelled.

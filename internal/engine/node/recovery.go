@@ -21,28 +21,54 @@ const (
 	minLostSilence = time.Second
 )
 
-// RecoverGroups implements nodeapi.Engine.
+// RecoverGroups implements nodeapi.Engine. A checkpoint first saves the records that the command lists as committed.
+// Otherwise a restart could apply uncommitted entries at their offsets.
 func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
-	state := n.metadata
-	if request.Groups[0].Id == metadata.GroupID {
-		state = n.SalvageMetadata(request.MaxLogId)
-	}
-	failure := state.CheckRecovery(request)
-	for _, lost := range request.LostNodes {
-		if p := n.getPeer(lost.Id); p.IsHeard(n.loop.Now(), minLostSilence) && p.Status.DiskId == lost.DiskId {
-			failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
-				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
-		}
-	}
-	rebuiltGroupIDs := map[uint32]bool{}
+	state, rebuiltGroupIDs := n.selectRecoveryMetadata(request), map[uint32]bool{}
 	for _, lost := range request.Groups {
 		rebuiltGroupIDs[lost.Id] = true
 	}
 	isRebuilt := func(groupID uint32) bool { return rebuiltGroupIDs[groupID] }
 	for _, lost := range request.Groups {
 		if g := n.groupsByID[lost.Id]; g != nil {
-			lost.CommittedEnds = recovery.ListCommittedEnds(n.store.Logs, append(g.state.ListLogIDs(), g.copies.ListCopiedLogs()...))
+			lost.CommittedEnds = g.listCommittedEnds(state.GetGroup(g.id).GetRecovery())
 			lost.CommittedEnds = append(lost.CommittedEnds, g.newSourceCopy(state.ListGroupTenants(g.id), isRebuilt).ListCommittedEnds()...)
+		}
+	}
+	n.store.RequestCheckpoint(func() { n.submitRecovery(request, done) })
+}
+
+// selectRecoveryMetadata returns the metadata to which request applies.
+func (n *Node) selectRecoveryMetadata(request *metadatapb.RecoverGroups) *metadata.State {
+	if request.Groups[0].Id == metadata.GroupID {
+		return n.SalvageMetadata(request.MaxLogId)
+	}
+	return n.metadata
+}
+
+// listCommittedEnds omits the records that an unfinished recovery, which may be nil, has applied without a new epoch.
+func (g *group) listCommittedEnds(unfinished *metadatapb.Recovery) []*metadatapb.LogEnd {
+	ends := recovery.ListCommittedEnds(g.node.store.Logs, append(g.state.ListLogIDs(), g.copies.ListCopiedLogs()...))
+	if unfinished == nil {
+		return ends
+	}
+	committedOffsets := recovery.MapCommittedOffsets(unfinished)
+	if progress := g.recoveryProgress; progress != nil && progress.ReplicaID == unfinished.ReplicaId {
+		committedOffsets = progress.CommittedOffsets
+	}
+	for _, end := range ends {
+		end.Offset = min(end.Offset, committedOffsets[end.LogId])
+	}
+	return ends
+}
+
+func (n *Node) submitRecovery(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
+	state := n.selectRecoveryMetadata(request)
+	failure := state.CheckRecovery(request)
+	for _, lost := range request.LostNodes {
+		if p := n.getPeer(lost.Id); p.IsHeard(n.loop.Now(), minLostSilence) && p.Status.DiskId == lost.DiskId {
+			failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
 		}
 	}
 	switch command := (&metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}}); {
