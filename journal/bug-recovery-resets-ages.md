@@ -10,6 +10,6 @@ The leader then corrected the date of the key horizon to the time of the recover
 
 **Fix.** The salvage records the time of the archive, or of a copied key, only if it is later than the log's. `AdvanceTime` is unchanged, because replicated commands use it.
 
-**Cost.** None. Appends that the survivor takes from the archive or a snapshot still age from the recovery.
+**Cost.** None. Appends that the survivor takes from a snapshot still age from the recovery.
 
 **Test.** `TestRecoveryKeepsTheAgesOfAnIdleLog`.

@@ -177,10 +177,30 @@ func (s *State) TrackElapsed(now time.Duration) int64 {
 }
 
 // CatchUpElapsed advances Elapsed to the result of TrackElapsed. Records that a dissolved replica adopts afterwards
-// thus do not age by the time for which it had been cut off.
-func (s *State) CatchUpElapsed(now time.Duration) {
-	if s.Elapsed != 0 {
-		s.Elapsed = s.TrackElapsed(now)
+// thus do not age by the time for which it had been cut off. A group without an elapsed clock starts it at clusterTime.
+func (s *State) CatchUpElapsed(now time.Duration, clusterTime int64) {
+	if s.Elapsed == 0 {
+		s.setElapsed(clusterTime)
+	}
+	s.Elapsed = s.TrackElapsed(now)
+}
+
+// WithAges returns a copy of the log for AdoptAges. ages is a result of EncodeAges, and is ignored if it is empty or malformed.
+func (l *Log) WithAges(ages []byte) Log {
+	log := *l
+	if len(ages) > 0 && AreAgesValid(ages) {
+		log.decodeAges(new(codec.NewReader(ages)), 0)
+	}
+	return log
+}
+
+// AdoptAges gives log the timeline of source, a result of WithAges. Later appends and fences of log age from now.
+func (s *State) AdoptAges(log, source *Log) {
+	log.Timeline = decodeTimeline(new(codec.NewReader(source.Timeline.encode(nil, 0))), s.Elapsed)
+	log.LastTime, s.LastTime = max(log.LastTime, source.LastTime), max(s.LastTime, source.LastTime)
+	if endTime := log.Timeline.last.endTime; endTime < log.LastTime {
+		log.Timeline.addCommit(endTime+1, s.Elapsed)
+		log.Timeline.addCommit(log.LastTime, s.Elapsed)
 	}
 }
 

@@ -81,7 +81,7 @@ func (n *Node) rebuildsGroup(groupID uint32) bool {
 // and all that the targets of their unfinished ones have.
 func (g *group) copyMovedLogs(done func()) {
 	n := g.node
-	g.state.CatchUpElapsed(n.loop.Now())
+	g.state.CatchUpElapsed(n.loop.Now(), n.clock.UnixNano())
 	sourceCopy := g.newSourceCopy(n.metadata.ListGroupTenants(g.id), n.rebuildsGroup)
 	sourceCopy.CommittedOffsets = g.recoveryProgress.CommittedOffsets
 	sourceCopy.Run(func(err error) {

@@ -276,8 +276,13 @@ func (l *logSalvage) mergeChained(chained *groupstate.Log, localStart logstore.B
 // mergeTimes follows the import of the keys of archived.
 func (l *logSalvage) mergeTimes(archived *groupstate.Log) {
 	log := &l.log
+	// After a clock fault, commit times give neither the ages nor the date of the key horizon.
+	isAhead := archived.LastTime > log.LastTime || archived.KeyHorizon > log.KeyHorizon
+	if isAhead && !archived.Timeline.IsEmpty() && l.State.Elapsed != 0 {
+		l.State.AdoptAges(log, archived)
+	}
 	if archived.KeyHorizon > log.KeyHorizon {
-		log.KeyHorizon, log.KeyHorizonDate = archived.KeyHorizon, 0
+		log.KeyHorizon, log.KeyHorizonDate = archived.KeyHorizon, archived.KeyHorizonDate
 	}
 	l.lacksKeys = l.lacksKeys && archived.EndOffset < l.localStart.Offset
 	log.FirstTime = cmp.Or(archived.FirstTime, log.FirstTime)

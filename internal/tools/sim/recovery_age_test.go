@@ -22,3 +22,45 @@ func TestRecoveryKeepsTheAgesOfAnIdleLog(t *testing.T) {
 		s.expectStartOffset(1)
 	})
 }
+
+func TestRecoveryDoesNotAgeArchivedRecordsByAClockStep(t *testing.T) {
+	for name, knownRecordCount := range map[string]int{"idle log": 1, "unknown log": 0} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.useTenantWithRetention()
+				s.appendRecords(knownRecordCount)
+				s.skipIdleTime(2 * clockTestRetention)
+				s.advance(3 * time.Second)
+				s.c.setIsolated(true)
+				s.submitTo(s.waitForLeader(s.c), s.newPayment()).expectSuccess()
+				s.setAllClocks(2 * dayDuration)
+				s.skipWithWrongClocks(11 * time.Minute)
+				s.submitTo(s.waitForLeader(s.c), s.newPayment()).expectSuccess()
+				s.waitForChainWithoutC()
+				s.loseAllButC()
+				s.expectStartOffset(uint64(knownRecordCount))
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsTheDateOfAnArchivedKeyHorizon(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.useTenantWithRetention()
+		s.store(s.newPayment())
+		s.setAllClocks(yearDuration)
+		s.restartAllNodes()
+		s.store(s.newPayment())
+		s.setAllClocks(0)
+		s.restartAllNodes()
+		s.skipIdleTime(11 * time.Minute)
+		old := s.newPayment()
+		s.store(old)
+		s.c.setIsolated(true)
+		s.waitForLeader(s.c)
+		s.skipIdleTime(26 * time.Hour)
+		s.waitForChainWithoutC()
+		s.loseAllButC()
+		s.expectOnlyOldKeyExpired(old)
+	})
+}
