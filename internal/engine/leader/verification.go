@@ -62,17 +62,28 @@ func (term *Term) mayBeCurrentLog(logID uint64) bool {
 }
 
 // isLogOfLostTenant reports whether the group has the complete log logID of a tenant whose creation is lost.
-// It excludes a restored tenant, whose epochs are lost too.
 func (term *Term) isLogOfLostTenant(logID uint64) bool {
 	log := term.state.Logs[logID]
-	return log.Phase != groupstate.Importing && log.KeyHasher == nil && term.set.metadata.IsLogOfLostTenant(log.TenantID, logID)
+	return log.Phase != groupstate.Importing && term.set.metadata.IsLogOfLostTenant(log.TenantID, logID)
+}
+
+func (term *Term) describeFoundLog(logID uint64) *metadatapb.FoundLog {
+	log := term.state.Logs[logID]
+	found := &metadatapb.FoundLog{
+		TenantId: log.TenantID, GroupId: term.groupID, LogId: logID, EndOffset: log.EndOffset, Sealed: log.Phase == groupstate.Sealed,
+		ArchivedEpoch: log.GetArchive().Head.LogEpoch,
+	}
+	if log.KeyHasher != nil {
+		found.HashSecret, found.HashTenantId = log.KeyHasher.Hasher.GetSecret(), log.KeyHasher.TenantID
+	}
+	return found
 }
 
 // ListLostTenantLogs returns the logs for the next RegisterLostTenants.
 func (term *Term) ListLostTenantLogs() (logs []*metadatapb.FoundLog) {
 	for _, logID := range term.state.ListLogIDs() {
 		if len(logs) < metadata.MaxRegisteredLogCount && term.isLogOfLostTenant(logID) && term.set.metadata.GetGroup(term.groupID) != nil {
-			logs = append(logs, &metadatapb.FoundLog{TenantId: term.state.Logs[logID].TenantID, GroupId: term.groupID, LogId: logID})
+			logs = append(logs, term.describeFoundLog(logID))
 		}
 	}
 	return logs
@@ -86,10 +97,8 @@ func (term *Term) ReportUnlistedLogs(done func(*metadatapb.ReportUnlistedLogs)) 
 			return
 		}
 		for _, logID := range term.state.ListLogIDs() {
-			if log := term.state.Logs[logID]; term.mayBeCurrentLog(logID) {
-				report.Logs = append(report.Logs, &metadatapb.FoundLog{
-					TenantId: log.TenantID, GroupId: term.groupID, LogId: logID, EndOffset: log.EndOffset, Sealed: log.Phase == groupstate.Sealed,
-				})
+			if term.mayBeCurrentLog(logID) {
+				report.Logs = append(report.Logs, term.describeFoundLog(logID))
 			}
 		}
 		done(report)

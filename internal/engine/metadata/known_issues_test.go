@@ -15,11 +15,3 @@ func TestClustersOfFormatVersion2AllocateDifferentTenantIDs(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "position-other-cluster", tenantIDs[0] == tenantIDs[1], "tenant IDs of two clusters = %v, expected different ones", tenantIDs)
 }
-
-func TestIntactLogOfALostFirstTenantIsServed(t *testing.T) {
-	lost, survivor := newTestState(t, 3, 2), newTestState(t, 3, 2)
-	tenantID := createWithEntropy(t, lost, "payments", 1<<30+1<<22)
-	recoverTestGroup(t, survivor, GroupID)
-	knownissue.ExpectFailure(t, "lost-creation-erases-intact-log", !survivor.IsLogOfLostTenant(tenantID, tenantID+1),
-		"IsLogOfLostTenant(%d) = false, expected true", tenantID)
-}

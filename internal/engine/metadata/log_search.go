@@ -13,7 +13,7 @@ import (
 // tenant, which may be nil. Logs and epochs get their IDs from the same counter.
 func MayContinueInLog(tenant *metadatapb.Tenant, groupID uint32, logID uint64) bool {
 	search := tenant.GetLogSearch()
-	return search != nil && logID > max(tenant.LogId, GetLogEpoch(tenant)) && precedesRecoveries(logID, search.EndLogId) &&
+	return search != nil && logID > tenant.LogId && (logID > GetLogEpoch(tenant) || search.HasLostEpochs) &&
 		!slices.Contains(search.ExcludedGroupIds, groupID)
 }
 

@@ -35,8 +35,8 @@ func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T
 			expectedGroupID, expectedOffset = listed.GroupId, 0
 		}
 		reportLogs(1, s.GetVersion())
-		if actual := s.GetTenant(listed.Id); !AwaitsLogReport(actual, 3) || MayContinueInLog(actual, 3, laterLogID) {
-			t.Fatalf("tenant = {%v}, expected a search that waits for group 3 and excludes log %d", actual, laterLogID)
+		if actual := s.GetTenant(listed.Id); !AwaitsLogReport(actual, 3) || keepsPositionsInLog(s, actual, laterLogID) {
+			t.Fatalf("tenant = {%v}, expected a search that waits for group 3 and keeps no position in log %d", actual, laterLogID)
 		}
 		reportLogs(3, s.GetVersion())
 		actual := s.GetTenant(listed.Id)
@@ -46,6 +46,14 @@ func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T
 	}
 }
 
+// keepsPositionsInLog reports whether tenant can continue in the log logID of group 3 with a valid position of its first epoch.
+func keepsPositionsInLog(s *State, tenant *metadatapb.Tenant, logID uint64) bool {
+	copied := NewState()
+	copied.Restore(s.Snapshot())
+	copied.continueInLog(copied.GetTenant(tenant.Id), &metadatapb.FoundLog{GroupId: 3, LogId: logID, EndOffset: 100})
+	return MayContinueInLog(tenant, 3, logID) && GetEpochEndOffset(copied.GetTenant(tenant.Id), FirstLogEpoch) > 0
+}
+
 func recoverTestGroup(t *testing.T, s *State, groupID uint32) {
 	t.Helper()
 	group := &metadatapb.RecoverGroups_LostGroup{Id: groupID, MemberReplicas: s.GetGroup(groupID).MemberReplicas}
@@ -53,7 +61,7 @@ func recoverTestGroup(t *testing.T, s *State, groupID uint32) {
 	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RecoverGroups{RecoverGroups: request}})
 }
 
-func TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup(t *testing.T) {
+func TestLogSearchKeepsNoPositionAfterALostRecoveryOfADataGroup(t *testing.T) {
 	lost, survivor := newTestState(t, 3, 3), NewState()
 	lost.formatVersion.Store(FormatVersion3)
 	applyCommands(t, lost, newCreate(&tenantRequest{Name: "payments", GroupId: 1}))
@@ -66,8 +74,8 @@ func TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup(t *testing.T) {
 	renumbered.Restore(cluster)
 	for _, s := range []*State{survivor, renumbered} {
 		recoverTestGroup(t, s, GroupID)
-		if tenant := s.GetTenantByName("payments"); !MayContinueInLog(tenant, 3, earlierLogID) || MayContinueInLog(tenant, 3, laterLogID) {
-			t.Errorf("tenant = {%v}, expected a search that includes log %d and excludes log %d", tenant, earlierLogID, laterLogID)
+		if tenant := s.GetTenantByName("payments"); !keepsPositionsInLog(s, tenant, earlierLogID) || keepsPositionsInLog(s, tenant, laterLogID) {
+			t.Errorf("tenant = {%v}, expected valid positions in log %d and none in log %d", tenant, earlierLogID, laterLogID)
 		}
 	}
 }
@@ -85,8 +93,8 @@ func TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore(t *testing.T) {
 	laterLogID := lost.allocateID()
 	recoverTestGroup(t, survivor, GroupID)
 	tenant := survivor.GetTenantByName("payments")
-	if !MayContinueInLog(tenant, 2, targetLogID) || MayContinueInLog(tenant, 3, laterLogID) {
-		t.Fatalf("log_search = {%v}, expected one that includes log %d and excludes log %d", tenant.LogSearch, targetLogID, laterLogID)
+	if !keepsPositionsInLog(survivor, tenant, targetLogID) || keepsPositionsInLog(survivor, tenant, laterLogID) {
+		t.Fatalf("log_search = {%v}, expected valid positions in log %d and none in log %d", tenant.LogSearch, targetLogID, laterLogID)
 	}
 	survivor.continueInLog(tenant, &metadatapb.FoundLog{GroupId: 2, LogId: targetLogID})
 	if actual := GetLogEpoch(survivor.GetTenant(tenant.Id)); actual <= laterLogID {

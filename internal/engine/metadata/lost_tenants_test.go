@@ -19,3 +19,44 @@ func TestNewNameCountsAsReusedOnlyAfterARecoveryOfTheMetadataGroup(t *testing.T)
 		}
 	}
 }
+
+func registerTestLog(t *testing.T, s *State, log *metadatapb.FoundLog) *metadatapb.Tenant {
+	t.Helper()
+	request := &metadatapb.RegisterLostTenants{Logs: []*metadatapb.FoundLog{log}}
+	applyAndReload(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RegisterLostTenants{RegisterLostTenants: request}})
+	return s.GetTenant(log.TenantId)
+}
+
+func TestIntactLogOfALostFirstTenantIsServed(t *testing.T) {
+	lost, survivor := newTestState(t, 3, 2), newTestState(t, 3, 2)
+	tenantID := createWithEntropy(t, lost, "payments", 1<<30+1<<22)
+	recoverTestGroup(t, survivor, GroupID)
+	log := &metadatapb.FoundLog{TenantId: tenantID, GroupId: 1, LogId: tenantID + 1, ArchivedEpoch: 1 << 40}
+	actual := registerTestLog(t, survivor, log)
+	if GetEpochEndOffset(actual, FirstLogEpoch) != 0 || GetLogEpoch(actual) <= log.ArchivedEpoch || !MayContinueInLog(actual, 2, log.LogId+1) {
+		t.Errorf("tenant = {%v}, expected an epoch above %d at offset 0, and a search that includes log %d", actual, log.ArchivedEpoch, log.LogId+1)
+	}
+}
+
+func TestLostRestoredTenantKeepsItsKeyHasherAndRetiresItsID(t *testing.T) {
+	lost, survivor, archived := newTestState(t, 3, 2), NewState(), newArchivedTenant()
+	createWithEntropy(t, lost, "native", 1)
+	survivor.Restore(lost.Snapshot())
+	archived.Origin.TenantId, archived.Origin.HashTenantId, archived.Origin.HashSecret[3] = 1<<39, 9, 7
+	restore := newStartRestore(archived, 1)
+	restore.GetStartRestore().NextId = 1 << 40
+	applyAndReload(t, lost, restore)
+	restored := finishTestRestore(t, lost)
+	recoverTestGroup(t, survivor, GroupID)
+	hasher := NewKeyHasher(restored)
+	actual := registerTestLog(t, survivor, &metadatapb.FoundLog{
+		TenantId: restored.Id, GroupId: 1, LogId: restored.LogId, HashSecret: hasher.Hasher.GetSecret(), HashTenantId: hasher.TenantID,
+	})
+	if actual == nil || *NewKeyHasher(actual) != *hasher || GetEpochEndOffset(actual, FirstLogEpoch) != 0 {
+		t.Fatalf("tenant = {%v}, expected the hasher of {%v} and an epoch at offset 0", actual, restored)
+	}
+	survivor.removeTenant(actual)
+	if applyAndReload(t, survivor, restore); survivor.GetTenant(restored.Id) != nil {
+		t.Errorf("a second restore has used tenant ID %d again", restored.Id)
+	}
+}

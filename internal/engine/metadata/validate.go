@@ -94,7 +94,7 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 	case *metadatapb.Command_ReportUnlistedGroups:
 		return validateNonzero("first_lost_id", operation.ReportUnlistedGroups.GetFirstLostId())
 	case *metadatapb.Command_RegisterLostTenants:
-		return validateRange("log count", len(operation.RegisterLostTenants.GetLogs()), 1, MaxRegisteredLogCount)
+		return validateRegisterLostTenants(operation.RegisterLostTenants)
 	case *metadatapb.Command_VerifyLogs:
 		return validateNonzero("metadata_version", operation.VerifyLogs.GetMetadataVersion())
 	case *metadatapb.Command_FinishRecovery:

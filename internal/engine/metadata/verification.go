@@ -64,10 +64,15 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 }
 
 // continueInLog ends the verification of a tenant whose listed log has ended, with an epoch at the end of log.
+// If log follows a lost recovery, which can have discarded any offset, the epoch starts at offset 0.
 func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLog) {
 	isDropped := log.LogId == tenant.LogId && !log.Sealed
+	startOffset := log.EndOffset
 	if log.LogId != tenant.LogId {
-		s.skipThroughID(log.LogId)
+		if !precedesRecoveries(log.LogId, tenant.LogSearch.EndLogId) {
+			startOffset = 0
+		}
+		s.skipThroughID(max(log.LogId, log.ArchivedEpoch))
 		s.endMove(tenant, log.GroupId, log.LogId)
 		tenant = s.tenantsByID[tenant.Id]
 	}
@@ -78,7 +83,7 @@ func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLo
 		updated.LogId = s.allocateID()
 	}
 	updated.SurvivingVersion, updated.LogSearch = 0, nil
-	updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: log.EndOffset, LogId: updated.LogId})
+	updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: startOffset, LogId: updated.LogId})
 	s.replaceTenant(tenant, updated)
 	if needsNewIDs && updated.TargetLogId != 0 {
 		s.restartMove(updated)

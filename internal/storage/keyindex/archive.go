@@ -1,6 +1,10 @@
 package keyindex
 
-import "github.com/hollowmere/fairlog/internal/platform/codec"
+import (
+	"encoding/binary"
+
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
 
 // TenantHasher derives the keys of a restored tenant as the cluster that first stored them did.
 type TenantHasher struct {
@@ -10,6 +14,11 @@ type TenantHasher struct {
 
 // MakeKey hashes raw.
 func (h *TenantHasher) MakeKey(raw []byte) Key { return h.Hasher.MakeKey(h.TenantID, raw) }
+
+// GetSecret returns the argument of NewHasher.
+func (h Hasher) GetSecret() []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, h.secret[0]), h.secret[1])
+}
 
 // Encode appends h to buffer.
 func (h *TenantHasher) Encode(buffer []byte) []byte {

@@ -145,8 +145,12 @@ func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
 
 // runLostMetadataScript runs body with three records in sourceGroupID. a leads the metadata group, and c is isolated.
 func runLostMetadataScript(t *testing.T, nodeCount int, body func(s *script)) {
+	runLostMetadataScriptWith(t, nodeCount, 4, body)
+}
+
+func runLostMetadataScriptWith(t *testing.T, nodeCount, groupCount int, body func(s *script)) {
 	sizes := makeScriptSettings()
-	sizes.nodeCount, sizes.groupCount = nodeCount, 4
+	sizes.nodeCount, sizes.groupCount = nodeCount, groupCount
 	runBareScript(t, sizes, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
 		s.appendRecords(3)
@@ -266,6 +270,73 @@ func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
 		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
 		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
 	})
+}
+
+func TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords(t *testing.T) {
+	const recoveredGroupID, targetGroupID = 3, 5 // The target is on the nodes of sourceGroupID.
+	runLostMetadataScriptWith(t, 9, 6, func(s *script) {
+		members := s.listMemberMachines(recoveredGroupID)
+		members[1].eraseDisk()
+		members[2].eraseDisk()
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		targetLogID := s.startMoveToGroup(targetGroupID)
+		s.advance(5 * time.Second)
+		s.appendRecords(2)
+		members[0].eraseDisk()
+		s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+		for _, m := range members {
+			m.restartNode()
+		}
+		s.advance(5 * time.Second)
+		s.recoverLostGroups()
+		s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+		actual := s.metadata.GetTenant(s.tenant.id).LogId
+		s.assertTrue(actual == targetLogID, "log ID = %d, expected %d", actual, targetLogID)
+		s.expectEpochStart(0)
+		s.appendRecords(2)
+	})
+}
+
+// loseMoveToGroupAfter loses the change lostCommand, the addition of a group on the nodes of sourceGroupID, and a move to it.
+func (s *script) loseMoveToGroupAfter(lostCommand string) (groupID uint32, logID uint64) {
+	intactMachines := s.listMemberMachines(sourceGroupID)
+	if lostCommand == "restore" {
+		origin := &metadatapb.Origin{ArchiveId: "archive", TenantId: 1 << 39, HashSecret: make([]byte, 16)}
+		restore := &metadatapb.StartRestore{Tenant: &metadatapb.Tenant{Name: "restored", Weight: 1, Origin: origin}, NextId: 1 << 40}
+		command := &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: restore}, Entropy: 1}
+		s.proposeUntil(command, func() bool { return s.metadata.GetTenantByName("restored") != nil }, nil)
+	} else {
+		intactMachines = append(intactMachines, s.addNode(s.metadata.GetNode(s.a.id).Zone))
+		s.c.setIsolated(true)
+	}
+	s.advance(5 * time.Second)
+	for isSuitable := false; !isSuitable; {
+		groupID = uint32(len(s.metadata.GetGroups()))
+		s.assertTrue(groupID < 30, "no added group has a quorum outside the metadata group")
+		s.addGroup()
+		s.advance(3 * time.Second)
+		members := slices.DeleteFunc(s.listMemberMachines(groupID), func(m *machine) bool { return !slices.Contains(intactMachines, m) })
+		isSuitable = len(members) > 1 && slices.Contains(members, intactMachines[len(intactMachines)-1])
+	}
+	logID = s.startMoveToGroup(groupID)
+	s.advance(5 * time.Second)
+	s.appendRecords(2)
+	s.recoverMetadataWithout(intactMachines)
+	s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+	return groupID, logID
+}
+
+func TestTenantContinuesInAGroupThatWasAddedAfterALostCommand(t *testing.T) {
+	for _, lostCommand := range []string{"restore", "node add"} {
+		t.Run(lostCommand, func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				_, expected := s.loseMoveToGroupAfter(lostCommand)
+				actual := s.metadata.GetTenant(s.tenant.id).LogId
+				knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual != expected, "log ID = %d, expected %d", actual, expected)
+			})
+		})
+	}
 }
 
 // Without store_commit_index, the leader's disk is as after a crash just before it answers the creation.

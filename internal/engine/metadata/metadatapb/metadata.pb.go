@@ -1004,7 +1004,9 @@ type LogSearch struct {
 	// The reported log with the highest ID, or the listed one.
 	NewestLog *FoundLog `protobuf:"bytes,4,opt,name=newest_log,json=newestLog,proto3" json:"newest_log,omitempty"`
 	// A log with this ID or a higher one follows a recovery, so it can be of an epoch that a second recovery has lost.
-	EndLogId      uint64 `protobuf:"varint,5,opt,name=end_log_id,json=endLogId,proto3" json:"end_log_id,omitempty"`
+	EndLogId uint64 `protobuf:"varint,5,opt,name=end_log_id,json=endLogId,proto3" json:"end_log_id,omitempty"`
+	// The tenant's only epoch is that of its registration, so a lost move's target has a lower ID.
+	HasLostEpochs bool `protobuf:"varint,6,opt,name=has_lost_epochs,json=hasLostEpochs,proto3" json:"has_lost_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,13 +1076,25 @@ func (x *LogSearch) GetEndLogId() uint64 {
 	return 0
 }
 
+func (x *LogSearch) GetHasLostEpochs() bool {
+	if x != nil {
+		return x.HasLostEpochs
+	}
+	return false
+}
+
 type FoundLog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	GroupId       uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	LogId         uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	Sealed        bool                   `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TenantId  uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	GroupId   uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	LogId     uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	EndOffset uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Sealed    bool                   `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The epoch of the log's last archived segment, or 0. A new epoch must exceed it.
+	ArchivedEpoch uint64 `protobuf:"varint,6,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
+	// As in Origin, if the log is a restored tenant's.
+	HashSecret    []byte `protobuf:"bytes,7,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
+	HashTenantId  uint64 `protobuf:"varint,8,opt,name=hash_tenant_id,json=hashTenantId,proto3" json:"hash_tenant_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1162,27 @@ func (x *FoundLog) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *FoundLog) GetArchivedEpoch() uint64 {
+	if x != nil {
+		return x.ArchivedEpoch
+	}
+	return 0
+}
+
+func (x *FoundLog) GetHashSecret() []byte {
+	if x != nil {
+		return x.HashSecret
+	}
+	return nil
+}
+
+func (x *FoundLog) GetHashTenantId() uint64 {
+	if x != nil {
+		return x.HashTenantId
+	}
+	return 0
 }
 
 type MoveState struct {
@@ -4313,7 +4348,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
-	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xe3\x01\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\x8b\x02\n" +
 	"\tLogSearch\x12,\n" +
 	"\x12excluded_group_ids\x18\x01 \x03(\rR\x10excludedGroupIds\x12*\n" +
 	"\x11pending_group_ids\x18\x02 \x03(\rR\x0fpendingGroupIds\x12#\n" +
@@ -4321,14 +4356,19 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"newest_log\x18\x04 \x01(\v2\x1a.fairlog.metadata.FoundLogR\tnewestLog\x12\x1c\n" +
 	"\n" +
-	"end_log_id\x18\x05 \x01(\x04R\bendLogId\"\x90\x01\n" +
+	"end_log_id\x18\x05 \x01(\x04R\bendLogId\x12&\n" +
+	"\x0fhas_lost_epochs\x18\x06 \x01(\bR\rhasLostEpochs\"\xfe\x01\n" +
 	"\bFoundLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
-	"\x06sealed\x18\x05 \x01(\bR\x06sealed\"\xc2\x01\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12%\n" +
+	"\x0earchived_epoch\x18\x06 \x01(\x04R\rarchivedEpoch\x12\x1f\n" +
+	"\vhash_secret\x18\a \x01(\fR\n" +
+	"hashSecret\x12$\n" +
+	"\x0ehash_tenant_id\x18\b \x01(\x04R\fhashTenantId\"\xc2\x01\n" +
 	"\tMoveState\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +

@@ -297,6 +297,7 @@ func (m *LogSearch) CloneVT() *LogSearch {
 	r.StartVersion = m.StartVersion
 	r.NewestLog = m.NewestLog.CloneVT()
 	r.EndLogId = m.EndLogId
+	r.HasLostEpochs = m.HasLostEpochs
 	if rhs := m.ExcludedGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -328,6 +329,13 @@ func (m *FoundLog) CloneVT() *FoundLog {
 	r.LogId = m.LogId
 	r.EndOffset = m.EndOffset
 	r.Sealed = m.Sealed
+	r.ArchivedEpoch = m.ArchivedEpoch
+	r.HashTenantId = m.HashTenantId
+	if rhs := m.HashSecret; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HashSecret = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2561,6 +2569,16 @@ func (m *LogSearch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostEpochs {
+		i--
+		if m.HasLostEpochs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.EndLogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndLogId))
 		i--
@@ -2653,6 +2671,23 @@ func (m *FoundLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HashTenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashTenantId))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.HashSecret) > 0 {
+		i -= len(m.HashSecret)
+		copy(dAtA[i:], m.HashSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HashSecret)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.ArchivedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Sealed {
 		i--
@@ -6195,6 +6230,9 @@ func (m *LogSearch) SizeVT() (n int) {
 	if m.EndLogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndLogId))
 	}
+	if m.HasLostEpochs {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6219,6 +6257,16 @@ func (m *FoundLog) SizeVT() (n int) {
 	}
 	if m.Sealed {
 		n += 2
+	}
+	if m.ArchivedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchivedEpoch))
+	}
+	l = len(m.HashSecret)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HashTenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HashTenantId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10337,6 +10385,26 @@ func (m *LogSearch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostEpochs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostEpochs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10484,6 +10552,78 @@ func (m *FoundLog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Sealed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEpoch", wireType)
+			}
+			m.ArchivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HashSecret = append(m.HashSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.HashSecret == nil {
+				m.HashSecret = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashTenantId", wireType)
+			}
+			m.HashTenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashTenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20274,6 +20414,26 @@ func (m *LogSearch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostEpochs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostEpochs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20421,6 +20581,75 @@ func (m *FoundLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Sealed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEpoch", wireType)
+			}
+			m.ArchivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HashSecret = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashTenantId", wireType)
+			}
+			m.HashTenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashTenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
