@@ -58,7 +58,7 @@ func (term *Term) VerifyLogs(groupID uint32) (request *metadatapb.VerifyLogs, is
 // mayBeCurrentLog reports whether the group has the complete log logID, and a LogSearch can still choose it.
 func (term *Term) mayBeCurrentLog(logID uint64) bool {
 	log, state := term.state.Logs[logID], term.set.metadata
-	return log != nil && log.Phase != groupstate.Importing && metadata.MayContinueInLog(state.GetTenant(log.TenantID), term.groupID, logID)
+	return log != nil && log.Phase != groupstate.Importing && metadata.MayContinueInLog(state.GetTenant(log.TenantID), logID)
 }
 
 // isLogOfLostTenant reports whether the group has the complete log logID of a tenant whose creation is lost.

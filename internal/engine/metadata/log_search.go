@@ -9,12 +9,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
-// MayContinueInLog reports whether a lost move can have made the log logID of groupID the current log of
+// MayContinueInLog reports whether a lost move can have made the log logID the current log of
 // tenant, which may be nil. Logs and epochs get their IDs from the same counter.
-func MayContinueInLog(tenant *metadatapb.Tenant, groupID uint32, logID uint64) bool {
+func MayContinueInLog(tenant *metadatapb.Tenant, logID uint64) bool {
 	search := tenant.GetLogSearch()
-	return search != nil && logID > tenant.LogId && (logID > GetLogEpoch(tenant) || search.HasLostEpochs) &&
-		!slices.Contains(search.ExcludedGroupIds, groupID)
+	return search != nil && logID > tenant.LogId && (logID > GetLogEpoch(tenant) || search.HasLostEpochs)
 }
 
 // precedesRecoveries reports whether id is below endID, apart from lost skips.
@@ -79,9 +78,7 @@ func (s *State) startLogSearch(tenant *metadatapb.Tenant, listed *metadatapb.Fou
 	search := proto.CloneOf(tenant.LogSearch)
 	search.StartVersion, search.NewestLog = s.version.Load(), listed
 	for _, group := range s.groups[1:] {
-		if !slices.Contains(search.ExcludedGroupIds, group.Id) {
-			search.PendingGroupIds = append(search.PendingGroupIds, group.Id)
-		}
+		search.PendingGroupIds = append(search.PendingGroupIds, group.Id)
 	}
 	s.topologyVersion.Add(1) // Every leader must report its unlisted logs now.
 	s.updateLogSearch(tenant, search)

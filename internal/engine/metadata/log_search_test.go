@@ -32,6 +32,7 @@ func TestLogSearchChoosesNoLogOfAGroupThatIsRecoveredAfterItsReport(t *testing.T
 			recoverAndVerify(2)
 			recoverAndVerify(GroupID)
 			reportLogs(3, firstVersion) // Outdated.
+			reportLogs(2, s.GetVersion())
 			expectedGroupID, expectedOffset = listed.GroupId, 0
 		}
 		reportLogs(1, s.GetVersion())
@@ -51,7 +52,7 @@ func keepsPositionsInLog(s *State, tenant *metadatapb.Tenant, logID uint64) bool
 	copied := NewState()
 	copied.Restore(s.Snapshot())
 	copied.continueInLog(copied.GetTenant(tenant.Id), &metadatapb.FoundLog{GroupId: 3, LogId: logID, EndOffset: 100})
-	return MayContinueInLog(tenant, 3, logID) && GetEpochEndOffset(copied.GetTenant(tenant.Id), FirstLogEpoch) > 0
+	return MayContinueInLog(tenant, logID) && GetEpochEndOffset(copied.GetTenant(tenant.Id), FirstLogEpoch) > 0
 }
 
 func recoverTestGroup(t *testing.T, s *State, groupID uint32) {

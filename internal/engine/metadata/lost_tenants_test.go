@@ -33,7 +33,7 @@ func TestIntactLogOfALostFirstTenantIsServed(t *testing.T) {
 	recoverTestGroup(t, survivor, GroupID)
 	log := &metadatapb.FoundLog{TenantId: tenantID, GroupId: 1, LogId: tenantID + 1, ArchivedEpoch: 1 << 40}
 	actual := registerTestLog(t, survivor, log)
-	if GetEpochEndOffset(actual, FirstLogEpoch) != 0 || GetLogEpoch(actual) <= log.ArchivedEpoch || !MayContinueInLog(actual, 2, log.LogId+1) {
+	if GetEpochEndOffset(actual, FirstLogEpoch) != 0 || GetLogEpoch(actual) <= log.ArchivedEpoch || !MayContinueInLog(actual, log.LogId+1) {
 		t.Errorf("tenant = {%v}, expected an epoch above %d at offset 0, and a search that includes log %d", actual, log.ArchivedEpoch, log.LogId+1)
 	}
 }

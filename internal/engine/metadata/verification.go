@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -64,12 +65,12 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 }
 
 // continueInLog ends the verification of a tenant whose listed log has ended, with an epoch at the end of log.
-// If log follows a lost recovery, which can have discarded any offset, the epoch starts at offset 0.
+// If log follows a lost recovery, or its group was recovered, any offset can be discarded, so the epoch starts at offset 0.
 func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLog) {
 	isDropped := log.LogId == tenant.LogId && !log.Sealed
 	startOffset := log.EndOffset
 	if log.LogId != tenant.LogId {
-		if !precedesRecoveries(log.LogId, tenant.LogSearch.EndLogId) {
+		if !precedesRecoveries(log.LogId, tenant.LogSearch.EndLogId) || slices.Contains(tenant.LogSearch.ExcludedGroupIds, log.GroupId) {
 			startOffset = 0
 		}
 		s.skipThroughID(max(log.LogId, log.ArchivedEpoch))

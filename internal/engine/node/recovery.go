@@ -387,7 +387,7 @@ func (n *Node) listRecoveryProblems() (problems []*fairlogv1.Problem) {
 func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
 	n := g.node
 	salvage := recovery.Salvage{
-		Indexes: &n.indexes, State: g.state, Tenants: n.metadata.ListGroupTenants(g.id), CopiedLogIDs: g.copies.ListCopiedLogs(),
+		Indexes: &n.indexes, State: g.state, Tenants: g.listSalvagedTenants(), CopiedLogIDs: g.copies.ListCopiedLogs(),
 		Archive: n.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
 			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(n.metadata.GetTenant(tenantID))

@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/recovery"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -44,6 +48,25 @@ func (l *leadership) verifyLogs() {
 		}
 		n.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_VerifyLogs{VerifyLogs: request}}, func(*fairlogv1.Failure) {})
 	})
+}
+
+// listSalvagedTenants returns the tenants of a group that is rebuilt. For each other tenant that a lost move can have
+// brought here, it adds a copy that names the newest complete log, which the tenant's LogSearch can then choose.
+func (g *group) listSalvagedTenants() []*metadatapb.Tenant {
+	state := g.node.metadata
+	tenants, isAdded := state.ListGroupTenants(g.id), map[uint64]bool{}
+	for _, logID := range slices.Backward(g.state.ListLogIDs()) {
+		log := g.state.Logs[logID]
+		tenant := state.GetTenant(log.TenantID)
+		isCandidate := metadata.MayContinueInLog(tenant, logID) && slices.Contains(tenant.LogSearch.ExcludedGroupIds, g.id) &&
+			logID != tenant.TargetLogId && state.GetGroup(tenant.GroupId).GetRecovery() == nil
+		if isCandidate && !isAdded[tenant.Id] && log.Phase != groupstate.Importing && recovery.StoresWholeLog(g.node.store.Logs, logID, log) {
+			moved := proto.CloneOf(tenant)
+			moved.GroupId, moved.LogId = g.id, logID
+			tenants, isAdded[tenant.Id] = append(tenants, moved), true
+		}
+	}
+	return tenants
 }
 
 // reportUnlistedGroups tells recovered metadata, in which own is this node's record, of the groups that it has lost.

@@ -253,22 +253,55 @@ func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
 	})
 }
 
-func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
+// recoverTargetOfLostMove returns the end offset of the log in which the tenant continues.
+func (s *script) recoverTargetOfLostMove(hasSecondMove bool, isSourceLost bool) uint64 {
 	const targetGroupID = 3 // It shares no node with the metadata group or sourceGroupID.
-	runLostMetadataScript(t, 9, func(s *script) {
-		s.startMoveToGroup(targetGroupID)
-		s.advance(5 * time.Second)
+	s.startMoveToGroup(targetGroupID)
+	s.advance(5 * time.Second)
+	s.appendRecords(2)
+	s.advance(time.Second)
+	members := s.listMemberMachines(targetGroupID)
+	if hasSecondMove {
+		members[0].stopNode(false)
+		s.startMoveToGroup(5)
+		s.advance(10 * time.Second)
 		s.appendRecords(2)
-		s.advance(time.Second)
-		expected, members := s.tenant.endOffset, s.listMemberMachines(targetGroupID)
-		members[1].stopForGood()
-		members[2].stopForGood()
-		s.recoverMetadataWithout(append(s.listMemberMachines(sourceGroupID), members[0]))
-		s.advance(3 * time.Second)
-		s.recoverLostGroups()
-		s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
-		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
-		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
+	}
+	members[1].stopForGood()
+	members[2].stopForGood()
+	sourceMembers := s.listMemberMachines(sourceGroupID)
+	if isSourceLost {
+		sourceMembers[1].stopForGood()
+		sourceMembers[2].stopForGood()
+		sourceMembers = sourceMembers[:1]
+	}
+	s.recoverMetadataWithout(append(sourceMembers, members[0]))
+	s.advance(3 * time.Second)
+	s.recoverLostGroups()
+	s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+	s.advance(time.Second)
+	record := s.metadata.GetTenant(s.tenant.id)
+	return s.findLeader(record.GroupId).process.store.Logs.GetEndOffset(record.LogId)
+}
+
+// With hasSecondMove, the survivor has missed a further move to an intact group.
+func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
+	for _, hasSecondMove := range []bool{false, true} {
+		t.Run(fmt.Sprintf("hasSecondMove=%t", hasSecondMove), func(t *testing.T) {
+			runLostMetadataScriptWith(t, 9, 6, func(s *script) {
+				actual, expected := s.recoverTargetOfLostMove(hasSecondMove, false), map[bool]uint64{false: 5, true: 7}[hasSecondMove]
+				s.assertTrue(actual == expected, "end offset = %d, expected %d", actual, expected)
+				s.expectEpochStart(map[bool]uint64{false: 0, true: 7}[hasSecondMove])
+				s.appendRecords(2)
+			})
+		})
+	}
+}
+
+func TestTargetOfALostMoveThatIsRecoveredLikeItsSourceKeepsItsAppends(t *testing.T) {
+	runLostMetadataScript(t, 9, func(s *script) {
+		actual := s.recoverTargetOfLostMove(false, true)
+		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < 5, "end offset = %d, expected 5", actual)
 	})
 }
 
@@ -299,7 +332,8 @@ func TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords(t *testing.T) {
 }
 
 // loseMoveToGroupAfter loses the change lostCommand, the addition of a group on the nodes of sourceGroupID, and a move to it.
-func (s *script) loseMoveToGroupAfter(lostCommand string) (groupID uint32, logID uint64) {
+func (s *script) loseMoveToGroupAfter(lostCommand string) (logID uint64) {
+	var groupID uint32
 	intactMachines := s.listMemberMachines(sourceGroupID)
 	if lostCommand == "restore" {
 		origin := &metadatapb.Origin{ArchiveId: "archive", TenantId: 1 << 39, HashSecret: make([]byte, 16)}
@@ -324,14 +358,14 @@ func (s *script) loseMoveToGroupAfter(lostCommand string) (groupID uint32, logID
 	s.appendRecords(2)
 	s.recoverMetadataWithout(intactMachines)
 	s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
-	return groupID, logID
+	return logID
 }
 
 func TestTenantContinuesInAGroupThatWasAddedAfterALostCommand(t *testing.T) {
 	for _, lostCommand := range []string{"restore", "node add"} {
 		t.Run(lostCommand, func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
-				_, expected := s.loseMoveToGroupAfter(lostCommand)
+				expected := s.loseMoveToGroupAfter(lostCommand)
 				actual := s.metadata.GetTenant(s.tenant.id).LogId
 				knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual != expected, "log ID = %d, expected %d", actual, expected)
 			})

@@ -995,7 +995,8 @@ func (x *Tenant) GetMove() *MoveState {
 // LogSearch finds the log in which a tenant has continued after moves that the metadata has lost.
 type LogSearch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The groups that were recovered meanwhile. Their unlisted logs can be incomplete, or have uncommitted records.
+	// The groups that were recovered meanwhile. Their unlisted logs can be incomplete, or have uncommitted records,
+	// so no earlier position is valid in them.
 	ExcludedGroupIds []uint32 `protobuf:"varint,1,rep,packed,name=excluded_group_ids,json=excludedGroupIds,proto3" json:"excluded_group_ids,omitempty"`
 	// The groups that have not sent ReportUnlistedLogs. Empty until VerifyLogs reports that the listed log has ended.
 	PendingGroupIds []uint32 `protobuf:"varint,2,rep,packed,name=pending_group_ids,json=pendingGroupIds,proto3" json:"pending_group_ids,omitempty"`
