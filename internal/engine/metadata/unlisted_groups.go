@@ -66,14 +66,17 @@ func (s *State) reportUnlistedGroups(request *metadatapb.ReportUnlistedGroups) {
 	if node.GetFirstLostId() != request.FirstLostId {
 		return
 	}
-	// A higher ID follows a lost recovery, or could pass for that of a replica on a later disk.
+	// After a lost skip, an ID can exceed the first_replica_id of a later disk, whose empty replica would then vote.
 	isUnusable := func(replicaID uint64) bool {
-		return findNode(s.nodes, GetNodeID(replicaID)) == nil || replicaID>>nodeIDBits >= node.FirstLostId+searchedIDCount
+		owner := findNode(s.nodes, GetNodeID(replicaID))
+		return owner == nil || !precedesRecoveries(replicaID>>nodeIDBits, node.FirstLostId+searchedIDCount) ||
+			owner.FirstReplicaId>>nodeIDBits >= node.FirstLostId && !IsReplicaLost(owner, replicaID)
 	}
 	updated := proto.CloneOf(node)
 	updated.FirstLostId, updated.MayHaveSoleReplica = 0, false
 	for _, group := range request.Groups {
 		if group.Id <= MaxGroupCount && len(group.Voters) == placement.ReplicaCount && !slices.ContainsFunc(group.Voters, isUnusable) {
+			s.skipThroughID(slices.Max(group.Voters) >> nodeIDBits)
 			updated.UnlistedGroups = append(updated.UnlistedGroups, proto.CloneOf(group))
 		}
 	}

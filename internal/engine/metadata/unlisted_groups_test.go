@@ -40,3 +40,29 @@ func TestLogSearchWaitsForTheGroupsOfEveryDownNode(t *testing.T) {
 		t.Errorf("tenant = {%v}, expected a search that waits for group 3", actual)
 	}
 }
+
+func TestGroupAfterALostIDSkipHasNoVoterOnALaterDisk(t *testing.T) {
+	for _, isReplacedFirst := range []bool{false, true} {
+		lost, s := newTestState(t, 3, 1), NewState()
+		s.Restore(lost.Snapshot())
+		firstLostID := s.GetNextID()
+		lost.skipThroughID(1 << 40)
+		expectFailureText(t, lost.addGroups(1), "")
+		voters := lost.GetGroup(2).InitialReplicas
+		s.requireGroupReports([]uint32{2, 3}, firstLostID)
+		registration := &metadatapb.RegisterDisk{NodeId: 3, DiskId: 7, PreviousDiskId: InitialDiskID}
+		report := &metadatapb.ReportUnlistedGroups{NodeId: 2, FirstLostId: firstLostID, Groups: []*metadatapb.UnlistedGroup{{Id: 2, Voters: voters}}}
+		commands := []*metadatapb.Command{
+			{Operation: &metadatapb.Command_ReportUnlistedGroups{ReportUnlistedGroups: report}},
+			{Operation: &metadatapb.Command_RegisterDisk{RegisterDisk: registration}},
+		}
+		if isReplacedFirst {
+			slices.Reverse(commands)
+		}
+		applyCommands(t, s, commands...)
+		isOnLaterDisk := func(replicaID uint64) bool { return GetNodeID(replicaID) == 3 && slices.Contains(voters, replicaID) }
+		if actual := s.GetGroup(2); (actual == nil) != isReplacedFirst || slices.ContainsFunc(actual.GetDesiredReplicas(), isOnLaterDisk) {
+			t.Errorf("group with isReplacedFirst=%t is {%v}, expected none or a new replica on node 3", isReplacedFirst, actual)
+		}
+	}
+}

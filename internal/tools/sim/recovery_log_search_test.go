@@ -367,7 +367,11 @@ func TestTenantContinuesInAGroupThatWasAddedAfterALostCommand(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
 				expected := s.loseMoveToGroupAfter(lostCommand)
 				actual := s.metadata.GetTenant(s.tenant.id).LogId
-				knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual != expected, "log ID = %d, expected %d", actual, expected)
+				if lostCommand == "node add" {
+					knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual != expected, "log ID = %d, expected %d", actual, expected)
+				}
+				s.expectEpochStart(s.tenant.endOffset)
+				s.appendRecords(2)
 			})
 		})
 	}
