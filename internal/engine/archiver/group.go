@@ -8,6 +8,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -214,10 +215,14 @@ func (s *Service) fillsSegment(t *tracker) bool {
 
 // lacksEpoch reports whether the head of a log's chain is from before a recovery. Until a segment follows, a restore
 // takes the objects of that epoch, which can have a trim that the recovery has undone.
+// It is also true for a log without a chain whose packs an epoch has discarded.
 func (g *Group) lacksEpoch(log *groupstate.Log) bool {
-	head := log.GetArchive().Head
-	return log.Phase == groupstate.Active && head.Sequence != 0 &&
-		head.LogEpoch < metadata.GetLogEpoch(g.service.config.Metadata.GetTenant(log.TenantID))
+	if log.Phase != groupstate.Active || log.Archive == nil {
+		return false
+	}
+	head, tenant := log.Archive.Head, g.service.config.Metadata.GetTenant(log.TenantID)
+	needsHead := head.Sequence != 0 || slices.ContainsFunc(tenant.GetEpochs(), (*metadatapb.LogEpoch).GetNeedsSegment)
+	return needsHead && head.LogEpoch < metadata.GetLogEpoch(tenant)
 }
 
 // needsNewHead reports whether a log needs a segment even if that is empty.

@@ -157,7 +157,8 @@ func (term *Term) dropLog(logID, tenantID uint64) {
 		term.removeTenant(t, failure)
 	}
 	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(term.groupID), tenantID)
-	if term.state.Logs[logID] != nil && !awaitsEndOffset && !term.mayBeCurrentLog(logID) && !term.isLogOfLostTenant(logID) {
+	mayBeSoleCopy := s.metadata.GetGroup(term.groupID) == nil && !s.metadata.IsErasurePending(tenantID) // A recovery has lost the group.
+	if term.state.Logs[logID] != nil && !awaitsEndOffset && !mayBeSoleCopy && !term.mayBeCurrentLog(logID) && !term.isLogOfLostTenant(logID) {
 		term.next.draft.Commands = term.enableDropRecords(term.next.draft.Commands).DropLog(logID).RequireMetadata(s.metadata.GetVersion())
 	}
 }

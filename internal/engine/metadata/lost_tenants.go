@@ -85,7 +85,7 @@ func (s *State) registerLostTenants(request *metadatapb.RegisterLostTenants) {
 			s.retireLostID(tenant.Id)
 		}
 		if startID == 0 || tenant.Origin != nil { // A lost epoch can have discarded any offset.
-			tenant.Epochs, tenant.LogSearch.HasLostEpochs = []*metadatapb.LogEpoch{{Id: s.allocateID(), LogId: log.LogId}}, true
+			tenant.Epochs, tenant.LogSearch.HasLostEpochs = []*metadatapb.LogEpoch{{Id: s.allocateID(), LogId: log.LogId, NeedsSegment: true}}, true
 		}
 		s.insertTenant(tenant)
 		s.topologyVersion.Add(1) // The group's leader must verify the log now.

@@ -84,7 +84,9 @@ func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLo
 		updated.LogId = s.allocateID()
 	}
 	updated.SurvivingVersion, updated.LogSearch = 0, nil
-	updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: s.allocateID(), StartOffset: startOffset, LogId: updated.LogId})
+	updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{
+		Id: s.allocateID(), StartOffset: startOffset, LogId: updated.LogId, NeedsSegment: startOffset < log.EndOffset,
+	})
 	s.replaceTenant(tenant, updated)
 	if needsNewIDs && updated.TargetLogId != 0 {
 		s.restartMove(updated)

@@ -112,7 +112,7 @@ func (n *Node) reconcileReplicas(record *metadatapb.Node) {
 	version := n.membership.changedVersion
 	for _, g := range slices.Clone(n.groups) {
 		group := n.metadata.GetGroup(g.id)
-		awaitsRegistration := group == nil && (record.FirstLostId != 0 || len(record.UnlistedGroups) > 0)
+		awaitsRegistration := group == nil && (record.FirstLostId != 0 || len(record.UnlistedGroups) > 0 || len(g.state.Logs) > 0)
 		if findOwnReplica(record, group) != g.replica.GetID() && !isRecoveredHere(record, group) && !awaitsRegistration {
 			n.logger.Info("deleting a replica that has left its group", "group", g.id)
 			n.appendRecord(nil, nil, recordDeleteReplica, uint64(g.id), version)

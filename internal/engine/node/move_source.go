@@ -127,6 +127,9 @@ func (g *group) retainMoveSources() {
 func (n *Node) findMoveSource(logID uint64) *groupstate.DetachedLog {
 	source := n.indexes.Retained[logID]
 	for _, g := range n.groups {
+		if n.metadata.GetGroup(g.id) == nil { // It has discarded records.
+			continue
+		}
 		log := g.state.Logs[logID]
 		isEnded := log != nil && (log.Phase == groupstate.Sealed || n.metadata.GetTenantByLog(logID) == nil)
 		if isEnded && (!n.rebuildsGroup(g.id) || g.isSourceToRetain(logID)) && !slices.Contains(g.copies.ListFreedLogs(), logID) {

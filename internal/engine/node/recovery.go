@@ -380,6 +380,11 @@ func (n *Node) listRecoveryProblems() (problems []*fairlogv1.Problem) {
 			message := fmt.Sprintf("The recovery of group %d on node %d is waiting: %v.", g.id, n.id, g.recoveryError)
 			problems = append(problems, &fairlogv1.Problem{Kind: "recovery_waiting", Severity: "critical", Message: message})
 		}
+		if n.metadata.GetGroup(g.id) == nil && len(g.state.Logs) > 0 {
+			message := fmt.Sprintf("Node %d keeps %d logs of group %d, which a recovery of the metadata has lost: they are not served, "+
+				"and a 'fairlog group add' that reaches this group ID deletes them.", n.id, len(g.state.Logs), g.id)
+			problems = append(problems, &fairlogv1.Problem{Kind: "replica_unlisted", Severity: "warning", Message: message})
+		}
 	}
 	return append(problems, n.listLogSearchProblems()...)
 }

@@ -58,7 +58,7 @@ func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(group
 	listSources := func() groupstate.RetainedLogs {
 		sources := maps.Clone(n.indexes.Retained)
 		for _, other := range n.groups {
-			if isRebuilt(other.id) {
+			if isRebuilt(other.id) || n.metadata.GetGroup(other.id) == nil { // An unlisted group has discarded records.
 				continue
 			}
 			freedLogIDs := other.copies.ListFreedLogs()

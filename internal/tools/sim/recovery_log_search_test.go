@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -145,12 +146,18 @@ func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
 
 // runLostMetadataScript runs body with three records in sourceGroupID. a leads the metadata group, and c is isolated.
 func runLostMetadataScript(t *testing.T, nodeCount int, body func(s *script)) {
-	runLostMetadataScriptWith(t, nodeCount, 4, body)
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = nodeCount, 4
+	runLostMetadataScriptWith(t, sizes, body)
 }
 
-func runLostMetadataScriptWith(t *testing.T, nodeCount, groupCount int, body func(s *script)) {
+func makeNineNodeArchiveSettings() settings {
 	sizes := makeScriptSettings()
-	sizes.nodeCount, sizes.groupCount = nodeCount, groupCount
+	sizes.nodeCount, sizes.groupCount, sizes.archive = 9, 6, archiver.Options{Interval: archiveInterval, MemoryBytes: 8 * objectBytes}
+	return sizes
+}
+
+func runLostMetadataScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 	runBareScript(t, sizes, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
 		s.appendRecords(3)
@@ -253,6 +260,15 @@ func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
 	})
 }
 
+func (s *script) expectCompleteRestoreAfterRestarts() {
+	for _, m := range s.machines {
+		if m.process == nil {
+			m.restartNode()
+		}
+	}
+	s.expectCompleteRestore()
+}
+
 // recoverTargetOfLostMove returns the end offset of the log in which the tenant continues.
 func (s *script) recoverTargetOfLostMove(hasSecondMove bool, isSourceLost bool) uint64 {
 	const targetGroupID = 3 // It shares no node with the metadata group or sourceGroupID.
@@ -288,11 +304,12 @@ func (s *script) recoverTargetOfLostMove(hasSecondMove bool, isSourceLost bool) 
 func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
 	for _, hasSecondMove := range []bool{false, true} {
 		t.Run(fmt.Sprintf("hasSecondMove=%t", hasSecondMove), func(t *testing.T) {
-			runLostMetadataScriptWith(t, 9, 6, func(s *script) {
+			runLostMetadataScriptWith(t, makeNineNodeArchiveSettings(), func(s *script) {
 				actual, expected := s.recoverTargetOfLostMove(hasSecondMove, false), map[bool]uint64{false: 5, true: 7}[hasSecondMove]
 				s.assertTrue(actual == expected, "end offset = %d, expected %d", actual, expected)
 				s.expectEpochStart(map[bool]uint64{false: 0, true: 7}[hasSecondMove])
 				s.appendRecords(2)
+				s.expectCompleteRestoreAfterRestarts()
 			})
 		})
 	}
@@ -307,7 +324,7 @@ func TestTargetOfALostMoveThatIsRecoveredLikeItsSourceKeepsItsAppends(t *testing
 
 func TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords(t *testing.T) {
 	const recoveredGroupID, targetGroupID = 3, 5 // The target is on the nodes of sourceGroupID.
-	runLostMetadataScriptWith(t, 9, 6, func(s *script) {
+	runLostMetadataScriptWith(t, makeNineNodeArchiveSettings(), func(s *script) {
 		members := s.listMemberMachines(recoveredGroupID)
 		members[1].eraseDisk()
 		members[2].eraseDisk()
@@ -328,6 +345,7 @@ func TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords(t *testing.T) {
 		s.assertTrue(actual == targetLogID, "log ID = %d, expected %d", actual, targetLogID)
 		s.expectEpochStart(0)
 		s.appendRecords(2)
+		s.expectCompleteRestoreAfterRestarts()
 	})
 }
 
@@ -372,6 +390,42 @@ func TestTenantContinuesInAGroupThatWasAddedAfterALostCommand(t *testing.T) {
 				}
 				s.expectEpochStart(s.tenant.endOffset)
 				s.appendRecords(2)
+			})
+		})
+	}
+}
+
+func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
+	for _, deletesTenant := range []bool{false, true} {
+		t.Run(fmt.Sprintf("deletesTenant=%t", deletesTenant), func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				logID := s.loseMoveToGroupAfter("node add")
+				added := s.machines[len(s.machines)-1]
+				added.eraseDisk()
+				s.a.restartNode()
+				s.b.restartNode()
+				s.advance(time.Minute)
+				hasLog := func(m *machine) bool {
+					return m.process.isServing() && m.process.store.Logs.GetEndOffset(logID) == 5
+				}
+				index := slices.IndexFunc(s.machines, hasLog)
+				s.assertTrue(index >= 0, "no node has the 5 records of log %d", logID)
+				s.expectProblem(s.machines[index], "replica_unlisted", "1 logs")
+				if deletesTenant {
+					s.tenant.isDeleted = true
+					s.proposeUntil(makeDeletion(s.tenant), func() bool { return s.metadata.GetTenant(s.tenant.id) == nil }, nil)
+				}
+				for range 10 {
+					if s.advance(3 * time.Second); !deletesTenant && slices.ContainsFunc(s.machines, hasLog) {
+						s.addGroup()
+					}
+				}
+				s.assertTrue(!slices.ContainsFunc(s.machines, hasLog), "a node still has log %d", logID)
+				address := added.getAddress()
+				addition := &metadatapb.Command_AddNode{AddNode: &fairlogv1.AddNodeRequest{
+					NodeId: added.id, Zone: s.metadata.GetNode(s.a.id).Zone, PeerAddress: address, GrpcAddress: address, HttpAddress: address,
+				}}
+				s.proposeUntil(&metadatapb.Command{Operation: addition}, func() bool { return s.metadata.GetNode(added.id) != nil }, nil)
 			})
 		})
 	}

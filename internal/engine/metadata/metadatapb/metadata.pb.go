@@ -1461,8 +1461,10 @@ type LogEpoch struct {
 	LostFenceTime int64 `protobuf:"varint,5,opt,name=lost_fence_time,json=lostFenceTime,proto3" json:"lost_fence_time,omitempty"`
 	// If not 0, a replica that has required this metadata version has no copy of log_id from before the epoch.
 	MetadataVersion uint64 `protobuf:"varint,6,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The epoch discards packs that the log counts as uploaded, so a segment must replace them.
+	NeedsSegment  bool `protobuf:"varint,7,opt,name=needs_segment,json=needsSegment,proto3" json:"needs_segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEpoch) Reset() {
@@ -1528,6 +1530,13 @@ func (x *LogEpoch) GetMetadataVersion() uint64 {
 		return x.MetadataVersion
 	}
 	return 0
+}
+
+func (x *LogEpoch) GetNeedsSegment() bool {
+	if x != nil {
+		return x.NeedsSegment
+	}
+	return false
 }
 
 type Command struct {
@@ -4394,13 +4403,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
-	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xa7\x01\n" +
+	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xcc\x01\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
-	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\"\xe7\x12\n" +
+	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xe7\x12\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +

@@ -439,6 +439,7 @@ func (m *LogEpoch) CloneVT() *LogEpoch {
 	r.LogId = m.LogId
 	r.LostFenceTime = m.LostFenceTime
 	r.MetadataVersion = m.MetadataVersion
+	r.NeedsSegment = m.NeedsSegment
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2975,6 +2976,16 @@ func (m *LogEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsSegment {
+		i--
+		if m.NeedsSegment {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MetadataVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataVersion))
@@ -6378,6 +6389,9 @@ func (m *LogEpoch) SizeVT() (n int) {
 	}
 	if m.MetadataVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MetadataVersion))
+	}
+	if m.NeedsSegment {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11291,6 +11305,26 @@ func (m *LogEpoch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSegment", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSegment = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21322,6 +21356,26 @@ func (m *LogEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSegment", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSegment = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
