@@ -15,5 +15,13 @@ The verification then finds the target of any lost move. A deletion erases such 
 
 **Test.** `TestIntactLogOfALostTenantIsServedUntilItsDeletion`.
 
-**Still open.** A restored tenant is not registered, because its epochs are lost. Neither is any tenant if the recovered metadata has never had one: the first skip of the counter is
-wholly random, so the IDs do not show whether they follow a lost recovery. `TestIntactLogOfALostFirstTenantIsServed` is expected to fail.
+**Tenants with lost epochs.** A restored tenant has lost its epochs, and the IDs of a cluster's first tenants do not show whether they follow a lost recovery.
+So every complete log of an unknown, undeleted tenant is registered, and one whose epoch is unknown gets a new one at offset 0. No earlier position is then valid, and the report lists it.
+A restored tenant gets its key hasher from its log, and no later restore keeps its ID.
+The tests are `TestIntactLogOfALostFirstTenantIsServed` and `TestLostRestoredTenantKeepsItsKeyHasherAndRetiresItsID`.
+
+**Failed attempt.** The epoch alone discarded packs that the log counted as uploaded. On real processes, a restore then failed with a gap from offset 0 to 15.
+Such an epoch now has `needs_segment`, and the restore had 25 of 25 records, their keys and a fence.
+
+**Still open.** The recovery of the tenant's own group drops its log, and nothing reports that. No fix was attempted: the salvage needs the tenant's epochs to read its archive.
+`TestLostTenantOfARecoveredGroupIsRegistered` is expected to fail.

@@ -19,5 +19,10 @@ detected as two leaders in one term. It is now rebuilt like any group without a 
 
 **Tests.** `TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost` and `TestLogSearchWaitsForTheGroupsOfEveryDownNode`.
 
-**Still open.** A group is deleted as before if a voter is on a node whose addition is lost too, or got its ID after a lost recovery or ID skip. Such an ID could pass
-for that of a replica on a later disk, which would then vote without its log.
+**After a lost restore** the voters' IDs exceed the counter, so one could pass for a replica on a later disk, which would then vote without its log. The report now raises the counter,
+and is refused only if such a disk is already registered. `TestGroupAfterALostIDSkipHasNoVoterOnALaterDisk` covers both orders.
+
+**Still open.** A group is not registered in that case, or if a voter is on a node whose addition is lost too, or got its ID after a lost recovery. No fix was attempted, because the metadata would need the lost nodes and disks.
+The case `node add` of `TestTenantContinuesInAGroupThatWasAddedAfterALostCommand` is expected to fail.
+Its replicas are kept and reported as `replica_unlisted`, and no recovery copies from them. Without a quorum they cannot drop a log, so its tenant's erasure waits for a `group add`.
+`TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion` covers a group with a quorum.

@@ -18,4 +18,4 @@ A leader drops every log of a deleted tenant, whatever its ID.
 
 **Cost.** The first skip of an upgraded cluster with tenants has 2^26 possible values instead of 2^36.
 
-**Tests.** `TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore`, `TestLogAfterALostIDSkipIsContinuedOrErased` and `TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup`.
+**Tests.** `TestLogSearchIncludesALogAfterTheIDSkipOfALostRestore`, `TestLogAfterALostIDSkipIsContinuedOrErased` and `TestLogSearchKeepsNoPositionAfterALostRecoveryOfADataGroup`.

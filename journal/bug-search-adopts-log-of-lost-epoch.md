@@ -7,10 +7,10 @@ metadata on node 3, a read at offset 30 of the first epoch returned a record of 
 
 **Cause.** The search recognizes a log that follows a lost recovery by its ID, but only a recovery of the metadata group skipped IDs.
 
-**Fix.** From format version 3, a recovery of data groups skips 2^20 IDs, and the search covers only that many.
+**Fix.** From format version 3, a recovery of data groups skips 2^20 IDs. If the search chooses a log beyond that many, its epoch starts at offset 0.
 
-**Cost.** The target of any move after such a lost recovery is dropped, as before the search existed, even if that recovery did not affect its tenant. The loss is reported from offset 0.
+**Cost.** After any move that follows such a lost recovery, no earlier position is valid, even if that recovery did not affect the tenant. The archive restores an empty log until the next segment, which is due at once.
 
-**Not attempted.** Adopting such a log with an epoch at offset 0 would keep its records. Its archive chain can then have segments of an unknown epoch.
+**Failed attempt.** The first fix excluded such a log from the search, so its records were dropped from intact disks.
 
-**Test.** `TestLogSearchChoosesNoLogAfterALostRecoveryOfADataGroup`.
+**Tests.** `TestLogSearchKeepsNoPositionAfterALostRecoveryOfADataGroup` and `TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords`.

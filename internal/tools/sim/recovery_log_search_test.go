@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -395,6 +396,31 @@ func TestTenantContinuesInAGroupThatWasAddedAfterALostCommand(t *testing.T) {
 	}
 }
 
+// forgetUnlistedGroups removes the Raft history of lost groups from the model, because new groups get their IDs.
+func (s *script) forgetUnlistedGroups() {
+	history := &s.model.raft
+	maps.DeleteFunc(history.leaders, func(key entryKey, _ *process) bool { return s.metadata.GetGroup(key.groupID) == nil })
+	for _, hashes := range []map[entryKey]uint64{history.appliedHashes, history.sentHashes} {
+		maps.DeleteFunc(hashes, func(key entryKey, _ uint64) bool { return s.metadata.GetGroup(key.groupID) == nil })
+	}
+}
+
+func TestLostTenantOfARecoveredGroupIsRegistered(t *testing.T) {
+	runLostMetadataScript(t, 6, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+		s.appendRecords(3)
+		s.advance(time.Second)
+		members := s.listMemberMachines(sourceGroupID)
+		members[1].stopForGood()
+		members[2].stopForGood()
+		s.recoverMetadataWithout(members[:1])
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		s.advance(10 * time.Second)
+		knownissue.ExpectFailure(t, "lost-creation-erases-intact-log", s.metadata.GetTenant(s.tenant.id) == nil, "tenant %d is not listed", s.tenant.id)
+	})
+}
+
 func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
 	for _, deletesTenant := range []bool{false, true} {
 		t.Run(fmt.Sprintf("deletesTenant=%t", deletesTenant), func(t *testing.T) {
@@ -415,6 +441,7 @@ func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
 					s.tenant.isDeleted = true
 					s.proposeUntil(makeDeletion(s.tenant), func() bool { return s.metadata.GetTenant(s.tenant.id) == nil }, nil)
 				}
+				s.forgetUnlistedGroups()
 				for range 10 {
 					if s.advance(3 * time.Second); !deletesTenant && slices.ContainsFunc(s.machines, hasLog) {
 						s.addGroup()
