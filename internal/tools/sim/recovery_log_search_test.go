@@ -426,6 +426,8 @@ func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
 		t.Run(fmt.Sprintf("deletesTenant=%t", deletesTenant), func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
 				logID := s.loseMoveToGroupAfter("node add")
+				s.expectEpochStart(0)
+				s.discardAppendsFrom(s.tenant, 0)
 				added := s.machines[len(s.machines)-1]
 				added.eraseDisk()
 				s.a.restartNode()
