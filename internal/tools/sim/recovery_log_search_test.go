@@ -444,11 +444,15 @@ func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
 					s.proposeUntil(makeDeletion(s.tenant), func() bool { return s.metadata.GetTenant(s.tenant.id) == nil }, nil)
 				}
 				s.forgetUnlistedGroups()
-				for range 10 {
-					if s.advance(3 * time.Second); !deletesTenant && slices.ContainsFunc(s.machines, hasLog) {
+				groupCount := uint32(len(s.metadata.GetGroups()))
+				for step := 0; step < 300 && slices.ContainsFunc(s.machines, hasLog); step++ {
+					if !deletesTenant && step%30 == 29 {
 						s.addGroup()
 					}
+					s.advance(100 * time.Millisecond)
 				}
+				// The lost group's leader has sent heartbeats until now.
+				maps.DeleteFunc(s.model.raft.leaders, func(key entryKey, _ *process) bool { return key.groupID >= groupCount })
 				s.assertTrue(!slices.ContainsFunc(s.machines, hasLog), "a node still has log %d", logID)
 				address := added.getAddress()
 				addition := &metadatapb.Command_AddNode{AddNode: &fairlogv1.AddNodeRequest{
