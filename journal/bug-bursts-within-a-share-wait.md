@@ -41,7 +41,14 @@ One batch of events now copies at most 1 MiB for catch-ups that no commit waits 
 | That bound, and no copies of staged chunks in their first 2 s | **26.0**, **22.4**, 18.7, 17.2 | 28, 24, 10, 0 |
 
 The second change was not kept, since those copies were not among the slowest events. The bound alone then had **72.7**, 14.7 and **25.5** ms, the first with up to 11% steal time.
-Imports got 589, 1,138 and 1,463 MB/s in those runs. That is less than above, but no run without the bound is beside them, so its cost is unknown. The workload was not run without its imports again.
+Imports got 589, 1,138 and 1,463 MB/s in those runs. Three alternating runs on a new virtual machine, with up to 13% steal time, then showed neither a cost nor a gain:
+
+| Build | Worst tenant, ms | Imports, MB/s |
+|---|---|---|
+| a73ad9d | **94.7**, 17.5, 13.8 | 549, 1,250, 1,374 |
+| 3de1576, with the bound | 19.3, **32.3**, 17.8 | 959, 1,365, 1,541 |
+
+The workload was not run without its imports again.
 
 ## Bursts that arrive in one instant
 
