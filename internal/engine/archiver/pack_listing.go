@@ -19,10 +19,9 @@ const maxManifestReadCount = 8
 // in which groups a tenant has been.
 type packListing struct {
 	service   *Service
-	tenants   []*metadatapb.Tenant
 	parts     map[uint64][]archive.Part // Has an element for each of the tenants.
 	readNames map[string]bool
-	done      func(map[uint64][]archive.Part, error)
+	callbacks []func()
 
 	// Of the last listing:
 	unreadNames    []string
@@ -37,31 +36,54 @@ func (s *Service) ListPackedParts(tenants []*metadatapb.Tenant, done func(map[ui
 		done(nil, errNoBucket)
 		return
 	}
-	l := &packListing{service: s, tenants: tenants, parts: map[uint64][]archive.Part{}, readNames: map[string]bool{}, done: done}
+	a, location := s.archive.WithRetries(recoveryAttemptCount), s.config.Metadata.GetArchiveLocation()
+	isVerified := func(head groupstate.SegmentID) bool { return (head.Nonce^location.GetNonce())&locationNonceMask == 0 }
+	hasUnannouncedURL := s.needsLocation() && location.GetNonce() != 0
+	var urlErr error // It must not pause the node's uploads and announcements.
+	s.config.Loop.Go(func() {
+		urlErr = a.CheckURLChanges(location, xxhash.Sum64String(s.config.URL), tenants, isVerified)
+		if hasUnannouncedURL && (urlErr == nil || errors.Is(urlErr, archive.ErrCopyUnconfirmed)) {
+			urlErr = errors.New("the metadata does not name this node's --archive-url yet")
+		}
+	}, func() {
+		if urlErr != nil {
+			done(nil, urlErr)
+		} else {
+			s.joinPackListing(tenants, done)
+		}
+	})
+}
+
+// joinPackListing adds tenants to the next packListing. Groups share it, because each listing reads the packs of all groups.
+func (s *Service) joinPackListing(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error)) {
+	if len(s.packListings) < 2 {
+		s.packListings = append(s.packListings, &packListing{service: s, parts: map[uint64][]archive.Part{}, readNames: map[string]bool{}})
+	}
+	l := s.packListings[len(s.packListings)-1]
 	for _, tenant := range tenants {
 		l.parts[tenant.Id] = nil
 	}
-	l.listPacks()
+	l.callbacks = append(l.callbacks, func() {
+		parts := map[uint64][]archive.Part{}
+		for _, tenant := range tenants {
+			parts[tenant.Id] = l.parts[tenant.Id]
+		}
+		done(parts, l.err)
+	})
+	if len(s.packListings) == 1 {
+		l.listPacks()
+	}
 }
 
 func (l *packListing) listPacks() {
 	var names []string
-	a, location := l.service.archive.WithRetries(recoveryAttemptCount), l.service.config.Metadata.GetArchiveLocation()
-	isVerified := func(head groupstate.SegmentID) bool { return (head.Nonce^location.GetNonce())&locationNonceMask == 0 }
-	hasUnannouncedURL := l.service.needsLocation() && location.GetNonce() != 0
-	var urlErr error // It must not pause the node's uploads and announcements.
+	a := l.service.archive.WithRetries(recoveryAttemptCount)
 	l.service.runJob(func() (err error) {
-		urlErr = a.CheckURLChanges(location, xxhash.Sum64String(l.service.config.URL), l.tenants, isVerified)
-		if hasUnannouncedURL && (urlErr == nil || errors.Is(urlErr, archive.ErrCopyUnconfirmed)) {
-			urlErr = errors.New("the metadata does not name this node's --archive-url yet")
-		}
-		if urlErr == nil {
-			names, err = a.ListAllPacks()
-		}
+		names, err = a.ListAllPacks()
 		return err
 	}, func(err error) {
 		l.unreadNames = slices.DeleteFunc(names, func(name string) bool { return l.readNames[name] })
-		l.readerCount, l.hasDeletedPack, l.err = maxManifestReadCount, false, cmp.Or(urlErr, err)
+		l.readerCount, l.hasDeletedPack, l.err = maxManifestReadCount, false, err
 		for range maxManifestReadCount {
 			l.readNextPack()
 		}
@@ -98,6 +120,12 @@ func (l *packListing) endReader() {
 	case l.err == nil && l.hasDeletedPack: // Its group may have copied it.
 		l.listPacks()
 	default:
-		l.done(l.parts, l.err)
+		s := l.service
+		if s.packListings = slices.Delete(s.packListings, 0, 1); len(s.packListings) > 0 {
+			s.packListings[0].listPacks()
+		}
+		for _, callback := range l.callbacks {
+			callback()
+		}
 	}
 }

@@ -98,6 +98,7 @@ type Service struct {
 	catalog catalogAge
 
 	verifications verificationQueue
+	packListings  []*packListing // The running one, and the one that follows it.
 
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
 	isAvailable             bool
