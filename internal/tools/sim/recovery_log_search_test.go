@@ -228,6 +228,7 @@ func TestIntactLogOfALostTenantIsServedUntilItsDeletion(t *testing.T) {
 				s.advance(5 * time.Second)
 				keptOffset := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
 				s.assertTrue(keptOffset >= s.tenant.endOffset-2, "end of the first epoch = %d, expected %d", keptOffset, s.tenant.endOffset-2)
+				s.advance(time.Minute) // The setup's erasure is followed by a pause of ten times its duration.
 				s.tenant.isDeleted = true
 				s.proposeUntil(makeDeletion(s.tenant), func() bool { return s.metadata.GetTenant(s.tenant.id) == nil }, nil)
 				s.advance(time.Minute)
