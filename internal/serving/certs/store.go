@@ -99,10 +99,14 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 	return true, nil
 }
 
-// checkBundle fails if bundle has a certificate that AppendCertsFromPEM silently skips.
+// checkBundle fails if bundle has a certificate that AppendCertsFromPEM silently skips, unless it is commented out.
 func checkBundle(bundle string) error {
-	text := strings.ReplaceAll(bundle, "\x00", "") // The markers of a block in UTF-16 count too.
-	markerCount, validCount := strings.Count(text, " CERTIFICATE--"), 0
+	markerCount, validCount := 0, 0
+	for line := range strings.Lines(strings.ReplaceAll(bundle, "\x00", "")) { // The markers of a block in UTF-16 count too.
+		if !strings.HasPrefix(strings.TrimSpace(line), "#") {
+			markerCount += strings.Count(line, " CERTIFICATE--")
+		}
+	}
 	for block, rest := pem.Decode([]byte(bundle)); block != nil; block, rest = pem.Decode(rest) {
 		if x509.NewCertPool().AppendCertsFromPEM(pem.EncodeToMemory(block)) {
 			validCount++

@@ -159,3 +159,19 @@ func TestReloadRefusesABundleWithADamagedAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestReloadAcceptsACommentedOutAuthority(t *testing.T) {
+	directory := t.TempDir()
+	store, path := createStore(t, directory, t.TempDir()), filepath.Join(directory, CAFileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	comment := "#" + strings.ReplaceAll(string(data), "\n", "\n # ") + "\n"
+	if err := os.WriteFile(path, append([]byte(comment), data...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if changed, err := store.Reload(); !changed || err != nil {
+		t.Errorf("Reload() = %v, %v, expected true, nil", changed, err)
+	}
+}
