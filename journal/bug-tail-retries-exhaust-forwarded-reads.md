@@ -14,7 +14,7 @@ After the first attempts, each record took at most 0.01 s, with killed and with 
 **Cost.** One more round trip for each retry.
 
 **Second fix.** Each position's first attempt still held a worker and a forwarded read for 5 s, as did the retries that got none of the node's `remote_watches`.
-A Tail's read now returns as soon as the forwarding client would search for a leader. The position waits for that search as a call without a goroutine, and after 5 s in the remote watch.
+A Tail's read now returns as soon as the forwarding client would search for a leader. The position waits for that search as a call without a goroutine, and [rejoins it](bug-leaderless-tails-poll-replicas.md) every 5 s.
 That costs one more local read after a leader change. `TestPositionsWithoutALeaderHoldNoWorkerAndNoForwardedRead` has 1,024 such positions, and times out without the fix.
 
 The longest delay of an available tenant's record, on six nodes with nine streams that each follow 30 tenants in 10 groups without a quorum. One run each:

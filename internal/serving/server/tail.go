@@ -361,7 +361,8 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	return nil
 }
 
-// awaitLeader queues position once this node has found its leader. Until then, it holds no worker and none of gate.ForwardedReads.
+// awaitLeader queues position once this node has found its leader, or the search has timed out.
+// Until then, it holds no worker and none of gate.ForwardedReads.
 func (t *tailStream) awaitLeader(position *tailPosition) error {
 	core, failure := t.server.selectReadPeers(t.caller.account).getClient()
 	if failure != nil {
@@ -372,8 +373,9 @@ func (t *tailStream) awaitLeader(position *tailPosition) error {
 			t.markReady(position)
 			return
 		}
-		position.isRemote, position.isRetried = true, true
-		time.AfterFunc(unavailableRetryDelay, func() { t.watchPosition(position) })
+		// The next read rejoins the search that its group shares. A remote watch would poll the replicas for each position.
+		position.isRetried = true
+		time.AfterFunc(unavailableRetryDelay, func() { t.markReady(position) })
 	})
 	return nil
 }

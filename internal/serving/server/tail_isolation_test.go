@@ -222,12 +222,16 @@ func TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse(t *testing.T) {
 
 func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t)
+	var readCount atomic.Int32
+	f := startFixtureWithReadHook(t, func(*fixture, nodeapi.ReadRequest, func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		readCount.Add(1)
+		return false
+	})
 	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", "x")))
 	f.runOnLoop(func() { f.cluster.leaderNodeID = 0 })
 	tail := openTail(f.admin, f.follower.log, "alpha")
-	f.waitUntil("the retry holds a remote watch and no forwarded read", func() bool {
-		return f.follower.getUsed(gate.RemoteWatches) == 1 && f.follower.getUsed(gate.ForwardedReads) == 0
+	f.waitUntil("the retry after a search holds no remote watch and no forwarded read", func() bool {
+		return readCount.Load() >= 2 && f.follower.getUsed(gate.RemoteWatches) == 0 && f.follower.getUsed(gate.ForwardedReads) == 0
 	})
 	f.runOnLoop(func() { f.cluster.leaderNodeID = 1 })
 	if response, err := tail.Recv(); len(response.GetRecords()) != 1 {
