@@ -61,7 +61,11 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 	case metadata.IsRestoring(record):
 		serve(nil, refuseAsRestoring(record))
 	case term.mayHaveEnded(record):
-		serve(nil, refuseAsUnverified(record.Id))
+		failure := refuseAsUnverified(record.Id)
+		if !term.IsBlocked() {
+			failure.LeaderNodeId = s.nodeID // So that a client keeps the route, which the group's other tenants share.
+		}
+		serve(nil, failure)
 	default:
 		t := term.getTenant(record, metadata.GetServingLogID(record))
 		if !t.isServing() {
