@@ -11,6 +11,7 @@
 **Rejected.** Trusting every own token. A process that is paused before its renewal would hide the marker of a takeover.
 
 **Limit.** The import still ends if the result of its last renewal was lost, or if it reached no leader from then until the expiry.
+`TestIdleImportContinuesAfterTheResultOfItsRenewalIsLost` is expected to fail.
 
 **Test.** `TestIdleImportWhoseOwnMarkerOutlastsItsKeys`.
 
