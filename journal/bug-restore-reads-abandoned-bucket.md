@@ -11,3 +11,14 @@
 **Cost.** If the new bucket is lost, the operator first deletes the object that the error names, which takes write access.
 
 **Test.** `TestRestoreRefusesABucketThatTheClusterHasLeft`.
+
+## A change that the old bucket does not record
+
+**Found by** a model that left a read-only S3 bucket in a rolling restart. A restore from it exited with 0 and had 2 of 8 records.
+
+**Inherent.** A restore reads only the bucket. If that is read-only, or no node with its URL learns of the change, its content equals that of a cluster which was lost before the change, and that restore must succeed.
+Waiting for the record would keep a cluster from leaving a failed bucket. `TestReadOnlyBucketRecordsThatTheClusterHasLeftIt` is expected to fail.
+
+**Fix of the report.** A node discarded the error of the put. Its `archive_failing` now has that error and the consequence, until it gets the new URL.
+
+**Test.** `TestNodeReportsAChangeOfTheURLThatItCannotRecord`.

@@ -35,7 +35,7 @@ func (a *Archive) ReadCopyEvidence(location *metadatapb.ArchiveLocation) (eviden
 	hasCompletion := func(nonce uint64) bool { return slices.Contains(names, getCompletionName(nonce)) }
 	switch {
 	case err != nil:
-	case len(laterNonces) > 0: // No catalog follows a change that a recovery has lost, but that recovery needed a confirmation.
+	case len(laterNonces) > 0: // A change that a recovery has lost gets a confirmation, or a new location follows it.
 		evidence.HasOutdatedCatalog = !hasCompletion(laterNonces[len(laterNonces)-1]) &&
 			!hasCompletion(hashLocations(laterNonces, location.GetNonce(), location.GetUrlHash()))
 	case !hasCompletion(location.Nonce):
@@ -43,6 +43,18 @@ func (a *Archive) ReadCopyEvidence(location *metadatapb.ArchiveLocation) (eviden
 		evidence.isUnarchived, err = a.readCompletedTenants(names, getCompletionName(location.Nonce))
 	}
 	return evidence, err
+}
+
+// HasUnconfirmedSuccessor reports whether the bucket has a later location for which a restore refuses a catalog of location.
+func (a *Archive) HasUnconfirmedSuccessor(location *metadatapb.ArchiveLocation) (bool, error) {
+	if nextID, err := a.FindLaterNextID(location); err != nil || nextID == 0 {
+		return false, err
+	}
+	if name, err := a.FindAbandonment(); err != nil || name != "" {
+		return false, err
+	}
+	evidence, err := a.ReadCopyEvidence(location)
+	return evidence.HasOutdatedCatalog, err
 }
 
 // CoversHistory reports whether no earlier bucket can continue h. isCurrent is false for a history from before a

@@ -29,6 +29,8 @@ type coordinator struct {
 	erasure       *erasure
 	nextErasureAt time.Duration
 	nextSweepAt   time.Duration
+
+	nextChangeCheckAt time.Duration
 }
 
 func (c *coordinator) measureLag() time.Duration {
@@ -57,6 +59,9 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	}
 	if c.isAvailable && !c.isErasing && now >= c.nextErasureAt {
 		c.advanceErasure(now, current)
+	}
+	if now >= c.nextChangeCheckAt && c.verifiedNonce != 0 && c.acceptsLogs() {
+		c.detectLostChange(now, current)
 	}
 }
 

@@ -1,8 +1,10 @@
 package archiver
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -24,6 +26,9 @@ import (
 // and of the later ones starts as that of the location does.
 
 const locationNonceMask = archive.LocationNonceMask
+
+// intervalsPerChangeCheck is the period of detectLostChange, in units of Options.Interval.
+const intervalsPerChangeCheck = 4
 
 // lacksLocation reports whether the uploads of log may be only in a bucket that the cluster has left.
 func (s *Service) lacksLocation(log *groupstate.Log) bool {
@@ -128,8 +133,11 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 		err := probed.CheckLocation(nonce)
 		needsRecord := errors.Is(err, archive.ErrLocationMissing) || err == nil && isOwnChange
 		if needsRecord && recordedNonce != nonce {
-			if putErr := probed.PutURLChange(location); putErr != nil { // A restore must find the record before any upload.
-				return cmp.Or(err, putErr)
+			if putErr := probed.PutURLChange(location); putErr != nil && err != nil {
+				return fmt.Errorf("%w. This node cannot record the change, so a restore from this bucket can succeed with an outdated state: %s",
+					err, putErr.Error())
+			} else if putErr != nil { // A restore must find the record before any upload.
+				return putErr
 			}
 			recordedNonce = nonce
 		}
@@ -166,7 +174,31 @@ func (s *Service) recordOwnLocation() {
 
 func (s *Service) needsLocation() bool {
 	s.recordOwnLocation()
-	return s.announcedLocation == nil && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
+	isSuperseded := s.supersededNonce != 0 && s.supersededNonce == s.config.Metadata.GetArchiveLocation().GetNonce()
+	return (s.announcedLocation == nil || isSuperseded) && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
+}
+
+// detectLostChange sets supersededNonce if a copy has brought a later location, which a recovery of the metadata has lost.
+// A restore refuses the bucket until another location follows that one.
+func (c *coordinator) detectLostChange(now time.Duration, a *archive.Archive) {
+	c.nextChangeCheckAt = now + intervalsPerChangeCheck*c.config.Interval
+	state, hasLaterChange := c.config.Metadata, false
+	location := state.GetArchiveLocation()
+	c.runJob(func() (err error) {
+		hasLaterChange, err = a.HasUnconfirmedSuccessor(location)
+		return err
+	}, func(err error) {
+		if err != nil || !hasLaterChange || c.group.hasEnded {
+			return
+		}
+		// A change is recorded after its commit, so a confirmed leader knows it unless it is lost.
+		c.group.term.ConfirmReads(func(failure *fairlogv1.Failure) {
+			isRecovering := func(group *metadatapb.Group) bool { return group.GetRecovery() != nil } // It needs the record as evidence.
+			if failure == nil && !slices.ContainsFunc(state.GetGroups(), isRecovering) {
+				c.supersededNonce = location.GetNonce()
+			}
+		})
+	})
 }
 
 func (s *Service) announceLocation(a *archive.Archive) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
@@ -120,5 +121,57 @@ func TestChangeOfTheURLSupersedesALostChangeWithAHigherCounter(t *testing.T) {
 		s.waitForArchive()
 		evidence, err := a.ReadCopyEvidence(s.metadata.GetArchiveLocation())
 		s.assertTrue(err == nil && !evidence.HasOutdatedCatalog, "HasOutdatedCatalog = %t, error = %v, expected false and nil", evidence.HasOutdatedCatalog, err)
+	})
+}
+
+func TestNewLocationSupersedesALostChangeThatALaterCopyBrings(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		a, lost := s.openBucketView().archive, &metadatapb.ArchiveLocation{NextId: s.metadata.GetNextID(), Nonce: 7}
+		mustSucceed(a.PutLocation(lost.Nonce))
+		mustSucceed(a.PutURLChange(lost))
+		s.waitFor("a later location", func() bool { return s.metadata.GetArchiveLocation().GetNextId() > lost.NextId })
+		location := s.metadata.GetArchiveLocation()
+		s.advance(10 * s.settings.archive.Interval)
+		s.waitForArchive()
+		evidence, err := a.ReadCopyEvidence(location)
+		s.assertTrue(err == nil && !evidence.HasOutdatedCatalog, "HasOutdatedCatalog = %t, error = %v, expected false and nil", evidence.HasOutdatedCatalog, err)
+	})
+}
+
+// leaveReadOnlyBucket gives only a the URL of a copy.
+func (s *script) leaveReadOnlyBucket() {
+	s.archiveSegments(1)
+	objects, copied := map[string][]byte{}, new(bucket)
+	s.readAllObjects("", objects)
+	putMissingObjects(&copied.Memory, objects)
+	s.bucket.copiesByURL, s.bucket.refusesPuts = map[string]*bucket{"copy": copied}, true
+	s.restartWithURL("copy", s.a)
+}
+
+func TestReadOnlyBucketRecordsThatTheClusterHasLeftIt(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.leaveReadOnlyBucket()
+		name, err := archive.Open(&s.bucket.Memory, s.metadata.GetArchiveID(), 1).FindAbandonment()
+		mustSucceed(err)
+		knownissue.ExpectFailure(t, "restore-reads-abandoned-bucket", name == "", "FindAbandonment = %q, expected the record of the change", name)
+	})
+}
+
+func TestNodeReportsAChangeOfTheURLThatItCannotRecord(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.c.setIsolated(true)
+		s.restartWithURL("copy", s.a, s.b)
+		restoreLocation := s.damageObject(fmt.Sprintf("%s/locations/%016x", s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().GetNonce()), true)
+		s.bucket.refusesPuts = true
+		s.c.setIsolated(false)
+		s.advance(3 * time.Second)
+		actual := s.c.process.engine.GetReport().Archive.Error
+		for _, expected := range []string{"give this node the new --archive-url", "cannot record the change", "permission denied"} {
+			s.assertTrue(strings.Contains(actual, expected), "archive error = %s, expected one that contains %q", actual, expected)
+		}
+		restoreLocation()
+		s.bucket.refusesPuts = false
 	})
 }

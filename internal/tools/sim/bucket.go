@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"io/fs"
 	"math/rand/v2"
 	"time"
 
@@ -28,6 +29,7 @@ type bucket struct {
 
 type bucketFaults struct {
 	isDown      bool
+	refusesPuts bool
 	faultChance float64
 	lossChance  float64       // Of a request, without any other fault.
 	extraDelay  time.Duration // Each step is delayed by up to this.
@@ -96,6 +98,9 @@ func (b *bucket) drawFault() objectstore.Fault {
 
 // Put sometimes loses an object that it acknowledges, which only the verification reveals.
 func (b *bucket) Put(name string, data []byte) error {
+	if b.refusesPuts {
+		return fs.ErrPermission
+	}
 	if !b.simulation.drawChance(b.faultChance / 4) {
 		mustSucceed(b.Memory.Put(name, data))
 	}
