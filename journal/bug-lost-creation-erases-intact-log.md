@@ -23,5 +23,8 @@ The tests are `TestIntactLogOfALostFirstTenantIsServed` and `TestLostRestoredTen
 **Failed attempt.** The epoch alone discarded packs that the log counted as uploaded. On real processes, a restore then failed with a gap from offset 0 to 15.
 Such an epoch now has `needs_segment`, and the restore had 25 of 25 records, their keys and a fence.
 
-**Still open.** The recovery of the tenant's own group drops its log, and nothing reports that. No fix was attempted: the salvage needs the tenant's epochs to read its archive.
-`TestLostTenantOfARecoveredGroupIsRegistered` is expected to fail.
+**A recovery of the tenant's own group** dropped its log, and nothing reported that. Without an archive, a survivor that was down during the recovery of the metadata now salvages the log.
+A log whose group has only replicas from after that recovery is registered with an epoch at offset 0. The test is `TestLostTenantOfARecoveredGroupIsRegistered`.
+
+**Still open.** The loss is unreported with an archive, or if the survivor lacks the log. The salvage needs the tenant's epochs to read its archive, so the new epoch
+would discard the archived records that the survivor lacks. Unregistered, they stay in the bucket. `TestLostTenantOfARecoveredGroupIsRegisteredWithAnArchive` is expected to fail.

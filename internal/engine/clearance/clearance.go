@@ -275,6 +275,9 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 }
 
 func (s *Set) getVerdict(m *member) continuity.Verdict {
+	if s.mayBeRecreated(m) {
+		return continuity.RolledBack
+	}
 	return s.Mark.GetVerdict(m.groupID, m.replica.GetID())
 }
 

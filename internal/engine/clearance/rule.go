@@ -42,7 +42,7 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	switch {
 	case verdict == continuity.Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
 		m.reliesOnMark = !s.isNew(m)
-	case (verdict != continuity.Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m):
+	case (verdict != continuity.Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m), s.mayBeRecreated(m) && s.isKnownNonvoter(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isVouchedFor(m):
@@ -52,10 +52,28 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	default:
 		return
 	}
+	if s.mayBeRecreated(m) { // The mark can still have the verdict of the deleted replica.
+		s.setVerdict(m, continuity.RolledBack)
+	}
 	m.stage = catchingUp
 	m.replica.Start()
 	s.coverIfCaughtUp(m)
 	s.Host.HandleStart(m.groupID)
+}
+
+// mayBeRecreated reports whether this node can have deleted the waiting replica m, with its votes and entries, on
+// metadata that a recovery has lost. The recovered metadata then lists it again.
+func (s *Set) mayBeRecreated(m *member) bool {
+	return m.stage == waiting && m.replica.GetLastIndex() <= 1 &&
+		s.Metadata.PrecedesMetadataRecovery(m.replica.GetID()) && s.Metadata.GetNode(s.NodeID).GetMayHaveLostAppends()
+}
+
+// isKnownNonvoter reports whether every other member has answered, and no log that reaches the floor has m as a voter.
+func (s *Set) isKnownNonvoter(m *member) bool {
+	others := s.listOtherMembers(m)
+	_, appliedIndex := m.findNewestVoters()
+	hasAllAnswers := len(m.listStaleAnswers(others)) == 0 && len(slices.DeleteFunc(others, m.hasAnswer)) == 0
+	return hasAllAnswers && appliedIndex > 1 && m.findFloor().Index >= appliedIndex && !slices.Contains(m.listVoters(), m.replica.GetID())
 }
 
 // weighTestimonies changes the verdict of m if another member has witnessed writes that its disk lacks.

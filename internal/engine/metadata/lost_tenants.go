@@ -84,7 +84,9 @@ func (s *State) registerLostTenants(request *metadatapb.RegisterLostTenants) {
 			tenant.Origin = &metadatapb.Origin{HashSecret: slices.Clone(log.HashSecret), HashTenantId: log.HashTenantId}
 			s.retireLostID(tenant.Id)
 		}
-		if startID == 0 || tenant.Origin != nil { // A lost epoch can have discarded any offset.
+		// A recovery of the log's group has replaced all of its replicas.
+		mayBeSalvaged := !slices.ContainsFunc(s.groups[log.GroupId].DesiredReplicas, s.precedesMetadataRecovery)
+		if startID == 0 || tenant.Origin != nil || mayBeSalvaged { // That or a lost epoch can have discarded any offset.
 			tenant.Epochs, tenant.LogSearch.HasLostEpochs = []*metadatapb.LogEpoch{{Id: s.allocateID(), LogId: log.LogId, NeedsSegment: true}}, true
 		}
 		s.insertTenant(tenant)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestNewNameCountsAsReusedOnlyAfterARecoveryOfTheMetadataGroup(t *testing.T) {
@@ -36,6 +37,18 @@ func TestIntactLogOfALostFirstTenantIsServed(t *testing.T) {
 	if GetEpochEndOffset(actual, FirstLogEpoch) != 0 || GetLogEpoch(actual) <= log.ArchivedEpoch || !MayContinueInLog(actual, log.LogId+1) {
 		t.Errorf("tenant = {%v}, expected an epoch above %d at offset 0, and a search that includes log %d", actual, log.ArchivedEpoch, log.LogId+1)
 	}
+}
+
+func TestLostTenantWithAReusedNameKeepsItsFirstEpoch(t *testing.T) {
+	lost, survivor := newTestState(t, 3, 2), NewState()
+	createWithEntropy(t, lost, "native", 1)
+	survivor.Restore(lost.Snapshot())
+	lost.raiseDeletedEndOffset("payments", 5)
+	tenant := lost.GetTenant(createWithEntropy(t, lost, "payments", 1))
+	recoverTestGroup(t, survivor, GroupID)
+	actual := registerTestLog(t, survivor, &metadatapb.FoundLog{TenantId: tenant.Id, GroupId: tenant.GroupId, LogId: tenant.LogId})
+	knownissue.ExpectFailure(t, "lost-creation-loses-first-epoch", GetClientLogEpoch(actual) != GetClientLogEpoch(tenant),
+		"log epoch = %d, expected %d", GetClientLogEpoch(actual), GetClientLogEpoch(tenant))
 }
 
 func TestLostRestoredTenantKeepsItsKeyHasherAndRetiresItsID(t *testing.T) {

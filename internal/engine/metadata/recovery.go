@@ -83,7 +83,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		firstLostID := cmp.Or(s.firstLostID, s.nextID)
 		s.firstLostID, s.lostHistoryStartIDs = 0, append(slices.Clip(s.lostHistoryStartIDs), firstLostID)
 		s.requireLogVerification(firstLostID + searchedIDCount)
-		s.requireGroupReports(request.DownNodeIds, firstLostID)
+		s.requireGroupReports(request.DownNodeIds, request.LostNodes, firstLostID)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()

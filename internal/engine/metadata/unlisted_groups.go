@@ -12,14 +12,21 @@ import (
 )
 
 // requireGroupReports follows the loss of the last metadata commands, which can have added groups on downNodeIDs. Fewer
-// nodes than a quorum cannot have committed anything in a group that no running node knows.
-func (s *State) requireGroupReports(downNodeIDs []uint32, firstLostID uint64) {
+// nodes than a quorum are awaited only if lostNodes has a node outside the metadata group.
+func (s *State) requireGroupReports(downNodeIDs []uint32, lostNodes []*metadatapb.RecoverGroups_LostNode, firstLostID uint64) {
+	hasOtherLostNode := slices.ContainsFunc(lostNodes, func(lost *metadatapb.RecoverGroups_LostNode) bool {
+		return !hasReplicaOn(s.groups[GroupID].MemberReplicas, lost.Id)
+	})
 	for _, node := range s.nodes {
-		if len(downNodeIDs) > placement.ReplicaCount/2 && slices.Contains(downNodeIDs, node.Id) {
-			updated := proto.CloneOf(node)
-			updated.FirstLostId, updated.MayHaveLostAppends = cmp.Or(node.FirstLostId, firstLostID), true
-			s.setNode(updated)
+		if !slices.Contains(downNodeIDs, node.Id) {
+			continue
 		}
+		updated := proto.CloneOf(node)
+		updated.MayHaveLostAppends = true
+		if len(downNodeIDs) > placement.ReplicaCount/2 || hasOtherLostNode {
+			updated.FirstLostId, updated.MayHaveSoleReplica = cmp.Or(node.FirstLostId, firstLostID), node.MayHaveSoleReplica || hasOtherLostNode
+		}
+		s.setNode(updated)
 	}
 }
 
@@ -27,6 +34,18 @@ func (s *State) requireGroupReports(downNodeIDs []uint32, firstLostID uint64) {
 // It is false once owner has reported its groups.
 func IsReplicaFromLostHistory(owner *metadatapb.Node, replicaID uint64) bool {
 	return owner.FirstLostId != 0 && replicaID>>nodeIDBits >= owner.FirstLostId
+}
+
+// PrecedesMetadataRecovery reports whether replicaID was allocated before the last recovery of the metadata group.
+// It is false for an ID after a lost skip.
+func (s *State) PrecedesMetadataRecovery(replicaID uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.precedesMetadataRecovery(replicaID)
+}
+
+func (s *State) precedesMetadataRecovery(replicaID uint64) bool {
+	return len(s.lostHistoryStartIDs) > 0 && replicaID>>nodeIDBits < slices.Max(s.lostHistoryStartIDs)+searchedIDCount
 }
 
 // ListUnreportedNodes returns the IDs of the nodes whose ReportUnlistedGroups is awaited. That is none once every

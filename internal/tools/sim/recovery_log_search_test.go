@@ -26,7 +26,7 @@ func (s *script) startMoveToGroup(groupID uint32) uint64 {
 }
 
 // recoverMetadataWithout loses a and b, and recovers their groups on c while intactMachines are down.
-func (s *script) recoverMetadataWithout(intactMachines []*machine) {
+func (s *script) recoverMetadataWithout(intactMachines []*machine, lostNodeIDs ...uint32) {
 	for _, m := range intactMachines {
 		m.stopNode(false)
 	}
@@ -37,6 +37,10 @@ func (s *script) recoverMetadataWithout(intactMachines []*machine) {
 	s.advance(3 * time.Second)
 	s.metadata = s.c.process.metadata
 	p, command, isDone := s.c.process, s.planRecovery(s.c), false
+	for _, nodeID := range lostNodeIDs { // As with --lost-nodes.
+		command.DownNodeIds = slices.DeleteFunc(command.DownNodeIds, func(id uint32) bool { return id == nodeID })
+		command.LostNodes = append(command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: nodeID, DiskId: s.metadata.GetNode(nodeID).DiskId})
+	}
 	s.discardLostHistory(s.c, command)
 	p.Post(func() { p.engine.RecoverGroups(command, func(failure *fairlogv1.Failure) { isDone = failure == nil }) })
 	s.waitFor("the recovery", func() bool { return isDone })
@@ -408,18 +412,57 @@ func (s *script) forgetUnlistedGroups() {
 
 func TestLostTenantOfARecoveredGroupIsRegistered(t *testing.T) {
 	runLostMetadataScript(t, 6, func(s *script) {
-		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
-		s.appendRecords(3)
-		s.advance(time.Second)
-		members := s.listMemberMachines(sourceGroupID)
-		members[1].stopForGood()
-		members[2].stopForGood()
-		s.recoverMetadataWithout(members[:1])
-		s.advance(3 * time.Second)
-		s.recoverLostGroups()
-		s.advance(10 * time.Second)
+		s.recoverGroupOfLostTenant()
+		s.assertTrue(s.metadata.GetTenant(s.tenant.id) != nil, "tenant %d is not listed", s.tenant.id)
+		s.tenant.request.Name = fmt.Sprintf("recovered-%d", s.tenant.id)
+		s.expectEpochStart(0)
+		s.appendRecords(2)
+		s.assertTrue(s.tenant.endOffset == 5, "end offset = %d, expected 5", s.tenant.endOffset)
+	})
+}
+
+func TestLostTenantOfARecoveredGroupIsRegisteredWithAnArchive(t *testing.T) {
+	sizes := makeNineNodeArchiveSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 4
+	runLostMetadataScriptWith(t, sizes, func(s *script) {
+		s.recoverGroupOfLostTenant()
 		knownissue.ExpectFailure(t, "lost-creation-erases-intact-log", s.metadata.GetTenant(s.tenant.id) == nil, "tenant %d is not listed", s.tenant.id)
 	})
+}
+
+func TestSoleDownNodeRegistersItsLostGroup(t *testing.T) {
+	const addedGroupID = 6 // It is on the nodes of sourceGroupID.
+	runLostMetadataScript(t, 6, func(s *script) {
+		members := s.listSourceMembersWithZoneOfCLast()
+		members[2].setIsolated(true)
+		addition := &metadatapb.Command{Operation: &metadatapb.Command_AddGroups{AddGroups: &fairlogv1.AddGroupsRequest{Count: 2}}}
+		p := s.a.process
+		p.Post(func() { p.engine.ProposeMetadata(addition, func(*fairlogv1.Failure) {}) })
+		s.advance(5 * time.Second)
+		expected := s.startMoveToGroup(addedGroupID)
+		s.advance(5 * time.Second)
+		s.appendRecords(2)
+		members[0].eraseDisk()
+		s.recoverMetadataWithout(members[1:2], members[0].id)
+		s.advance(5 * time.Second)
+		s.requestConfirmation(members[2], false)
+		s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
+		actual := s.metadata.GetTenant(s.tenant.id).LogId
+		s.assertTrue(actual == expected, "log ID = %d, expected %d", actual, expected)
+	})
+}
+
+func (s *script) recoverGroupOfLostTenant() {
+	s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+	s.appendRecords(3)
+	s.advance(time.Second)
+	members := s.listMemberMachines(sourceGroupID)
+	members[1].stopForGood()
+	members[2].stopForGood()
+	s.recoverMetadataWithout(members[:1])
+	s.advance(3 * time.Second)
+	s.recoverLostGroups()
+	s.advance(10 * time.Second)
 }
 
 func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {

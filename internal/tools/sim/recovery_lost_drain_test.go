@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+)
+
+// drainSourceReplica returns once m has deleted its replica of sourceGroupID.
+func (s *script) drainSourceReplica(m *machine) {
+	drain := &metadatapb.Command{Operation: &metadatapb.Command_DrainNode{DrainNode: &fairlogv1.NodeRequest{NodeId: m.id}}}
+	p := s.a.process
+	p.Post(func() { p.engine.ProposeMetadata(drain, func(*fairlogv1.Failure) {}) })
+	s.waitFor("the deletion of the replica", func() bool { return m.process.engine.GetGroupState(sourceGroupID) == nil })
+	s.advance(3 * time.Second)
+}
+
+func TestReplicasThatLostDrainsDeletedAreNoQuorum(t *testing.T) {
+	for _, isThirdLost := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isThirdLost=%t", isThirdLost), func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				members := s.listSourceMembersWithZoneOfCLast()
+				s.drainSourceReplica(members[0])
+				s.drainSourceReplica(members[1])
+				s.appendRecords(2)
+				s.advance(time.Second)
+				if isThirdLost {
+					members[2].eraseDisk()
+				}
+				s.recoverMetadataWithout(members)
+				for range 2 { // The second round follows a reboot, which erases the continuity marks.
+					s.advance(5 * time.Second)
+					for _, m := range members[:2] {
+						s.requestConfirmation(m, false)
+					}
+					s.advance(5 * time.Second)
+					s.assertTrue(s.findLeader(sourceGroupID) == nil, "group %d has a leader before its recovery", sourceGroupID)
+					for _, m := range members[:2] {
+						m.stopNode(true)
+						m.restartNode()
+					}
+				}
+				s.advance(5 * time.Second)
+				s.recoverLostGroups()
+				s.advance(10 * time.Second)
+				s.assertTrue(len(s.metadata.GetTenant(s.tenant.id).Epochs) > 0, "the recovery has started no epoch")
+				expected := map[bool]uint64{false: 5, true: 0}[isThirdLost]
+				s.assertTrue(s.tenant.endOffset == expected, "end offset = %d, expected %d", s.tenant.endOffset, expected)
+				s.appendRecords(2)
+			})
+		})
+	}
+}
+
+// listSourceMembersWithZoneOfCLast puts last the member that cannot be drained, because c is isolated.
+func (s *script) listSourceMembersWithZoneOfCLast() []*machine {
+	members := s.listMemberMachines(sourceGroupID)
+	for index, m := range members {
+		if m.zone == s.c.zone {
+			members[index], members[2] = members[2], m
+		}
+	}
+	return members
+}
+
+func TestReplicaThatALostDrainDeletedRefillsBesideAQuorum(t *testing.T) {
+	runLostMetadataScript(t, 6, func(s *script) {
+		members := s.listSourceMembersWithZoneOfCLast()
+		s.drainSourceReplica(members[0])
+		s.appendRecords(2)
+		s.recoverMetadataWithout(members)
+		s.advance(15 * time.Second)
+		members[1].stopNode(false)
+		s.advance(3 * time.Second)
+		s.appendRecords(2)
+		members[1].restartNode()
+	})
+}
