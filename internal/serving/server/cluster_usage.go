@@ -68,12 +68,11 @@ func (s clusterService) GetUsageHistory(
 }
 
 // confirmTenantName returns the tenant that has name now. Without a metadata quorum, it fails only if another node
-// knows a later tenant of that name.
+// knows another tenant of that name. IDs do not tell which is later, because a restored tenant can keep its ID.
 func (s *Server) confirmTenantName(ctx context.Context, name string) (*metadatapb.Tenant, *fairlogv1.Failure) {
 	ctx, cancelHalf := withHalfOfDeadline(ctx)
 	defer cancelHalf()
 	isCurrent := s.syncMetadata(ctx) == nil
-	nextID := s.metadata.GetNextID()
 	tenant, failure := s.lookUpTenant(getCaller(ctx), name, 0)
 	if failure != nil || isCurrent {
 		return tenant, failure
@@ -87,14 +86,14 @@ func (s *Server) confirmTenantName(ctx context.Context, name string) (*metadatap
 			if connection, failure := s.peers.connectNode(ctx, node.Id); failure == nil {
 				request := &fairlogv1.GetRoutesRequest{Tenants: []string{name}, LocalOnly: true}
 				response, err := fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, request)
-				if err == nil && len(response.Routes) > 0 && response.Routes[0].TenantId >= nextID {
+				if err == nil && len(response.Routes) > 0 && response.Routes[0].TenantId != tenant.Id {
 					isReused.Store(true)
 				}
 			}
 		})
 	}
 	if calls.Wait(); isReused.Load() {
-		return nil, newUnavailable("node %d could not update its metadata, and tenant %q was created again", s.options.NodeID, name)
+		return nil, newUnavailable("node %d could not update its metadata, and another node has a different tenant_id for %q", s.options.NodeID, name)
 	}
 	return tenant, s.checkCallToken(ctx)
 }

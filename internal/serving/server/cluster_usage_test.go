@@ -81,3 +81,26 @@ func TestStaleNodeReturnsNoUsageOfADeletedNamesake(t *testing.T) {
 	_, err := f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{Tenant: "alpha"})
 	f.expectRefusal("GetUsageHistory", err, fairlogv1.Reason_UNAVAILABLE)
 }
+
+func TestStaleNodeReturnsNoUsageOfATenantThatARestoreHasReplaced(t *testing.T) {
+	f := startFixture(t)
+	firstID := f.leader.metadata.GetNextID()
+	startRestore := func(name string, tenantID uint64) {
+		origin := &metadatapb.Origin{ArchiveId: "archive", TenantId: tenantID, HashSecret: make([]byte, 16)}
+		request := &metadatapb.StartRestore{Tenant: &metadatapb.Tenant{Name: name, Weight: 1, Origin: origin}, NextId: firstID + 2}
+		command := &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: request}}
+		f.runOnLoop(func() {
+			f.leader.mock.ProposeMetadata(command, func(failure *fairlogv1.Failure) {
+				if failure != nil {
+					t.Errorf("StartRestore(%q) = %v, expected nil", name, failure)
+				}
+			})
+		})
+	}
+	startRestore("restored", firstID)
+	f.freezeMetadata(f.follower)
+	must(f.leader.cluster.DeleteTenant(f.admin, &fairlogv1.DeleteTenantRequest{Name: "alpha"}))
+	startRestore("alpha", firstID+1)
+	_, err := f.follower.cluster.GetUsageHistory(f.admin, &fairlogv1.GetUsageHistoryRequest{Tenant: "alpha"})
+	f.expectRefusal("GetUsageHistory", err, fairlogv1.Reason_UNAVAILABLE)
+}
