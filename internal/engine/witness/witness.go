@@ -37,7 +37,7 @@ func DecodeMark(reader *codec.Reader) Mark {
 
 // IsWithin reports whether the disk whose boots these are, oldest first, has reached the mark.
 func (m Mark) IsWithin(boots []storage.Boot) bool {
-	if m == (Mark{}) || m.BootNumber < boots[0].Number {
+	if m == (Mark{}) {
 		return true
 	}
 	for index, boot := range boots {
@@ -45,7 +45,8 @@ func (m Mark) IsWithin(boots []storage.Boot) bool {
 			return index == len(boots)-1 || m.Position <= boot.EndPosition
 		}
 	}
-	return false
+	// Failed starts can displace any boot from boots. Positions never decrease within one history.
+	return m.BootNumber < boots[0].Number && m.Position <= boots[0].EndPosition
 }
 
 // maxDisksPerNode bounds the marks that are kept for a node. The metadata rejects an older disk.
