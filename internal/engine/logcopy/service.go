@@ -115,6 +115,8 @@ type Group struct {
 	offeredIndex uint64
 	// freedLogIDs are logs whose records were freed or skipped, untrimmed, because a snapshot or its source lacked them.
 	freedLogIDs []uint64
+
+	isFetchingState bool // See FetchSnapshotState.
 }
 
 // AddGroup registers this node's replica of a group.

@@ -7,6 +7,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -45,7 +46,7 @@ type incomingSnapshot struct {
 // OfferSnapshot queues the copy of a snapshot from a boot of replica sourceID, whose decoded State is state. It
 // returns false if an earlier snapshot is being copied, or one that is as new is waiting.
 func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.State, sourceID, bootID uint64) bool {
-	if g.incoming != nil && (g.incoming.isStarted || snapshot.Index <= g.incoming.snapshot.Index) {
+	if !g.acceptsSnapshot(snapshot.Index) {
 		return false
 	}
 	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID, bootID: bootID}
@@ -54,6 +55,25 @@ func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.Stat
 	g.incoming.missingBytes = g.incoming.countMissingBytes()
 	g.service.startSnapshotCopies()
 	return true
+}
+
+func (g *Group) acceptsSnapshot(index uint64) bool {
+	return g.incoming == nil || !g.incoming.isStarted && index > g.incoming.snapshot.Index
+}
+
+// FetchSnapshotState passes done the state that an offer of the snapshot at index has omitted. It does not call done if
+// OfferSnapshot would refuse that snapshot, if another fetch is running, or after a failure. The leader repeats its offer.
+func (g *Group) FetchSnapshotState(index, sourceID, bootID uint64, done func(state []byte)) {
+	if g.isFetchingState || !g.acceptsSnapshot(index) {
+		return
+	}
+	g.isFetchingState = true
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_SNAPSHOT_STATE, GroupId: g.id, ReplicaId: sourceID, BootId: bootID, Offset: index}
+	g.Caller.Call(metadata.GetNodeID(sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+		if g.isFetchingState = false; response.Failure == nil && len(response.Data) > 0 {
+			done(response.Data)
+		}
+	})
 }
 
 // AbandonSnapshot ends the copy of a snapshot, which assumes that the applied state does not change.

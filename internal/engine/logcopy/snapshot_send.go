@@ -19,6 +19,8 @@ const (
 	snapshotWaitTimeout = 30 * time.Second
 	// maxScatteredEntryCount is the number of small disk reads that cost more than a snapshot's checkpoints and keys.
 	maxScatteredEntryCount = 4096
+	// maxOfferedStateBytes is the largest state in an offer, which is repeated every second and is not paced.
+	maxOfferedStateBytes = 1 << 10
 )
 
 // outgoingSnapshot is a leader's progress in preparing a snapshot.
@@ -131,6 +133,7 @@ func (g *Group) PrepareSnapshot(now time.Duration) {
 	}
 	state := g.member.GetState()
 	snapshot := leader.CaptureSnapshot(g.encodeSnapshotState())
+	snapshot.OmitsState = len(snapshot.State) > maxOfferedStateBytes && g.Metadata.HasFormatVersion(metadata.FormatVersion3)
 	snapshot.PinnedPosition, out.isFlushing = state.LimitToStaged(g.Store.WAL.GetEndPosition()), true
 	// Only checkpointed keys can be exported.
 	g.Store.RequestCheckpoint(func() {

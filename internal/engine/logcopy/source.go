@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
@@ -13,13 +14,15 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
-// ServeFetch answers a FETCH_RECORDS, FETCH_KEYS or FETCH_CHUNKS of the node callerID.
+// ServeFetch answers a FETCH_RECORDS, FETCH_KEYS, FETCH_CHUNKS or FETCH_SNAPSHOT_STATE of the node callerID.
 func (s *Service) ServeFetch(callerID uint32, request *peerpb.Request, respond Responder) {
 	switch g, failure := s.findSource(request); {
 	case failure != nil:
 		respond(nil, failure)
 	case request.Method == peerpb.Request_FETCH_CHUNKS:
 		g.serveChunks(callerID, request, respond)
+	case request.Method == peerpb.Request_FETCH_SNAPSHOT_STATE:
+		g.serveSnapshotState(callerID, request.Offset, respond)
 	case request.LogId == 0:
 		g.serveInterleaved(request, respond)
 	default:
@@ -134,6 +137,17 @@ func (g *Group) serveInterleaved(request *peerpb.Request, respond Responder) {
 		}
 		respond(response, nil)
 	})
+}
+
+// serveSnapshotState answers FetchSnapshotState.
+func (g *Group) serveSnapshotState(callerID uint32, index uint64, respond Responder) {
+	for _, follower := range g.member.GetReplica().GetFollowers() {
+		if snapshot := follower.GetOfferedSnapshot(); metadata.GetNodeID(follower.ID) == callerID && snapshot != nil && snapshot.Index == index {
+			respond(&peerpb.Response{Data: snapshot.State}, nil)
+			return
+		}
+	}
+	respond(nil, g.refuseAsUnavailable("no longer offers the snapshot of group %d at index %d", g.id, index))
 }
 
 // serveChunks answers copyChunks. If the WAL no longer has the chunks, the caller gets a newer snapshot.

@@ -34,7 +34,7 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 			return
 		}
 		n.serveSourceList(respond)
-	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS:
+	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS, peerpb.Request_FETCH_SNAPSHOT_STATE:
 		if logcopy.IsSourceFetch(request) {
 			n.serveSourceFetch(request, respond)
 		} else {

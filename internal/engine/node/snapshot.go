@@ -14,7 +14,7 @@ import (
 func (g *group) receiveSnapshot(message *replica.Message) {
 	snapshot, err := replica.DecodeSnapshot(slices.Clone(message.Context))
 	var state *groupstate.State
-	if err == nil {
+	if err == nil && len(snapshot.State) > 0 {
 		state, err = groupstate.Decode(snapshot.State)
 	}
 	if err == nil && message.Term == g.replica.GetTerm() && !g.replica.IsLeader() {
@@ -27,7 +27,10 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 		g.replica.StepSnapshot(message.From, message.Term, snapshot)
 		g.observeRole()
 	case message.Term > g.replica.GetTerm(): // A recovery judges copied data by the replica's term. The leader repeats its offer.
-	case !g.replica.IsLeader():
+	case g.replica.IsLeader():
+	case state == nil:
+		g.completeSnapshotOffer(*message, snapshot)
+	default:
 		for _, logID := range state.ListLogIDs() {
 			g.node.indexes.DropRetainedLog(logID)
 		}
@@ -36,6 +39,19 @@ func (g *group) receiveSnapshot(message *replica.Message) {
 			g.leaderCommit, g.offeredTerm = max(g.leaderCommit, snapshot.Index), g.replica.GetTerm()
 		}
 	}
+}
+
+// completeSnapshotOffer fetches the state that offer omits, and then handles the whole offer as a delayed message.
+func (g *group) completeSnapshotOffer(offer replica.Message, snapshot *replica.Snapshot) {
+	n, sourceNodeID := g.node, metadata.GetNodeID(offer.From)
+	bootID := n.marks.GetAdmittedBootID(sourceNodeID)
+	g.copies.FetchSnapshotState(snapshot.Index, offer.From, bootID, func(state []byte) {
+		if n.marks.GetAdmittedBootID(sourceNodeID) == bootID && g.replica.GetTerm() == offer.Term {
+			snapshot.State = state
+			offer.SetSnapshot(snapshot)
+			peerHost{n}.HandleMessages([]replica.Message{offer})
+		}
+	})
 }
 
 // RequestSnapshotCheckpoint implements logcopy.Member. The record shows a replay whether it starts from that checkpoint:

@@ -31,7 +31,7 @@ type outgoingPage struct {
 }
 
 func isFetch(method peerpb.Request_Method) bool {
-	return method == peerpb.Request_GET_METADATA || method == peerpb.Request_LIST_SOURCES ||
+	return method == peerpb.Request_GET_METADATA || method == peerpb.Request_LIST_SOURCES || method == peerpb.Request_FETCH_SNAPSHOT_STATE ||
 		method == peerpb.Request_FETCH_RECORDS || method == peerpb.Request_FETCH_KEYS || method == peerpb.Request_FETCH_CHUNKS
 }
 

@@ -72,6 +72,9 @@ func (f *Follower) IsReplayAbandoned() bool { return f.isReplayAbandoned }
 // NeedsSnapshot reports whether the follower waits for OfferSnapshot.
 func (f *Follower) NeedsSnapshot() bool { return f.state == awaitingSnapshot && f.snapshot == nil }
 
+// GetOfferedSnapshot returns the snapshot that the follower is offered, or nil.
+func (f *Follower) GetOfferedSnapshot() *Snapshot { return f.snapshot }
+
 // GetDurableIndex returns the highest index that the follower has acknowledged in this term.
 func (f *Follower) GetDurableIndex() uint64 { return f.matchIndex }
 

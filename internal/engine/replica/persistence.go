@@ -15,7 +15,26 @@ const (
 	recordEntry    = 1 // index, term, entry type, distance to the commit index, then the payload
 	recordVote     = 2 // term, vote
 	recordSnapshot = 3 // an encoded Snapshot
+	// An encoded Snapshot above maxSnapshotRecordBytes is split. Both kinds have the part's offset, then the part.
+	recordSnapshotPart     = 4
+	recordLastSnapshotPart = 5
 )
+
+// maxSnapshotRecordBytes is far below a WAL segment, which a record cannot exceed.
+const maxSnapshotRecordBytes = 256 << 10
+
+// writeSnapshot writes an encoded Snapshot. Only its last record has an effect in Replay.
+func (r *Replica) writeSnapshot(encoded []byte) {
+	if len(encoded) <= maxSnapshotRecordBytes {
+		r.writeRecord(Entry{Data: encoded}, recordSnapshot)
+		return
+	}
+	offset := 0
+	for ; len(encoded)-offset > maxSnapshotRecordBytes; offset += maxSnapshotRecordBytes {
+		r.writeRecord(Entry{Data: encoded[offset:][:maxSnapshotRecordBytes]}, recordSnapshotPart, uint64(offset))
+	}
+	r.writeRecord(Entry{Data: encoded[offset:]}, recordLastSnapshotPart, uint64(offset))
+}
 
 func (r *Replica) writeRecord(content Entry, fields ...uint64) wal.Location {
 	r.header = codec.AppendUvarints(r.header[:0], fields...)
@@ -41,7 +60,7 @@ func (r *Replica) writeToLog(message *raftpb.Message) {
 		if err != nil {
 			panic(fmt.Sprintf("group %d: raft returned another snapshot than it was given: %v", r.groupID, err))
 		}
-		r.writeRecord(Entry{Data: message.Snapshot.Data}, recordSnapshot)
+		r.writeSnapshot(message.Snapshot.Data)
 		r.installSnapshot(snapshot)
 	}
 	for _, stub := range message.Entries {
@@ -55,7 +74,9 @@ func (r *Replica) writeToLog(message *raftpb.Message) {
 }
 
 // IsSnapshotRecord reports whether Replay of record would install a snapshot.
-func IsSnapshotRecord(record []byte) bool { return len(record) > 0 && record[0] == recordSnapshot }
+func IsSnapshotRecord(record []byte) bool {
+	return len(record) > 0 && (record[0] == recordSnapshot || record[0] == recordLastSnapshotPart)
+}
 
 // Replay applies a WAL record that the replica wrote before a restart. record is what follows the
 // host's own prefix, and location is that of the whole record.
@@ -64,7 +85,7 @@ func (r *Replica) Replay(record []byte, location wal.Location) error {
 		return nil
 	}
 	reader := codec.NewReader(record)
-	switch reader.ReadUvarint() {
+	switch kind := reader.ReadUvarint(); kind {
 	case recordEntry:
 		index := reader.ReadUvarint()
 		entry := Entry{Term: reader.ReadUvarint(), Type: raftpb.EntryType(reader.ReadUvarint())}
@@ -86,6 +107,19 @@ func (r *Replica) Replay(record []byte, location wal.Location) error {
 		}
 	case recordSnapshot:
 		if snapshot, err := DecodeSnapshot(reader.PeekRest()); err == nil {
+			r.installSnapshot(snapshot)
+			return nil
+		}
+	case recordSnapshotPart, recordLastSnapshotPart:
+		offset := reader.ReadUvarint() // 0 discards the parts that a crash has left without their last one.
+		if reader.Err() != nil || offset != 0 && offset != uint64(len(r.replayedParts)) {
+			break
+		}
+		if r.replayedParts = append(r.replayedParts[:offset], reader.PeekRest()...); kind == recordSnapshotPart {
+			return nil
+		}
+		if snapshot, err := DecodeSnapshot(r.replayedParts); err == nil {
+			r.replayedParts = nil
 			r.installSnapshot(snapshot)
 			return nil
 		}

@@ -87,6 +87,7 @@ type Replica struct {
 	// hasReplayedRewrite makes the next checkpoint write all unapplied entries again. A crash can cut an earlier
 	// rewrite short, which leaves the first of them at a higher position than those that follow it.
 	hasReplayedRewrite bool
+	replayedParts      []byte // Of the split snapshot that Replay is reading.
 
 	// Leader state, valid for log.term.
 	followers      []*Follower // Sorted by ID.

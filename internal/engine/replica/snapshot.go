@@ -10,7 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
-// Snapshot is a group's state at one index. State is small: it names the records and keys, which
+// Snapshot is a group's state at one index. State names the records and keys, which
 // the receiver copies before it installs the snapshot.
 type Snapshot struct {
 	Index, Term   uint64
@@ -18,6 +18,8 @@ type Snapshot struct {
 	State         []byte
 	// PinnedPosition, if not 0, is the position from which State refers to the sender's WAL. It is not encoded.
 	PinnedPosition uint64
+	// OmitsState makes the offers carry an empty State, which the receiver fetches instead. It is not encoded.
+	OmitsState bool
 
 	terms termHistory
 }
@@ -45,6 +47,9 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	}
 	return snapshot, nil
 }
+
+// SetSnapshot replaces the Context of a MsgSnap.
+func (m *Message) SetSnapshot(snapshot *Snapshot) { m.Context = snapshot.encode(nil) }
 
 // CaptureSnapshot returns a snapshot at the applied index, for which state is the host's state.
 func (r *Replica) CaptureSnapshot(state []byte) *Snapshot {
@@ -112,8 +117,12 @@ func (r *Replica) DescribeReplay(follower *Follower, endPosition uint64) (entryC
 
 func (r *Replica) sendSnapshot(follower *Follower) {
 	follower.idleTicks = 0
+	offered := *follower.snapshot
+	if offered.OmitsState {
+		offered.State = nil
+	}
 	r.host.SendMessage(&Message{
-		Type: raftpb.MsgSnap, GroupID: r.groupID, From: r.id, To: follower.ID, Term: r.log.term, Context: follower.snapshot.encode(nil),
+		Type: raftpb.MsgSnap, GroupID: r.groupID, From: r.id, To: follower.ID, Term: r.log.term, Context: offered.encode(nil),
 	})
 }
 

@@ -60,6 +60,9 @@ const (
 	// Asks any node to answer once it knows that no lost state of its disk has the replicas that are allocated next.
 	// Earlier releases refuse it.
 	Request_PREPARE_REPLICAS Request_Method = 24
+	// Asks replica_id for the state of the snapshot that it offers the caller, whose index is offset.
+	// Earlier releases refuse it.
+	Request_FETCH_SNAPSHOT_STATE Request_Method = 25
 )
 
 // Enum value maps for Request_Method.
@@ -81,6 +84,7 @@ var (
 		22:  "LIST_ACTIVATED_LOGS",
 		23:  "LIST_SOURCES",
 		24:  "PREPARE_REPLICAS",
+		25:  "FETCH_SNAPSHOT_STATE",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -99,6 +103,7 @@ var (
 		"LIST_ACTIVATED_LOGS":  22,
 		"LIST_SOURCES":         23,
 		"PREPARE_REPLICAS":     24,
+		"FETCH_SNAPSHOT_STATE": 25,
 	}
 )
 
@@ -1440,7 +1445,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
 	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\x12)\n" +
 	"\x10awaits_testimony\x18\n" +
-	" \x01(\bR\x0fawaitsTestimony\"\x85\a\n" +
+	" \x01(\bR\x0fawaitsTestimony\"\x9f\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1466,7 +1471,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
 	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xbd\x02\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xd7\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1484,7 +1489,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\fDESCRIBE_LOG\x10\x15\x12\x17\n" +
 	"\x13LIST_ACTIVATED_LOGS\x10\x16\x12\x10\n" +
 	"\fLIST_SOURCES\x10\x17\x12\x14\n" +
-	"\x10PREPARE_REPLICAS\x10\x18\"\xd3\x03\n" +
+	"\x10PREPARE_REPLICAS\x10\x18\x12\x18\n" +
+	"\x14FETCH_SNAPSHOT_STATE\x10\x19\"\xd3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
