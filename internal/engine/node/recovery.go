@@ -35,7 +35,8 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 			lost.CommittedEnds = append(lost.CommittedEnds, g.newSourceCopy(state.ListGroupTenants(g.id), isRebuilt).ListCommittedEnds()...)
 		}
 	}
-	n.store.RequestCheckpoint(func() { n.submitRecovery(request, done) })
+	requestedAt := n.loop.Now()
+	n.store.RequestCheckpoint(func() { n.submitRecovery(request, requestedAt, done) })
 }
 
 // selectRecoveryMetadata returns the metadata to which request applies.
@@ -62,11 +63,12 @@ func (g *group) listCommittedEnds(unfinished *metadatapb.Recovery) []*metadatapb
 	return ends
 }
 
-func (n *Node) submitRecovery(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
-	state := n.selectRecoveryMetadata(request)
+// submitRecovery refuses if a lost node has run at any time since requestedAt, because it can have acknowledged appends.
+func (n *Node) submitRecovery(request *metadatapb.RecoverGroups, requestedAt time.Duration, done func(*fairlogv1.Failure)) {
+	state, now := n.selectRecoveryMetadata(request), n.loop.Now()
 	failure := state.CheckRecovery(request)
 	for _, lost := range request.LostNodes {
-		if p := n.getPeer(lost.Id); p.IsHeard(n.loop.Now(), minLostSilence) && p.Status.DiskId == lost.DiskId {
+		if p := n.getPeer(lost.Id); p.IsHeard(now, now-requestedAt+minLostSilence) && p.Status.DiskId == lost.DiskId {
 			failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
 				"node %d does not answer at its grpc_address, but is running on its disk", lost.Id).WithRetryAfter(recoveryRetryDelay)
 		}

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
 // The first recovery has applied c's uncommitted append, but has started no epoch.
@@ -70,5 +72,28 @@ func TestRecoveryDoesNotListAnUnsavedCopyAsCommitted(t *testing.T) {
 		s.c.disk.isSyncStalled = false
 		s.advance(3 * time.Second)
 		s.expectEpochStart(committedOffset + 8)
+	})
+}
+
+// The command waits for c's checkpoint, while the nodes that it gives up return and acknowledge appends.
+func TestDelayedRecoveryIsRefusedAfterALostNodeHasReturned(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.advance(3 * time.Second)
+		s.c.disk.isSyncStalled = true
+		p, command, result := s.c.process, s.planRecovery(s.c), &answer{script: s}
+		s.assertTrue(command != nil, "node C has no group to recover")
+		p.Post(func() { p.engine.RecoverGroups(command, result.setResult) })
+		s.advance(time.Second)
+		s.a.restartNode()
+		s.b.restartNode()
+		s.waitForLeader(s.c)
+		s.appendRecords(5)
+		s.c.setIsolated(true)
+		s.advance(2 * time.Second)
+		s.c.disk.isSyncStalled = false
+		result.expectReason(fairlogv1.Reason_UNAVAILABLE)
+		s.c.setIsolated(false)
 	})
 }
