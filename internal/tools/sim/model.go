@@ -47,6 +47,7 @@ type tenant struct {
 	request              *fairlogv1.CreateTenantRequest
 	isDeleted            bool   // Its deletion has been requested.
 	isGone               bool   // Its deletion has been acknowledged, or its name is in use again.
+	hasCancelRequest     bool   // A CancelMove has been sent.
 	hasLostAppends       bool   // In a recovery.
 	expectsChain         bool   // The last recovery is expected to keep archived or moved appends that its survivor lacks.
 	expectsFences        bool   // The last recovery is expected to keep archived fences.
@@ -76,6 +77,7 @@ type key struct {
 type storedAppend struct {
 	record.Append
 	attempt *attempt
+	logID   uint64 // Of the log that has committed it. Other logs can only import it.
 }
 
 func (a *storedAppend) String() string {
@@ -136,6 +138,10 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		return
 	}
 	stored := &storedAppend{Append: envelope, attempt: s.model.findAttempt(&envelope)}
+	current := s.metadata.GetTenant(t.id)
+	if stored.logID = current.GetLogId(); current.GetTargetGroupId() == s.model.applyingGroupID {
+		stored.logID = current.GetTargetLogId()
+	}
 	if t.expectsFences && (s.isApplyingWholeLog() || s.metadata.GetGroup(s.model.applyingGroupID).GetRecovery() != nil) {
 		t.discardFences() // The survivor has an append beyond the archive that may be uncommitted.
 	}

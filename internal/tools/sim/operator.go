@@ -137,6 +137,7 @@ func (s *simulation) moveTenant(t *tenant, groupID uint32) {
 }
 
 func (s *simulation) cancelMove(t *tenant, done func(*fairlogv1.Failure)) {
+	t.hasCancelRequest = true
 	request := &fairlogv1.CancelMoveRequest{Name: t.request.Name}
 	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_CancelMove{CancelMove: request}}, done)
 }

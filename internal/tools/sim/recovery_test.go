@@ -75,7 +75,12 @@ func (s *simulation) discardRedirectedAppends(m *machine, record *metadatapb.Ten
 			endOffset = max(endOffset, log.EndOffset)
 		}
 	}
-	s.discardAppendsFrom(s.model.tenantsByID[record.Id], endOffset)
+	t := s.model.tenantsByID[record.Id]
+	expectsChain, contradictingGroupID := t.expectsChain, t.contradictingGroupID
+	s.discardAppendsFrom(t, endOffset)
+	if s.metadata.GetGroup(record.GroupId).Recovery != nil { // That recovery must still replace the appends that contradict a copy.
+		t.expectsChain, t.contradictingGroupID = expectsChain, contradictingGroupID
+	}
 }
 
 // findSurvivingTargetEnd returns how far the move of record has filled its target, unless command rebuilds that too.
@@ -85,7 +90,7 @@ func (s *simulation) findSurvivingTargetEnd(record *metadatapb.Tenant, command *
 	}
 	if (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID) { // The survivor's unapplied entries can cancel the move.
 		salvaged := s.getMachine(command.NodeId).process.engine.SalvageMetadata(command.MaxLogId).GetTenant(record.Id)
-		if record.Move.GetCancelable() && salvaged.GetLogId() == record.LogId && salvaged.TargetLogId == 0 {
+		if s.model.tenantsByID[record.Id].hasCancelRequest && record.Move.GetCancelable() && salvaged.GetLogId() == record.LogId && salvaged.TargetLogId == 0 {
 			return 0
 		}
 	}
@@ -112,6 +117,9 @@ func (s *simulation) deferImportedAppends(p *process, t *tenant, command *metada
 		return
 	}
 	for _, stored := range t.appends {
+		if stored.logID == record.TargetLogId { // No import has it. If p applies it, ObserveAppend is called.
+			continue
+		}
 		envelope := stored.Append
 		envelope.Key, envelope.Headers = stored.attempt.write.key.name, stored.attempt.encodeHeaders()
 		deferred := deferredAppend{tenantID: t.id, groupID: record.TargetGroupId, targetLogID: record.TargetLogId, envelope: envelope}
