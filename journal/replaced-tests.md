@@ -256,3 +256,17 @@ A model that had written neither `TestCrashesDoNotChangeTheResultOfARecovery` no
 |---|---|
 | The comparison of key horizons, after seeds 1238 and 1822 | The test was wrong: both horizons are 25 hours before the salvage, which the crashes shift by 5.6 and 3.2 s. The replacement was **looser:** all horizons before the run counted as equal, so a horizon that a restart raised by 30 minutes passed both seeds. Now only those count as equal that are the key expiry age before a time of the recovery, and that mutation fails both |
 | `findSurvivingTargetEnd`, after seed 692 | The model was wrong. The recovery applies the survivor's `cancel_move`, whose outcome was `UNKNOWN`, and that drops the target's 219 records. It keeps all 217 of the survivor, and reports offset 213. The model now ignores a target only if the salvaged metadata has canceled its move |
+
+Another model, which had written neither change, reviewed both. The verdicts are model-labelled.
+
+| Changed | Verdict |
+|---|---|
+| The comparison of key horizons | Stricter than the one that it replaced: it exempts only the values that `GetKeyExpiryTime` can return during the recovery. A horizon that a restart raises by 30 minutes fails seed 1822. In this later run it passed seed 1238 |
+| `findSurvivingTargetEnd` | The model was wrong, by reading: a cancellation drops the target. The replacement was **looser:** it trusted the product's `SalvageMetadata`, and so allowed a cancellation that nobody had sent. It now also requires the model's own request. Without the copy of targets, seed 81 fails. A salvage that cancels every cancelable move passes seeds 0 to 129 with either version |
+
+That reviewer made the following changes, and the one above. No second model has checked them.
+
+| Changed | Reason |
+|---|---|
+| `deferImportedAppends`, after seed 6509 | The model took an append that the target had committed for one that the survivor had imported, because the survivor's own uncommitted append covered its offset. Only the two erased disks had synced it. The recovery reports its offset, 75. Such appends now count only if the survivor applies them |
+| `discardRedirectedAppends`, after seed 11158 | A recovery of the target on another node made the model forget that the source's unfinished recovery must replace an uncommitted append from the archive. It keeps that expectation now |
