@@ -7,10 +7,10 @@ The disk was repaired while its node was partitioned. The recovery then ran, bot
 
 **Cause.** The command waited for the checkpoint without a bound, and then required only one second of silence from the lost nodes.
 
-**Fix.** It is refused if the survivor has heard a lost node on its disk at any time since the request.
+**Fix.** It is refused if the survivor has heard a lost node on its disk at any time since the request, or if the checkpoint took over 30 s.
 
 **Cost.** The operator repeats the command if such a node is lost again.
 
-**Test.** `TestDelayedRecoveryIsRefusedAfterALostNodeHasReturned`.
+**Test.** `TestDelayedRecoveryIsRefusedAfterALostNodeHasReturned`, `TestDelayedRecoveryExpiresAtAnIsolatedSurvivor`.
 
-**Not covered.** Nodes that return without the survivor ever hearing them are [given up while they run](bug-recovered-members-keep-serving.md).
+**Not covered.** Nodes that return within those 30 s without the survivor hearing them are [given up while they run](bug-recovered-members-keep-serving.md).

@@ -9,6 +9,6 @@ A restart lost them, and the recovery then applied the Raft log at their offsets
 
 **Fix.** The survivor saves a checkpoint between listing the offsets and submitting the command.
 
-**Cost.** One checkpoint. On a stalled or full disk, `node recover` times out with an unknown outcome, and takes effect once the checkpoint is saved, unless the node restarts or [hears a lost node](bug-delayed-recovery-discards-later-appends.md) first.
+**Cost.** One checkpoint. On a stalled or full disk, `node recover` times out with an unknown outcome, and [takes effect only](bug-delayed-recovery-discards-later-appends.md) if the checkpoint is saved within 30 s.
 
 **Test.** `TestRecoveryDoesNotListAnUnsavedCopyAsCommitted`.

@@ -19,6 +19,8 @@ const (
 	recoveryRetryDelay = 200 * time.Millisecond
 	// minLostSilence is how long a node must have sent no status before its disk can be given up.
 	minLostSilence = time.Second
+	// maxRecoveryDelay limits the time from a request to its command, so that a call which has timed out has no later effect.
+	maxRecoveryDelay = 30 * time.Second
 )
 
 // RecoverGroups implements nodeapi.Engine. A checkpoint first saves the records that the command lists as committed.
@@ -67,6 +69,9 @@ func (g *group) listCommittedEnds(unfinished *metadatapb.Recovery) []*metadatapb
 func (n *Node) submitRecovery(request *metadatapb.RecoverGroups, requestedAt time.Duration, done func(*fairlogv1.Failure)) {
 	state, now := n.selectRecoveryMetadata(request), n.loop.Now()
 	failure := state.CheckRecovery(request)
+	if delay := now - requestedAt; delay > maxRecoveryDelay {
+		failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the checkpoint before the recovery took %v, above the limit of %v", delay, maxRecoveryDelay)
+	}
 	for _, lost := range request.LostNodes {
 		if p := n.getPeer(lost.Id); p.IsHeard(now, now-requestedAt+minLostSilence) && p.Status.DiskId == lost.DiskId {
 			failure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,

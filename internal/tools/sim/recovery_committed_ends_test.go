@@ -97,3 +97,23 @@ func TestDelayedRecoveryIsRefusedAfterALostNodeHasReturned(t *testing.T) {
 		s.c.setIsolated(false)
 	})
 }
+
+func TestDelayedRecoveryExpiresAtAnIsolatedSurvivor(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.advance(3 * time.Second)
+		s.c.disk.isSyncStalled = true
+		p, command, result := s.c.process, s.planRecovery(s.c), &answer{script: s}
+		p.Post(func() { p.engine.RecoverGroups(command, result.setResult) })
+		s.c.setIsolated(true)
+		s.advance(time.Minute)
+		s.a.restartNode()
+		s.b.restartNode()
+		s.waitForLeader(s.c)
+		s.appendRecords(5)
+		s.c.disk.isSyncStalled = false
+		result.expectReason(fairlogv1.Reason_UNAVAILABLE)
+		s.c.setIsolated(false)
+	})
+}
