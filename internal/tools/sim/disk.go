@@ -27,6 +27,8 @@ type disk struct {
 	machine   *machine
 	memory    *vfs.Memory
 	busyUntil time.Duration // End of the queued transfers.
+	// nextReadTime is the earliest start of the next read under settings.diskReadTime.
+	nextReadTime time.Duration
 
 	syncDelay        time.Duration // Added to each sync.
 	isSyncStalled    bool
@@ -130,6 +132,16 @@ func (d *disk) queueTransfer(sizeBytes int) {
 	}
 }
 
+// waitForReadSlot suspends the current job until settings.diskReadTime admits another read.
+func (d *disk) waitForReadSlot() {
+	s := d.machine.simulation
+	if s.jobs.current != nil && s.settings.diskReadTime > 0 {
+		startTime := max(d.nextReadTime, s.now)
+		d.nextReadTime = startTime + s.settings.diskReadTime
+		d.sleep(startTime - s.now)
+	}
+}
+
 // diskFS is the vfs.FS that a process uses.
 type diskFS struct {
 	*vfs.Memory
@@ -153,6 +165,7 @@ type diskFile struct {
 }
 
 func (f *diskFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.disk.waitForReadSlot()
 	f.disk.queueTransfer(len(data))
 	return f.File.ReadAt(data, offset)
 }

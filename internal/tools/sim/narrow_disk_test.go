@@ -25,6 +25,49 @@ func TestFollowerGetsNoSnapshotOfUnsortedRecords(t *testing.T) {
 	})
 }
 
+// The rates are a fifth of 10,000 appends/s and of the reads that the WAL leaves of 3,000 IOPS. The entries of a group
+// are 32 KB apart on average, as with 32 groups and records of 1 KB.
+func TestFollowerCatchesUpFromDisksWithFewReadsPerSecond(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	const outageDuration, catchUpTimeout = 20 * time.Second, 30 * time.Second
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.diskBandwidth, sizes.diskReadTime = 8, 125e6, time.Second/400
+	sizes.storage.SegmentBytes, sizes.storage.CheckpointInterval, sizes.storage.Logs.CacheBytes = 8<<20, 0, 128<<20
+	for _, retentionAge := range []time.Duration{time.Hour, 15 * time.Second} {
+		t.Run(retentionAge.String(), func(t *testing.T) {
+			runScriptWith(t, sizes, func(s *script) {
+				s.workload.isRunning = true
+				var writers []*tenant
+				for groupID := range uint32(sizes.groupCount) {
+					writers = append(writers, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1, RetentionAge: durationpb.New(retentionAge)}))
+				}
+				s.repeat(500*time.Microsecond, func() {
+					if s.workload.isRunning {
+						s.sendLoadWrite(&load{}, s.newWrite(drawElement(s.random, writers...), 1, 4000), func() {})
+					}
+				})
+				s.advance(2 * time.Second)
+				s.c.stopNode(false)
+				s.advance(outageDuration)
+				s.c.restartNode()
+				startTime := s.now
+				s.advance(time.Second)
+				for s.now-startTime < catchUpTimeout && !s.c.process.engine.GetReport().Ready {
+					s.advance(time.Second)
+				}
+				s.settings.diskReadTime = 0 // The final checks read every record.
+				isReady := s.c.process.engine.GetReport().Ready
+				if retentionAge < time.Minute {
+					knownissue.ExpectFailure(s.t, "catch-up-never-ends-with-few-iops", !isReady, "ready = %t after %v, expected true", isReady, catchUpTimeout)
+				}
+				s.assertTrue(isReady, "the catch-up has not ended after %v", catchUpTimeout)
+			})
+		})
+	}
+}
+
 // runCongestedDiskScript floods six groups, whose leaders together saturate disks of 60 MB/s.
 func runCongestedDiskScript(t *testing.T, body func(s *script)) {
 	if testing.Short() {

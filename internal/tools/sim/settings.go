@@ -24,6 +24,7 @@ type settings struct {
 	linkBandwidth float64       // Bytes per second of each connection.
 	syncTime      time.Duration // Of a healthy disk, between half and all of this.
 	diskBandwidth float64       // Bytes per second.
+	diskReadTime  time.Duration // The least time between the starts of two reads. 0 is no limit.
 
 	requestInterval time.Duration // Mean time between client operations.
 	faultInterval   time.Duration // Mean time between faults.
