@@ -270,3 +270,13 @@ That reviewer made the following changes, and the one above. No second model has
 |---|---|
 | `deferImportedAppends`, after seed 6509 | The model took an append that the target had committed for one that the survivor had imported, because the survivor's own uncommitted append covered its offset. Only the two erased disks had synced it. The recovery reports its offset, 75. Such appends now count only if the survivor applies them |
 | `discardRedirectedAppends`, after seed 11158 | A recovery of the target on another node made the model forget that the source's unfinished recovery must replace an uncommitted append from the archive. It keeps that expectation now |
+## Logs that a metadata recovery has lost
+
+A model that had not written a106f06..879ea49 reviewed these changes, and ran each mutation. The verdicts are model-labelled.
+
+| Changed | Verdict |
+|---|---|
+| Three assertions in `metadata/log_search_test.go`: "the log is excluded" became "no position in it is valid" | The old ones required the loss of an intact log. As strict for positions: all three tests fail if a log after a lost recovery keeps its positions, or if every epoch starts at offset 0, and two fail without a recovery's ID skip. They pass if the log is excluded again, or if a recovered group's log keeps its positions. `TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords` fails for the first, and `TestRecoveredTargetOfALostMoveKeepsItsAppends` for the second |
+| e722686: the model discards the appends of an unlisted group | The model was wrong: without the change, it reports the documented reuse of offset 0 as a second append there. It discards them only after asserting the epoch at offset 0, and another test keeps the loss as an expected failure |
+| dbbf132: the model forgets the leaders of lost group IDs again | The model was wrong, by reading: a new group reuses the ID and the terms. The default seed also passes without that line. The timeout is still 30 s, and the test fails if the replica is deleted at once or never drops a deleted tenant's log. It also forgets the first leaders of the new groups, but not their votes. It asserts [no erasure](bug-unlisted-replica-blocks-erasures.md) |
+| 879ea49: a minute before the deletion in `TestIntactLogOfALostTenantIsServedUntilItsDeletion` | The test was wrong. Without the change, `move=complete` fails after an erasure of 6.0 s that ends at 9.0 s, and [the documented pause](../docs/storage.md#erasure) lasts until 69 s. The timeout after the deletion is unchanged, and two of the three cases fail if a deleted tenant can be registered again. A deletion within seconds of the registration is no longer covered |
