@@ -57,6 +57,8 @@ func (n *Node) tickMembership(now time.Duration) {
 			n.reconcileReplicas(record)
 		} else if record.FirstLostId != 0 && n.clearance.CoversNewReplicas() && n.isTickDue(ticksPerSecond, n.id) {
 			n.reportUnlistedGroups(record)
+		} else if n.isTickDue(ticksPerSecond, n.id) && slices.ContainsFunc(n.groups, n.isObsoleteReplica) {
+			n.reconcileReplicas(record)
 		}
 	case m.requiredVersion > 0 || n.store.GetDiskID() == metadata.InitialDiskID:
 		n.stop(fmt.Errorf("%w: node %d has registered another data directory, or 'fairlog node recover' has given this one up", vfs.ErrCorrupt, n.id))
@@ -101,6 +103,12 @@ func (n *Node) differsFromOwnReplica(group *metadatapb.Group) bool {
 		replicaID = g.replica.GetID()
 	}
 	return findOwnReplica(n.metadata.GetNode(n.id), group) != replicaID
+}
+
+// isObsoleteReplica reports whether g is of an unlisted group that has dropped its last log. It would block every erasure.
+// While the group has a leader, another member can still need g to commit that drop.
+func (n *Node) isObsoleteReplica(g *group) bool {
+	return len(g.state.Logs) == 0 && g.replica.GetLeaderID() == 0 && n.metadata.GetGroup(g.id) == nil
 }
 
 func (n *Node) reconcileReplicas(record *metadatapb.Node) {

@@ -554,3 +554,52 @@ func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
 		})
 	}
 }
+
+// With isEmptied, the lost group drops its last log before one of its two running members restarts. Otherwise that member loses its disk.
+func TestUnlistedReplicaWithoutAQuorumDelaysNoErasure(t *testing.T) {
+	for _, isEmptied := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isEmptied=%t", isEmptied), func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				deleteTenant := func(deleted *tenant) {
+					deleted.isDeleted = true
+					s.proposeUntil(makeDeletion(deleted), func() bool { return s.metadata.GetTenant(deleted.id) == nil }, nil)
+				}
+				logID := s.loseMoveToGroupAfter("node add")
+				s.expectEpochStart(0)
+				s.discardAppendsFrom(s.tenant, 0)
+				added := s.machines[len(s.machines)-1]
+				added.eraseDisk()
+				s.a.eraseDisk() // A quarantine would delay the erasure.
+				s.b.eraseDisk()
+				s.a.restartNode()
+				s.b.restartNode()
+				s.advance(time.Minute)
+				member := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool {
+					return m.process.isServing() && m.process.store.Logs.GetEndOffset(logID) == 5
+				})]
+				if isEmptied {
+					deleteTenant(s.tenant)
+					s.advance(30 * time.Second)
+					member.stopNode(false)
+				} else {
+					member.eraseDisk()
+				}
+				member.restartNode()
+				s.advance(10 * time.Second)
+				unrelated := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 1})
+				deleteTenant(unrelated)
+				s.advance(10 * time.Minute)
+				isPending := s.metadata.IsErasurePending(unrelated.id)
+				if !isEmptied {
+					knownissue.ExpectFailure(t, "unlisted-replica-blocks-erasures", isPending, "tenant %d is not erased", unrelated.id)
+				}
+				s.assertTrue(!isPending, "tenant %d is not erased", unrelated.id)
+				address := added.getAddress()
+				addition := &metadatapb.Command_AddNode{AddNode: &fairlogv1.AddNodeRequest{
+					NodeId: added.id, Zone: s.metadata.GetNode(s.a.id).Zone, PeerAddress: address, GrpcAddress: address, HttpAddress: address,
+				}}
+				s.proposeUntil(&metadatapb.Command{Operation: addition}, func() bool { return s.metadata.GetNode(added.id) != nil }, nil)
+			})
+		})
+	}
+}
