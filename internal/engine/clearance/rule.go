@@ -187,9 +187,18 @@ func (s *Set) assessEarlierReplicas() {
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
 func (s *Set) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
-	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
+	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && (s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m) || s.votesWithUnlistedReplica(m))
 	hasSoleVoterFailed := s.countsAsOld(m) && m.isSoleVoter()
 	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && s.findLostVoterNode(m) == 0
+}
+
+// votesWithUnlistedReplica reports whether the newest voters include m and a replica that a recovery of the metadata has
+// lost. Its node deletes such a replica, with what the two have committed.
+func (s *Set) votesWithUnlistedReplica(m *member) bool {
+	voters, members := m.listVoters(), s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
+	return slices.Contains(voters, m.replica.GetID()) && slices.ContainsFunc(voters, func(replicaID uint64) bool {
+		return !slices.Contains(members, replicaID) && s.Metadata.PrecedesMetadataRecovery(replicaID)
+	})
 }
 
 // mayBeVoter reports whether m can have been part of a quorum. If it is in no known configuration, its promotion

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,27 @@ func TestReplicaThatALostDrainDeletedRefillsBesideAQuorum(t *testing.T) {
 		s.advance(3 * time.Second)
 		s.appendRecords(2)
 		members[1].restartNode()
+	})
+}
+
+func TestRecreatedReplicaDoesNotVoteBesideADeletedSuccessor(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 9, 2 // The successors are on the three nodes without a replica.
+	runLostMetadataScriptWith(t, sizes, func(s *script) {
+		members := s.listSourceMembersWithZoneOfCLast()
+		recreated, lagging, lost := members[0], members[1], members[2]
+		s.drainSourceReplica(lost)
+		lagging.stopNode(false)
+		s.drainSourceReplica(recreated)
+		s.appendRecords(2)
+		lost.eraseDisk()
+		downMachines := slices.DeleteFunc(s.listMachines(), func(m *machine) bool { return m == s.a || m == s.b || m == s.c })
+		s.recoverMetadataWithout(downMachines, lost.id)
+		s.advance(15 * time.Second)
+		s.assertTrue(s.findLeader(sourceGroupID) == nil, "group %d has a leader before its recovery", sourceGroupID)
+		s.recoverLostGroups()
+		s.advance(10 * time.Second)
+		s.assertTrue(len(s.metadata.GetTenant(s.tenant.id).Epochs) > 0, "the recovery has started no epoch")
+		s.appendRecords(2)
 	})
 }
