@@ -86,6 +86,9 @@ type Service struct {
 
 	isRelocating   bool          // See relocateStagedChunks.
 	nextRelocation time.Duration // No relocation starts earlier.
+
+	stateFetchQueue []*Group // The groups whose stateFetch has not started.
+	stateFetchCount int      // The number that are running.
 }
 
 // NewService returns a Service without groups.
@@ -116,7 +119,7 @@ type Group struct {
 	// freedLogIDs are logs whose records were freed or skipped, untrimmed, because a snapshot or its source lacked them.
 	freedLogIDs []uint64
 
-	isFetchingState bool // See FetchSnapshotState.
+	stateFetch *stateFetch // Or nil.
 }
 
 // AddGroup registers this node's replica of a group.

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -22,6 +23,8 @@ const (
 	repeatWindow = 30 * time.Second
 	// The pages of the running copies can take copyMemoryFactor times the size of the caches: a quarter of a small memory limit.
 	copyMemoryFactor = 2
+	// maxStateFetches bounds the pages that a source sends in turn, each of which needs a part within fetchTimeout.
+	maxStateFetches = 16
 )
 
 // incomingSnapshot is a snapshot whose records and keys are being copied. Only what this replica
@@ -61,19 +64,44 @@ func (g *Group) acceptsSnapshot(index uint64) bool {
 	return g.incoming == nil || !g.incoming.isStarted && index > g.incoming.snapshot.Index
 }
 
+// stateFetch holds the arguments of a FetchSnapshotState that is queued or running.
+type stateFetch struct {
+	index, sourceID, bootID uint64
+	done                    func(state []byte)
+	isStarted               bool
+}
+
 // FetchSnapshotState passes done the state that an offer of the snapshot at index has omitted. It does not call done if
-// OfferSnapshot would refuse that snapshot, if another fetch is running, or after a failure. The leader repeats its offer.
+// OfferSnapshot would refuse that snapshot, if another fetch is running, if a later offer replaces it in the queue, or
+// after a failure. The leader repeats its offer.
 func (g *Group) FetchSnapshotState(index, sourceID, bootID uint64, done func(state []byte)) {
-	if g.isFetchingState || !g.acceptsSnapshot(index) {
+	if g.stateFetch != nil && g.stateFetch.isStarted || !g.acceptsSnapshot(index) {
 		return
 	}
-	g.isFetchingState = true
-	request := &peerpb.Request{Method: peerpb.Request_FETCH_SNAPSHOT_STATE, GroupId: g.id, ReplicaId: sourceID, BootId: bootID, Offset: index}
-	g.Caller.Call(metadata.GetNodeID(sourceID), request, fetchTimeout, func(response *peerpb.Response) {
-		if g.isFetchingState = false; response.Failure == nil && len(response.Data) > 0 {
-			done(response.Data)
+	if g.stateFetch == nil {
+		g.service.stateFetchQueue = append(g.service.stateFetchQueue, g)
+	}
+	g.stateFetch = &stateFetch{index: index, sourceID: sourceID, bootID: bootID, done: done}
+	g.service.startStateFetches()
+}
+
+func (s *Service) startStateFetches() {
+	for s.stateFetchCount < maxStateFetches && len(s.stateFetchQueue) > 0 {
+		g := fifo.PopFirst(&s.stateFetchQueue)
+		fetch := g.stateFetch
+		fetch.isStarted = true
+		s.stateFetchCount++
+		request := &peerpb.Request{
+			Method: peerpb.Request_FETCH_SNAPSHOT_STATE, GroupId: g.id, ReplicaId: fetch.sourceID, BootId: fetch.bootID, Offset: fetch.index,
 		}
-	})
+		g.Caller.Call(metadata.GetNodeID(fetch.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+			s.stateFetchCount--
+			if g.stateFetch = nil; response.Failure == nil && len(response.Data) > 0 {
+				fetch.done(response.Data)
+			}
+			s.startStateFetches()
+		})
+	}
 }
 
 // AbandonSnapshot ends the copy of a snapshot, which assumes that the applied state does not change.
