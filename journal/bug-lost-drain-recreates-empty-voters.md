@@ -13,7 +13,7 @@ Without that rule, a lost successor would keep it from refilling beside a quorum
 
 **Rejected.** A list of deleted replicas in the checkpoint would lack the deletions of earlier releases. A quarantine would cost the node's other replicas.
 
-**Cost.** Such a replica that was never deleted, but had received no entry, counts as rolled back too. The status calls its disk an old copy.
+**Cost.** Such a replica that the node first creates after the recovery [counts as rolled back too](bug-empty-replica-counts-as-rolled-back.md). The status calls its disk an old copy.
 
 **Not covered.** A replica of a registered group whose ID follows a lost restore does not count as preceding the recovery.
 

@@ -40,6 +40,8 @@ type Host interface {
 	// WaitUntilDurable calls done once the witnessed marks and the replicas' writes so far are durable,
 	// and the continuity mark covers them.
 	WaitUntilDurable(done func())
+	// MayBeRecreated reports whether a group's replica was created after a recovery of the metadata that its ID precedes.
+	MayBeRecreated(groupID uint32) bool
 	// HandleStart follows the start of a group's replica.
 	HandleStart(groupID uint32)
 }

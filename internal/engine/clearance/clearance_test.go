@@ -73,6 +73,7 @@ func (f *fixture) IsMetadataCurrent() bool                                     {
 func (f *fixture) SyncMetadata(done func(*fairlogv1.Failure))                  { f.finishSync = done }
 func (f *fixture) WaitUntilDurable(done func())                                { f.durableWaiters = append(f.durableWaiters, done) }
 func (f *fixture) DismissEarlierBoots()                                        {}
+func (f *fixture) MayBeRecreated(uint32) bool                                  { return false }
 func (f *fixture) HandleStart(uint32)                                          {}
 func (f *fixture) GetOwnMark() witness.Mark                                    { return witness.Mark{BootID: ownBootID} }
 func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony                { return f.testimonies[nodeID] }

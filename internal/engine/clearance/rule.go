@@ -65,7 +65,7 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 // metadata that a recovery has lost. The recovered metadata then lists it again.
 func (s *Set) mayBeRecreated(m *member) bool {
 	return m.stage == waiting && m.replica.GetLastIndex() <= 1 &&
-		s.Metadata.PrecedesMetadataRecovery(m.replica.GetID()) && s.Metadata.GetNode(s.NodeID).GetMayHaveLostAppends()
+		s.Host.MayBeRecreated(m.groupID) && s.Metadata.GetNode(s.NodeID).GetMayHaveLostAppends()
 }
 
 // isKnownNonvoter reports whether every other member has answered, and no log that reaches the floor has m as a voter.

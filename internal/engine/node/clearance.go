@@ -43,6 +43,10 @@ func (h clearanceHost) WaitUntilDurable(done func()) {
 	})
 }
 
+func (h clearanceHost) MayBeRecreated(groupID uint32) bool {
+	return h.groupsByID[groupID].mayBeRecreated
+}
+
 func (h clearanceHost) HandleStart(groupID uint32) {
 	if g := h.groupsByID[groupID]; g.isFirstChoice(0) {
 		g.replica.Campaign()

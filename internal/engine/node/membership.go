@@ -135,16 +135,19 @@ func (n *Node) reconcileReplicas(record *metadatapb.Node) {
 			if slices.Contains(group.InitialReplicas, replicaID) {
 				voters = slices.Sorted(slices.Values(group.InitialReplicas))
 			}
-			n.appendRecord(codec.AppendList(nil, voters), nil, recordCreateReplica, uint64(group.Id), version, replicaID)
-			n.applyCreateReplica(group.Id, version, replicaID, voters)
+			mayBeRecreated := n.metadata.PrecedesMetadataRecovery(replicaID)
+			content := codec.AppendUvarints(codec.AppendList(nil, voters), codec.EncodeBool(mayBeRecreated))
+			n.appendRecord(content, nil, recordCreateReplica, uint64(group.Id), version, replicaID)
+			n.applyCreateReplica(group.Id, version, replicaID, voters, mayBeRecreated)
 		}
 	}
 	n.findGroupPeers()
 }
 
-func (n *Node) applyCreateReplica(groupID uint32, metadataVersion, replicaID uint64, voters []uint64) {
+func (n *Node) applyCreateReplica(groupID uint32, metadataVersion, replicaID uint64, voters []uint64, mayBeRecreated bool) {
 	n.membership.requiredVersion = metadataVersion
 	g := n.addGroup(groupID)
+	g.mayBeRecreated = mayBeRecreated
 	g.replica = replica.New(g.getReplicaOptions(), replicaID, voters)
 	n.clearance.AddReplica(groupID, g.replica)
 }

@@ -87,6 +87,9 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		state = g.findRecoveryProgress().Encode(state)
 	}
+	for _, g := range n.groups {
+		state = codec.AppendUvarints(state, codec.EncodeBool(g.mayBeRecreated))
+	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -224,6 +227,11 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 			g.recoveryProgress = recovery.DecodeProgress(&reader)
 		}
 	}
+	if reader.Len() > 0 {
+		for _, g := range n.groups {
+			g.mayBeRecreated = reader.ReadUvarint() != 0
+		}
+	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)
 	}
@@ -243,7 +251,8 @@ func (n *Node) replayRecord(record []byte, location wal.Location) error {
 	case kind == recordMarks:
 		n.marks.Merge(&reader)
 	case kind == recordCreateReplica:
-		n.applyCreateReplica(uint32(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadList())
+		groupID, version, replicaID, voters := uint32(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadList()
+		n.applyCreateReplica(groupID, version, replicaID, voters, reader.Len() > 0 && reader.ReadUvarint() != 0)
 	case kind == recordDeleteReplica:
 		n.applyDeleteReplica(uint32(reader.ReadUvarint()), reader.ReadUvarint())
 	default:

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // drainSourceReplica returns once m has deleted its replica of sourceGroupID.
@@ -100,5 +101,40 @@ func TestRecreatedReplicaDoesNotVoteBesideADeletedSuccessor(t *testing.T) {
 		s.advance(10 * time.Second)
 		s.assertTrue(len(s.metadata.GetTenant(s.tenant.id).Epochs) > 0, "the recovery has started no epoch")
 		s.appendRecords(2)
+	})
+}
+
+// recoverMetadataBesideEmptyGroup adds group 6 while only the first of its members runs, and restarts all after the recovery.
+func (s *script) recoverMetadataBesideEmptyGroup(check func(members []*machine)) {
+	s.c.setIsolated(false)
+	members := s.listMemberMachines(sourceGroupID)
+	members[1].stopNode(false)
+	members[2].stopNode(false)
+	p, addition := s.a.process, &metadatapb.Command_AddGroups{AddGroups: &fairlogv1.AddGroupsRequest{Count: 2}}
+	p.Post(func() {
+		p.engine.ProposeMetadata(&metadatapb.Command{Operation: addition}, func(*fairlogv1.Failure) {})
+	})
+	s.waitFor("the replica of group 6", func() bool { return members[0].process.engine.GetGroupState(6) != nil })
+	s.advance(3 * time.Second)
+	s.assertTrue(s.findLeader(6) == nil, "group 6 has a leader, expected an empty replica")
+	s.recoverMetadataWithout(members[:1])
+	s.advance(5 * time.Second)
+	check(members)
+	members[1].restartNode()
+	members[2].restartNode()
+	s.advance(10 * time.Second)
+}
+
+func TestEmptyReplicaFromBeforeARecoveryIsNotRolledBack(t *testing.T) {
+	runLostMetadataScript(t, 6, func(s *script) {
+		s.recoverMetadataBesideEmptyGroup(func(members []*machine) { s.requestConfirmation(members[0], false).expectSuccess() })
+		s.recoverLostGroups()
+	})
+}
+
+func TestGroupStartsOnNodesThatWereDownAtItsAdditionAndARecovery(t *testing.T) {
+	runLostMetadataScript(t, 6, func(s *script) {
+		s.recoverMetadataBesideEmptyGroup(func([]*machine) {})
+		knownissue.ExpectFailure(t, "empty-replica-counts-as-rolled-back", s.findLeader(6) == nil, "group 6 has no leader")
 	})
 }
