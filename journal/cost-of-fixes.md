@@ -47,3 +47,12 @@ Without steal time, 02f6e83 had 15 to 21% less capacity afterwards than a20f767.
 In it, 9ce0526 refused payments in each run, and had outages of 8.6 and 7.5 s after the loss of the zone.
 
 In the five runs with that sample, two to four nodes of the restarted zone led no group at about 100 s. They [were still catching up](bug-capacity-lost-after-failovers.md).
+
+## Commit times, append markers and the catch-up
+
+`hollowmere-modelled.yaml` on 32 cores, alternately, after one warmup run each with a p99 of 34.3 and 19.1 ms. No cost shows in the quiet runs.
+
+| Build | p99, ms | Worst tenant | Highest steal time, % |
+|---|---|---|---|
+| a73ad9d | 17.7, 17.7, 14.1 | **20.2**, 19.8, 15.5 | 7.4, 6.4, 0.1 |
+| 06fff56 | **21.0**, 14.5, 14.1 | **22.7**, 16.2, 15.5 | 12.0, 0.1, 0 |

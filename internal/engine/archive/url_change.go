@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
@@ -86,7 +87,7 @@ func (a *Archive) readCompletedTenants(names []string, prefix string) (map[uint6
 func parseLaterChange(name string, known *metadatapb.ArchiveLocation) (nonce uint64, isLater bool) {
 	var nextID uint64
 	_, err := fmt.Sscanf(name, urlChangeFormat, &nextID, &nonce)
-	return nonce, err == nil && nextID >= known.GetNextId() && nonce != known.GetNonce()
+	return nonce, err == nil && metadata.IsReachableNextID(nextID) && nextID >= known.GetNextId() && nonce != known.GetNonce()
 }
 
 // FindLaterNextID returns the highest NextId of the recorded changes that do not precede known, except for its own, or 0.

@@ -117,7 +117,7 @@ func (s *State) startArchive(request *metadatapb.StartArchive) {
 		location := &metadatapb.ArchiveLocation{UrlHash: request.Location.UrlHash, Nonce: request.Location.Nonce}
 		if s.archiveLocation != nil {
 			// NextId also orders the locations, so it must exceed that of one which a recovery has lost.
-			if lostNextID := request.Location.NextId; lostNextID < maxRestoredNextID {
+			if lostNextID := request.Location.NextId; IsReachableNextID(lostNextID) {
 				s.skipThroughID(lostNextID)
 			}
 			location.NextId, location.FollowsUpgrade = max(s.nextID, s.archiveLocation.NextId+1), s.archiveLocation.Nonce == 0

@@ -75,3 +75,6 @@ func (s *State) skipLostFirstIDs() {
 		s.nextID += maxIDSkip
 	}
 }
+
+// IsReachableNextID reports whether the ID counter can be raised past nextID.
+func IsReachableNextID(nextID uint64) bool { return nextID < maxRestoredNextID }
