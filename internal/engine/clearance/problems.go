@@ -82,6 +82,8 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)
 	} else if nodeID := s.findLostVoterNode(m); nodeID != 0 {
 		obstacle = fmt.Sprintf("the disk of node %d is lost, so no answer covers what the two have committed", nodeID)
+	} else if s.votesWithUnlistedReplica(m) {
+		obstacle = "a recovery of the metadata has lost another voter, so no answer covers what the two have committed"
 	} else if m.stage == waiting && m.isSoleVoter() {
 		obstacle = "it knows of no other voter"
 	}

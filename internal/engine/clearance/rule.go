@@ -187,9 +187,10 @@ func (s *Set) assessEarlierReplicas() {
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
 func (s *Set) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
-	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && (s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m) || s.votesWithUnlistedReplica(m))
+	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
 	hasSoleVoterFailed := s.countsAsOld(m) && m.isSoleVoter()
-	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && s.findLostVoterNode(m) == 0
+	hasLostVoter := s.findLostVoterNode(m) != 0 || s.votesWithUnlistedReplica(m)
+	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && !hasLostVoter
 }
 
 // votesWithUnlistedReplica reports whether the newest voters include m and a replica that a recovery of the metadata has

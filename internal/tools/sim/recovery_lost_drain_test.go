@@ -138,3 +138,30 @@ func TestGroupStartsOnNodesThatWereDownAtItsAdditionAndARecovery(t *testing.T) {
 		knownissue.ExpectFailure(t, "empty-replica-counts-as-rolled-back", s.findLeader(6) == nil, "group 6 has no leader")
 	})
 }
+
+func TestRestoredReplicaDoesNotVoteBesideADeletedSuccessor(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 9, 2 // The successor is on one of the three nodes without a replica.
+	runLostMetadataScriptWith(t, sizes, func(s *script) {
+		members := s.listSourceMembersWithZoneOfCLast()
+		restored, lagging, lost := members[0], members[1], members[2]
+		s.drainSourceReplica(lost)
+		lagging.stopNode(false)
+		s.advance(3 * time.Second)
+		diskBackup := restored.takeBackup()
+		s.appendRecords(2)
+		lost.eraseDisk()
+		restored.stopNode(true)
+		restored.rollBackDisk(diskBackup, true)
+		downMachines := slices.DeleteFunc(s.listMachines(), func(m *machine) bool { return m == s.a || m == s.b || m == s.c })
+		s.recoverMetadataWithout(downMachines, lost.id)
+		s.advance(15 * time.Second)
+		s.assertTrue(s.findLeader(sourceGroupID) == nil, "group %d has a leader before its recovery", sourceGroupID)
+		s.requestConfirmation(restored, true)
+		s.advance(3 * time.Second)
+		s.recoverLostGroups()
+		s.advance(10 * time.Second)
+		s.assertTrue(len(s.metadata.GetTenant(s.tenant.id).Epochs) > 0, "the recovery has started no epoch")
+		s.appendRecords(2)
+	})
+}
