@@ -264,7 +264,7 @@ Another model, which had written neither change, reviewed both. The verdicts are
 | The comparison of key horizons | Stricter than the one that it replaced: it exempts only the values that `GetKeyExpiryTime` can return during the recovery. A horizon that a restart raises by 30 minutes fails seed 1822. In this later run it passed seed 1238 |
 | `findSurvivingTargetEnd` | The model was wrong, by reading: a cancellation drops the target. The replacement was **looser:** it trusted the product's `SalvageMetadata`, and so allowed a cancellation that nobody had sent. It now also requires the model's own request. Without the copy of targets, seed 81 fails. A salvage that cancels every cancelable move passes seeds 0 to 129 with either version |
 
-That reviewer made the following changes, and the one above. No second model has checked them.
+That reviewer made the following changes, and the one above.
 
 | Changed | Reason |
 |---|---|
@@ -280,3 +280,18 @@ A model that had not written a106f06..879ea49 reviewed these changes, and ran ea
 | e722686: the model discards the appends of an unlisted group | The model was wrong: without the change, it reports the documented reuse of offset 0 as a second append there. It discards them only after asserting the epoch at offset 0, and another test keeps the loss as an expected failure |
 | dbbf132: the model forgets the leaders of lost group IDs again | The model was wrong, by reading: a new group reuses the ID and the terms. The default seed also passes without that line. The timeout is still 30 s, and the test fails if the replica is deleted at once or never drops a deleted tenant's log. It also forgets the first leaders of the new groups, but not their votes. It asserts [no erasure](bug-unlisted-replica-blocks-erasures.md) |
 | 879ea49: a minute before the deletion in `TestIntactLogOfALostTenantIsServedUntilItsDeletion` | The test was wrong. Without the change, `move=complete` fails after an erasure of 6.0 s that ends at 9.0 s, and [the documented pause](../docs/storage.md#erasure) lasts until 69 s. The timeout after the deletion is unchanged, and two of the three cases fail if a deleted tenant can be registered again. A deletion within seconds of the registration is no longer covered |
+
+A model that had written none of those three changes reviewed them. The verdicts are model-labelled.
+
+| Changed | Verdict |
+|---|---|
+| `findSurvivingTargetEnd` | Stricter, by reading: it only narrows an exemption. `hasCancelRequest` is never reset, so it also covers later moves |
+| `deferImportedAppends` | The model was wrong, by reading: a target imports none of its own appends. Seed 6509 fails without the change. A recovery that ignores the archive fails the same 42 of 90 seeds with and without this change and the next. Omitting the copy of targets or the adoptions passed seeds 60 to 89 with either model, so those mutations show nothing |
+| `discardRedirectedAppends` | The model was wrong, by reading. It now exempts only appends that contradict those that it keeps. Seed 11158 fails with the old model at a311a24, though not at bc085c5. With the new model it fails if the recovery ignores the archive |
+
+## The retry of a forwarded Tail
+
+A model that had not written the change of `TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader` reviewed it. The verdict is model-labelled.
+
+The test was wrong: it required the remote watch that [polled the replicas](bug-leaderless-tails-poll-replicas.md). The replacement failed with that watch, without a retry, and with a leaked forwarded read.
+But it was **looser:** it passed if the second read held a forwarded read during its search. The reviewer made it require a third read and no remote watch until then, and that mutation fails. No second model has checked this.

@@ -231,7 +231,11 @@ func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {
 	f.runOnLoop(func() { f.cluster.leaderNodeID = 0 })
 	tail := openTail(f.admin, f.follower.log, "alpha")
 	f.waitUntil("the retry after a search holds no remote watch and no forwarded read", func() bool {
-		return readCount.Load() >= 2 && f.follower.getUsed(gate.RemoteWatches) == 0 && f.follower.getUsed(gate.ForwardedReads) == 0
+		// A second read that searches while it holds a forwarded read ends in a remote watch.
+		if watchCount := f.follower.getUsed(gate.RemoteWatches); watchCount != 0 {
+			t.Fatalf("remote watches = %d, expected 0", watchCount)
+		}
+		return readCount.Load() >= 3 && f.follower.getUsed(gate.ForwardedReads) == 0
 	})
 	f.runOnLoop(func() { f.cluster.leaderNodeID = 1 })
 	if response, err := tail.Recv(); len(response.GetRecords()) != 1 {
