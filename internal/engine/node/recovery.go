@@ -19,7 +19,7 @@ const (
 	recoveryRetryDelay = 200 * time.Millisecond
 	// minLostSilence is how long a node must have sent no status before its disk can be given up.
 	minLostSilence = time.Second
-	// maxRecoveryDelay limits the time from a request to its command, so that a call which has timed out has no later effect.
+	// maxRecoveryDelay limits the time from a request to its command, which can follow the call's timeout.
 	maxRecoveryDelay = 30 * time.Second
 )
 
