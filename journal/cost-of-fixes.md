@@ -56,3 +56,10 @@ In the five runs with that sample, two to four nodes of the restarted zone led n
 |---|---|---|---|
 | a73ad9d | 17.7, 17.7, 14.1 | **20.2**, 19.8, 15.5 | 7.4, 6.4, 0.1 |
 | 06fff56 | **21.0**, 14.5, 14.1 | **22.7**, 16.2, 15.5 | 12.0, 0.1, 0 |
+
+`failover.yaml` on 32 cores, alternately, without steal time:
+
+| Build | Ratio | p99, ms | Worst tenant |
+|---|---|---|---|
+| a73ad9d | 1.042, **0.877**, 1.071 | Not recorded | 46 to 57 |
+| ade0528 | 1.012, 1.044, 0.988 | 14.0, 13.8, 14.0 | About 16 |

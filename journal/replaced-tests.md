@@ -270,6 +270,7 @@ That reviewer made the following changes, and the one above.
 |---|---|
 | `deferImportedAppends`, after seed 6509 | The model took an append that the target had committed for one that the survivor had imported, because the survivor's own uncommitted append covered its offset. Only the two erased disks had synced it. The recovery reports its offset, 75. Such appends now count only if the survivor applies them |
 | `discardRedirectedAppends`, after seed 11158 | A recovery of the target on another node made the model forget that the source's unfinished recovery must replace an uncommitted append from the archive. It keeps that expectation now |
+
 ## Logs that a metadata recovery has lost
 
 A model that had not written a106f06..879ea49 reviewed these changes, and ran each mutation. The verdicts are model-labelled.
