@@ -70,6 +70,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 			fmt.Fprintln(table, "\nEarlier recoveries may have lost writes:")
 			writeLosses(table, response.EarlierLosses)
 		}
+		writeMissingTenants(table, response)
 		return
 	}
 	var groupIDs []uint32
@@ -96,6 +97,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 	}
 	fmt.Fprintf(table, "\n%s may have lost writes:\n", formatCount(len(response.Tenants), "tenant"))
 	writeLosses(table, response.Tenants)
+	writeMissingTenants(table, response)
 	fmt.Fprintf(table, "\n%s\n", nextStep)
 }
 
@@ -108,6 +110,18 @@ func writeLosses(table io.Writer, tenants []*fairlogv1.RecoverNodeResponse_Tenan
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\n", escapeText(tenant.Name), tenant.GroupId, offsetText)
 	}
+}
+
+func writeMissingTenants(table io.Writer, response *fairlogv1.RecoverNodeResponse) {
+	if !response.MayLackTenants {
+		return
+	}
+	subject := "Any tenant that was created"
+	if response.LastKnownTenant != "" {
+		subject += fmt.Sprintf(" after tenant %q and", response.LastKnownTenant)
+	}
+	fmt.Fprintf(table, "\n%s before the last recovery of group 0 may be missing, with all its records. "+
+		"It returns as recovered-ID if its group has its log, or is rebuilt from an archive that lists it.\n", subject)
 }
 
 func writeRemainingGroups(table io.Writer, response *fairlogv1.RecoverNodeResponse) {

@@ -1536,9 +1536,13 @@ type RecoverNodeResponse struct {
 	// If there is no group to rebuild: one element for each tenant and earlier recovery, oldest first.
 	EarlierLosses []*RecoverNodeResponse_Tenant `protobuf:"bytes,5,rep,name=earlier_losses,json=earlierLosses,proto3" json:"earlier_losses,omitempty"`
 	// A recovery is still running, so some end offsets are missing. A later request returns them in earlier_losses.
-	Unfinished    bool `protobuf:"varint,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unfinished bool `protobuf:"varint,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// This or an earlier recovery of the metadata group can have lost whole tenants, which no list can name.
+	MayLackTenants bool `protobuf:"varint,7,opt,name=may_lack_tenants,json=mayLackTenants,proto3" json:"may_lack_tenants,omitempty"`
+	// With may_lack_tenants: each such tenant was created after this one. Empty if no remaining tenant is known to be older.
+	LastKnownTenant string `protobuf:"bytes,8,opt,name=last_known_tenant,json=lastKnownTenant,proto3" json:"last_known_tenant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoverNodeResponse) Reset() {
@@ -1611,6 +1615,20 @@ func (x *RecoverNodeResponse) GetUnfinished() bool {
 		return x.Unfinished
 	}
 	return false
+}
+
+func (x *RecoverNodeResponse) GetMayLackTenants() bool {
+	if x != nil {
+		return x.MayLackTenants
+	}
+	return false
+}
+
+func (x *RecoverNodeResponse) GetLastKnownTenant() string {
+	if x != nil {
+		return x.LastKnownTenant
+	}
+	return ""
 }
 
 type CheckSafeToStopResponse struct {
@@ -2525,7 +2543,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x12RecoverNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\"\n" +
-	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\"\xc4\x04\n" +
+	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\"\x9a\x05\n" +
 	"\x13RecoverNodeResponse\x12=\n" +
 	"\x06groups\x18\x01 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x06groups\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\rR\vlostNodeIds\x12@\n" +
@@ -2534,7 +2552,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0eearlier_losses\x18\x05 \x03(\v2&.fairlog.v1.RecoverNodeResponse.TenantR\rearlierLosses\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\x06 \x01(\bR\n" +
-	"unfinished\x1a=\n" +
+	"unfinished\x12(\n" +
+	"\x10may_lack_tenants\x18\a \x01(\bR\x0emayLackTenants\x12*\n" +
+	"\x11last_known_tenant\x18\b \x01(\tR\x0flastKnownTenant\x1a=\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\rR\fsourceNodeId\x1a\x87\x01\n" +

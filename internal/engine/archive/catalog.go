@@ -3,7 +3,9 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
@@ -110,7 +112,7 @@ func (a *Archive) ReadCatalog() (*archivepb.Catalog, error) {
 
 // SaveLostTenants precedes the deletion of a catalog. It copies the tenants that are neither known nor marked as
 // deleted: a recovery of the metadata has lost them, and a restore needs their entries.
-func (a *Archive) SaveLostTenants(catalogName string, isKnown func(tenantID uint64) bool) error {
+func (a *Archive) SaveLostTenants(catalogName string, isKnown func(*metadatapb.Tenant) bool) error {
 	manifest, err := a.ReadManifest(catalogName)
 	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, ErrCorrupt) {
 		return nil
@@ -119,7 +121,7 @@ func (a *Archive) SaveLostTenants(catalogName string, isKnown func(tenantID uint
 	}
 	var lost []*metadatapb.Tenant
 	for _, tenant := range manifest.Catalog.GetTenants() {
-		if isKnown(tenant.Id) {
+		if isKnown(tenant) {
 			continue
 		}
 		if isDeleted, err := a.IsMarkedDeleted(tenant.Id); err != nil {
@@ -146,4 +148,37 @@ func (a *Archive) ReadLostCatalogs() (catalogs []*archivepb.Catalog, err error) 
 		catalogs = append(catalogs, manifest.Catalog)
 	}
 	return catalogs, err
+}
+
+// FindCatalogEntries returns, by tenant ID, the newest selected entry of each tenant that is not marked as deleted.
+// It skips damaged catalogs. It reads the results of SaveLostTenants last, because each precedes the deletion of a catalog.
+func (a *Archive) FindCatalogEntries(isSelected func(*metadatapb.Tenant) bool) (map[uint64]*metadatapb.Tenant, error) {
+	entries, versions := map[uint64]*metadatapb.Tenant{}, map[uint64]uint64{}
+	for _, directory := range []string{catalogsDirectory, lostDirectory} {
+		names, err := a.listDirectory(directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			manifest, err := a.ReadManifest(name)
+			if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, ErrCorrupt) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			for _, entry := range manifest.Catalog.GetTenants() {
+				if version := manifest.Catalog.MetadataVersion; version > versions[entry.Id] && isSelected(entry) {
+					entries[entry.Id], versions[entry.Id] = entry, version
+				}
+			}
+		}
+	}
+	for _, tenantID := range slices.Sorted(maps.Keys(entries)) {
+		if isDeleted, err := a.IsMarkedDeleted(tenantID); err != nil {
+			return nil, err
+		} else if isDeleted {
+			delete(entries, tenantID)
+		}
+	}
+	return entries, nil
 }

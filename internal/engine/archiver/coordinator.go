@@ -116,9 +116,9 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 // deleteCatalogs runs in a job. A catalog of another term can be from before a recovery of the metadata.
 func (c *coordinator) deleteCatalogs(a *archive.Archive, names []string) error {
 	state := c.config.Metadata
-	isKnown := func(tenantID uint64) bool {
-		hasID := func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == tenantID }
-		return state.GetTenant(tenantID) != nil || slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) ||
+	isKnown := func(entry *metadatapb.Tenant) bool { // A lost tenant that has been registered again has another name.
+		hasID := func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == entry.Id }
+		return state.GetTenant(entry.Id).GetName() == entry.Name || slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) ||
 			slices.ContainsFunc(state.ListErased(metadata.ArchiveNodeID), hasID)
 	}
 	for _, name := range names {

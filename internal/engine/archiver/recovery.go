@@ -5,16 +5,44 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 // recoveryAttemptCount makes a failed read rare. One starts the salvage of a group again, which can need thousands.
 const recoveryAttemptCount = 8
 
+// FindLostTenants passes done, by ID, the catalog entries of the tenants whose creation a recovery of the metadata has
+// lost, without unfinished restores. Concurrent calls share one result, which done must not modify.
+func (s *Service) FindLostTenants(done func(map[uint64]*metadatapb.Tenant, error)) {
+	a := s.getArchive()
+	if a == nil {
+		done(nil, errNoBucket)
+		return
+	}
+	if s.lostTenantCallbacks = append(s.lostTenantCallbacks, done); len(s.lostTenantCallbacks) > 1 {
+		return
+	}
+	var entries map[uint64]*metadatapb.Tenant
+	s.runJob(func() (err error) {
+		entries, err = a.WithRetries(recoveryAttemptCount).FindCatalogEntries(func(entry *metadatapb.Tenant) bool {
+			return s.config.Metadata.IsLogOfLostTenant(entry.Id, entry.LogId) && !metadata.IsRestoring(entry)
+		})
+		return err
+	}, func(err error) {
+		callbacks := s.lostTenantCallbacks
+		s.lostTenantCallbacks = nil
+		for _, callback := range callbacks {
+			callback(entries, err)
+		}
+	})
+}
+
 // FindChainedLog implements recovery.Archive.
-func (s *Service) FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID, done func(*groupstate.Log, error)) {
+func (s *Service) FindChainedLog(tenant *metadatapb.Tenant, knownHead groupstate.SegmentID, done func(*groupstate.Log, error)) {
 	var chained *groupstate.Log
-	switch tenant, a := s.config.Metadata.GetTenant(tenantID), s.getArchive(); {
+	switch a := s.getArchive(); {
 	case tenant == nil:
 		done(nil, nil)
 	case a == nil:
@@ -22,7 +50,7 @@ func (s *Service) FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID
 	default:
 		s.runJob(func() (err error) {
 			if chained, err = a.WithRetries(recoveryAttemptCount).FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
-				if isNewest, listErr := a.IsNewestSegment(tenantID, knownHead); isNewest || listErr != nil {
+				if isNewest, listErr := a.IsNewestSegment(tenant.Id, knownHead); isNewest || listErr != nil {
 					return listErr
 				}
 			}
@@ -45,13 +73,12 @@ func (s *Service) InspectChain(log groupstate.Log, done func(archive.ChainCondit
 }
 
 // ReadSegmentKeys implements recovery.Archive.
-func (s *Service) ReadSegmentKeys(chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error)) {
+func (s *Service) ReadSegmentKeys(tenant *metadatapb.Tenant, chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error)) {
 	if s.config.Store.Keys.NeedsFlush() {
-		s.config.Store.RequestCheckpoint(func() { s.ReadSegmentKeys(chained, query, done) })
+		s.config.Store.RequestCheckpoint(func() { s.ReadSegmentKeys(tenant, chained, query, done) })
 		return
 	}
 	var keys archive.SegmentKeys
-	tenant := s.config.Metadata.GetTenant(chained.TenantID)
 	s.runJob(func() (err error) {
 		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(tenant, chained, query)
 		return err
@@ -75,8 +102,7 @@ func (s *Service) FindChainedBlocks(chained *groupstate.Log, offset uint64, done
 }
 
 // FindPackedLog implements recovery.Archive.
-func (s *Service) FindPackedLog(tenantID uint64, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error)) {
-	tenant := s.config.Metadata.GetTenant(tenantID)
+func (s *Service) FindPackedLog(tenant *metadatapb.Tenant, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error)) {
 	if tenant == nil || len(parts) == 0 {
 		done(nil, nil)
 		return

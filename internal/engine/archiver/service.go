@@ -99,6 +99,8 @@ type Service struct {
 
 	verifications verificationQueue
 	packListings  []*packListing // The running one, and the one that follows it.
+	// lostTenantCallbacks has the callers of the running FindLostTenants.
+	lostTenantCallbacks []func(map[uint64]*metadatapb.Tenant, error)
 
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.
 	isAvailable             bool

@@ -17,7 +17,7 @@ func (term *Term) mayHaveEnded(record *metadatapb.Tenant) bool {
 		return true
 	}
 	if log := term.state.Logs[record.LogId]; log != nil {
-		return log.Phase == groupstate.Sealed
+		return log.Phase == groupstate.Sealed || record.LogSearch.GetHasSalvagedLog()
 	}
 	return term.state.MayHaveDroppedLog(record.Id, record.SurvivingVersion)
 }
@@ -45,7 +45,7 @@ func (term *Term) VerifyLogs(groupID uint32) (request *metadatapb.VerifyLogs, is
 		}
 		ended := &metadatapb.VerifyLogs_EndedLog{Id: record.LogId}
 		if log := term.state.Logs[record.LogId]; log != nil {
-			ended.EndOffset, ended.Sealed = log.EndOffset, true
+			ended.EndOffset, ended.Sealed, ended.Active = log.EndOffset, log.Phase == groupstate.Sealed, log.Phase != groupstate.Sealed
 		}
 		request.EndedLogs = append(request.EndedLogs, ended)
 	}
@@ -67,26 +67,16 @@ func (term *Term) isLogOfLostTenant(logID uint64) bool {
 	return log.Phase != groupstate.Importing && term.set.metadata.IsLogOfLostTenant(log.TenantID, logID)
 }
 
-func (term *Term) describeFoundLog(logID uint64) *metadatapb.FoundLog {
-	log := term.state.Logs[logID]
+// DescribeFoundLog describes log, which has the ID logID in the group groupID.
+func DescribeFoundLog(groupID uint32, logID uint64, log *groupstate.Log) *metadatapb.FoundLog {
 	found := &metadatapb.FoundLog{
-		TenantId: log.TenantID, GroupId: term.groupID, LogId: logID, EndOffset: log.EndOffset, Sealed: log.Phase == groupstate.Sealed,
+		TenantId: log.TenantID, GroupId: groupID, LogId: logID, EndOffset: log.EndOffset, Sealed: log.Phase == groupstate.Sealed,
 		ArchivedEpoch: log.GetArchive().Head.LogEpoch,
 	}
 	if log.KeyHasher != nil {
 		found.HashSecret, found.HashTenantId = log.KeyHasher.Hasher.GetSecret(), log.KeyHasher.TenantID
 	}
 	return found
-}
-
-// ListLostTenantLogs returns the logs for the next RegisterLostTenants.
-func (term *Term) ListLostTenantLogs() (logs []*metadatapb.FoundLog) {
-	for _, logID := range term.state.ListLogIDs() {
-		if len(logs) < metadata.MaxRegisteredLogCount && term.isLogOfLostTenant(logID) && term.set.metadata.GetGroup(term.groupID) != nil {
-			logs = append(logs, term.describeFoundLog(logID))
-		}
-	}
-	return logs
 }
 
 // ReportUnlistedLogs calls done with the logs that a LogSearch can choose, once they cannot change. After a failure it does not call done.
@@ -98,7 +88,7 @@ func (term *Term) ReportUnlistedLogs(done func(*metadatapb.ReportUnlistedLogs)) 
 		}
 		for _, logID := range term.state.ListLogIDs() {
 			if term.mayBeCurrentLog(logID) {
-				report.Logs = append(report.Logs, term.describeFoundLog(logID))
+				report.Logs = append(report.Logs, DescribeFoundLog(term.groupID, logID, term.state.Logs[logID]))
 			}
 		}
 		done(report)

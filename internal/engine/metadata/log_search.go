@@ -85,13 +85,16 @@ func (s *State) startLogSearch(tenant *metadatapb.Tenant, listed *metadatapb.Fou
 }
 
 func (s *State) updateLogSearch(tenant *metadatapb.Tenant, search *metadatapb.LogSearch) {
-	if len(search.PendingGroupIds) == 0 {
+	switch {
+	case len(search.PendingGroupIds) > 0:
+		updated := proto.CloneOf(tenant)
+		updated.LogSearch = search
+		s.replaceTenant(tenant, updated)
+	case search.NewestLog.Active:
+		s.endVerification(tenant)
+	default:
 		s.continueInLog(tenant, search.NewestLog)
-		return
 	}
-	updated := proto.CloneOf(tenant)
-	updated.LogSearch = search
-	s.replaceTenant(tenant, updated)
 }
 
 // reportUnlistedLogs accepts a repeated or outdated request without any change, and any request while groups can be unlisted.
@@ -110,7 +113,9 @@ func (s *State) reportUnlistedLogs(request *metadatapb.ReportUnlistedLogs) {
 		search := proto.CloneOf(tenant.LogSearch)
 		search.PendingGroupIds = slices.DeleteFunc(search.PendingGroupIds, func(groupID uint32) bool { return groupID == request.GroupId })
 		for _, log := range logsByTenant[tenant.Id] {
-			if log.GroupId == request.GroupId && log.LogId > search.NewestLog.LogId {
+			// A target that a recovery has rebuilt from the archive can end before its source.
+			isIncomplete := search.NewestLog.Sealed && log.EndOffset < search.NewestLog.EndOffset && slices.Contains(search.ExcludedGroupIds, log.GroupId)
+			if log.GroupId == request.GroupId && log.LogId > search.NewestLog.LogId && !isIncomplete {
 				search.NewestLog = proto.CloneOf(log)
 			}
 		}

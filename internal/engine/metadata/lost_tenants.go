@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,16 @@ import (
 
 // MaxRegisteredLogCount bounds the logs of one RegisterLostTenants.
 const MaxRegisteredLogCount = 1000
+
+// GetFirstLostID returns the lowest ID whose allocation a recovery of the metadata group can have lost, or 0 if there was none.
+func (s *State) GetFirstLostID() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if len(s.lostHistoryStartIDs) == 0 {
+		return 0
+	}
+	return s.lostHistoryStartIDs[0]
+}
 
 // IsLogOfLostTenant reports whether a recovery has lost the creation of tenantID, which has the log logID.
 func (s *State) IsLogOfLostTenant(tenantID, logID uint64) bool {
@@ -54,8 +65,11 @@ func (s *State) retireLostID(tenantID uint64) {
 }
 
 func validateRegisterLostTenants(request *metadatapb.RegisterLostTenants) *fairlogv1.Failure {
-	failure := validateRange("log count", len(request.GetLogs()), 1, MaxRegisteredLogCount)
-	for _, log := range request.GetLogs() {
+	return cmp.Or(validateRange("log count", len(request.GetLogs()), 1, MaxRegisteredLogCount), validateFoundLogs(request.GetLogs()))
+}
+
+func validateFoundLogs(logs []*metadatapb.FoundLog) (failure *fairlogv1.Failure) {
+	for _, log := range logs {
 		if failure == nil && len(log.GetHashSecret()) > 0 {
 			failure = validateRange("length of hash_secret", len(log.HashSecret), hashSecretBytes, hashSecretBytes)
 		}
@@ -65,8 +79,14 @@ func validateRegisterLostTenants(request *metadatapb.RegisterLostTenants) *fairl
 
 // registerLostTenants gives each tenant a generated name and the default settings. Its log is verified like any
 // other, because a lost move can have sealed it. A repeated request changes nothing.
-func (s *State) registerLostTenants(request *metadatapb.RegisterLostTenants) {
-	for _, log := range request.Logs {
+func (s *State) registerLostTenants(logs []*metadatapb.FoundLog, areSalvaged bool) {
+	var recoveredGroupIDs []uint32
+	for _, group := range s.groups[1:] { // A recovery of a group replaces all of its replicas.
+		if !slices.ContainsFunc(group.DesiredReplicas, s.precedesMetadataRecovery) {
+			recoveredGroupIDs = append(recoveredGroupIDs, group.Id)
+		}
+	}
+	for _, log := range logs {
 		if !s.isLogOfLostTenant(log.TenantId, log.LogId) || s.checkGroupExists(log.GroupId) != nil || s.groups[log.GroupId].Recovery != nil {
 			continue
 		}
@@ -78,14 +98,14 @@ func (s *State) registerLostTenants(request *metadatapb.RegisterLostTenants) {
 		startID := s.findLostHistoryStart(log.TenantId, log.LogId)
 		tenant := &metadatapb.Tenant{
 			Id: log.TenantId, LogId: log.LogId, Name: name, GroupId: log.GroupId, Weight: 1, KeyRetentionNs: int64(MinKeyRetention),
-			SurvivingVersion: s.version.Load(), LogSearch: &metadatapb.LogSearch{EndLogId: startID + searchedIDCount},
+			SurvivingVersion: s.version.Load(),
+			LogSearch:        &metadatapb.LogSearch{EndLogId: startID + searchedIDCount, ExcludedGroupIds: recoveredGroupIDs, HasSalvagedLog: areSalvaged},
 		}
 		if len(log.HashSecret) > 0 {
 			tenant.Origin = &metadatapb.Origin{HashSecret: slices.Clone(log.HashSecret), HashTenantId: log.HashTenantId}
 			s.retireLostID(tenant.Id)
 		}
-		// A recovery of the log's group has replaced all of its replicas.
-		mayBeSalvaged := !slices.ContainsFunc(s.groups[log.GroupId].DesiredReplicas, s.precedesMetadataRecovery)
+		mayBeSalvaged := areSalvaged || slices.Contains(recoveredGroupIDs, log.GroupId)
 		if startID == 0 || tenant.Origin != nil || mayBeSalvaged { // That or a lost epoch can have discarded any offset.
 			tenant.Epochs, tenant.LogSearch.HasLostEpochs = []*metadatapb.LogEpoch{{Id: s.allocateID(), LogId: log.LogId, NeedsSegment: true}}, true
 		}

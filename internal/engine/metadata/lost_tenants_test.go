@@ -73,3 +73,22 @@ func TestLostRestoredTenantKeepsItsKeyHasherAndRetiresItsID(t *testing.T) {
 		t.Errorf("a second restore has used tenant ID %d again", restored.Id)
 	}
 }
+
+func TestSearchKeepsASealedLogThatIsLongerThanItsRecoveredTarget(t *testing.T) {
+	lost, survivor := newTestState(t, 3, 2), NewState()
+	createWithEntropy(t, lost, "native", 1)
+	survivor.Restore(lost.Snapshot())
+	tenant := lost.GetTenant(createWithEntropy(t, lost, "payments", 1))
+	recoverTestGroup(t, survivor, GroupID)
+	recoverTestGroup(t, survivor, 2)
+	registerTestLog(t, survivor, &metadatapb.FoundLog{TenantId: tenant.Id, GroupId: 1, LogId: tenant.LogId})
+	version := survivor.GetVersion() + 1
+	ended := &metadatapb.VerifyLogs_EndedLog{Id: tenant.LogId, EndOffset: 10, Sealed: true}
+	survivor.verifyLogs(&metadatapb.VerifyLogs{GroupId: 1, MetadataVersion: version, EndedLogs: []*metadatapb.VerifyLogs_EndedLog{ended}})
+	target := &metadatapb.FoundLog{TenantId: tenant.Id, GroupId: 2, LogId: tenant.LogId + 1, EndOffset: 5}
+	survivor.reportUnlistedLogs(&metadatapb.ReportUnlistedLogs{GroupId: 1, MetadataVersion: version})
+	survivor.reportUnlistedLogs(&metadatapb.ReportUnlistedLogs{GroupId: 2, MetadataVersion: version, Logs: []*metadatapb.FoundLog{target}})
+	if actual := survivor.GetTenant(tenant.Id); actual.LogId != tenant.LogId || GetEpochEndOffset(actual, FirstLogEpoch) != 10 {
+		t.Errorf("tenant = {%v}, expected log %d and an epoch at offset 10", actual, tenant.LogId)
+	}
+}

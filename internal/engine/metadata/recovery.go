@@ -169,7 +169,7 @@ func (s *State) adoptLogs(request *metadatapb.AdoptLogs) {
 
 func validateFinishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Failure {
 	logCount := len(request.GetLogIds())
-	return cmp.Or(validateNonzero("replica_id", request.GetReplicaId()),
+	return cmp.Or(validateNonzero("replica_id", request.GetReplicaId()), validateFoundLogs(request.GetLostTenantLogs()),
 		validateRange("length of lost_fence_times", len(request.GetLostFenceTimes()), 0, logCount),
 		validateRange("length of end_offsets", len(request.GetEndOffsets()), logCount, logCount))
 }
@@ -204,6 +204,7 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	groups[request.GroupId] = proto.CloneOf(groups[request.GroupId])
 	groups[request.GroupId].Recovery = nil
 	s.setGroups(groups)
+	s.registerLostTenants(request.LostTenantLogs, true) // The recovery's report must list them.
 	return nil
 }
 

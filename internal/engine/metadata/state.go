@@ -203,7 +203,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		s.reportUnlistedGroups(operation.ReportUnlistedGroups)
 		return nil
 	case *metadatapb.Command_RegisterLostTenants:
-		s.registerLostTenants(operation.RegisterLostTenants)
+		s.registerLostTenants(operation.RegisterLostTenants.Logs, false)
 		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)

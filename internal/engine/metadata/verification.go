@@ -50,18 +50,24 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 		ended := endedLogs[tenant.LogId]
 		listed := &metadatapb.FoundLog{
 			TenantId: tenant.Id, GroupId: tenant.GroupId, LogId: tenant.LogId, EndOffset: ended.GetEndOffset(), Sealed: ended.GetSealed(),
+			Active: ended.GetActive(),
 		}
 		switch {
 		case ended == nil:
-			updated := proto.CloneOf(tenant)
-			updated.SurvivingVersion, updated.LogSearch = 0, nil
-			s.replaceTenant(tenant, updated)
+			s.endVerification(tenant)
 		case tenant.LogSearch != nil && s.HasFormatVersion(FormatVersion3):
 			s.startLogSearch(tenant, listed)
 		default:
 			s.continueInLog(tenant, listed)
 		}
 	}
+}
+
+// endVerification keeps the log and the epoch of tenant.
+func (s *State) endVerification(tenant *metadatapb.Tenant) {
+	updated := proto.CloneOf(tenant)
+	updated.SurvivingVersion, updated.LogSearch = 0, nil
+	s.replaceTenant(tenant, updated)
 }
 
 // continueInLog ends the verification of a tenant whose listed log has ended, with an epoch at the end of log.

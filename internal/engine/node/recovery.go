@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -397,12 +398,28 @@ func (n *Node) listRecoveryProblems() (problems []*fairlogv1.Problem) {
 }
 
 func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
-	n := g.node
+	g.findLostTenants(func(lostTenants map[uint64]*metadatapb.Tenant, err error) {
+		if err == nil {
+			g.runSalvage(replicaID, metadataVersion, lostTenants)
+		} else {
+			g.retryRecoveryStep(err, func() { g.salvageLogs(replicaID, metadataVersion) })
+		}
+	})
+}
+
+func (g *group) runSalvage(replicaID, metadataVersion uint64, lostTenants map[uint64]*metadatapb.Tenant) {
+	n, tenants := g.node, g.listSalvagedTenants()
+	for _, tenantID := range slices.Sorted(maps.Keys(lostTenants)) {
+		tenants = append(tenants, lostTenants[tenantID])
+	}
+	getTenant := func(tenantID uint64) *metadatapb.Tenant {
+		return cmp.Or(lostTenants[tenantID], n.metadata.GetTenant(tenantID))
+	}
 	salvage := recovery.Salvage{
-		Indexes: &n.indexes, State: g.state, Tenants: g.listSalvagedTenants(), CopiedLogIDs: g.copies.ListCopiedLogs(),
+		Indexes: &n.indexes, State: g.state, Tenants: tenants, GetTenant: getTenant, CopiedLogIDs: g.copies.ListCopiedLogs(),
 		Archive: n.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
-			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(n.metadata.GetTenant(tenantID))
+			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(getTenant(tenantID))
 		},
 	}
 	salvage.Run(func(err error) {
@@ -436,7 +453,7 @@ func (g *group) finishRecovery() {
 	if n.failed || n.metadata.GetGroup(g.id).GetRecovery().GetReplicaId() != g.replica.GetID() {
 		return
 	}
-	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs()}
+	report := &metadatapb.FinishRecovery{GroupId: g.id, ReplicaId: g.replica.GetID(), LogIds: g.state.ListLogIDs(), LostTenantLogs: g.listLostTenantLogs()}
 	report.EndOffsets = recovery.ListEpochStarts(g.state, g.recoveryProgress.CommittedOffsets)
 	if n.metadata.GetArchiveID() != "" {
 		report.LostFenceTimes = recovery.ListLostFenceTimes(g.state, g.recoveryProgress.KeptFenceTimes)

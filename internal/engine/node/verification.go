@@ -24,7 +24,10 @@ func (l *leadership) verifyLogs() {
 	needsReport := slices.ContainsFunc(n.metadata.ListSearchingTenants(), func(tenant *metadatapb.Tenant) bool {
 		return metadata.AwaitsLogReport(tenant, l.group.id)
 	}) && len(metadata.ListUnreportedNodes(n.metadata.GetNodes())) == 0
-	lostTenants := &metadatapb.RegisterLostTenants{Logs: l.ListLostTenantLogs()}
+	lostTenants := &metadatapb.RegisterLostTenants{}
+	if logs := l.group.listLostTenantLogs(); n.metadata.GetGroup(l.group.id) != nil {
+		lostTenants.Logs = logs[:min(len(logs), metadata.MaxRegisteredLogCount)]
+	}
 	if !isNeeded && !needsReport && len(lostTenants.Logs) == 0 {
 		l.verifiedTopologyVersion = n.metadata.GetTopologyVersion()
 		return
@@ -52,8 +55,6 @@ func (l *leadership) verifyLogs() {
 
 // listSalvagedTenants returns the tenants of a group that is rebuilt. For each other tenant that a lost move can have
 // brought here, it adds a copy that names the newest complete log, which the tenant's LogSearch can then choose.
-// A node that was down during a recovery of the metadata also adds the tenants whose creation that has lost, unless
-// there is an archive: their new epochs would discard the archived records that this replica lacks.
 func (g *group) listSalvagedTenants() []*metadatapb.Tenant {
 	state := g.node.metadata
 	tenants, isAdded := state.ListGroupTenants(g.id), map[uint64]bool{}
@@ -62,12 +63,6 @@ func (g *group) listSalvagedTenants() []*metadatapb.Tenant {
 		tenant := state.GetTenant(log.TenantID)
 		isCandidate := metadata.MayContinueInLog(tenant, logID) && slices.Contains(tenant.LogSearch.ExcludedGroupIds, g.id) &&
 			logID != tenant.TargetLogId && state.GetGroup(tenant.GroupId).GetRecovery() == nil
-		if state.IsLogOfLostTenant(log.TenantID, logID) && state.GetNode(g.node.id).GetMayHaveLostAppends() && state.GetArchiveID() == "" {
-			tenant, isCandidate = &metadatapb.Tenant{Id: log.TenantID}, true
-			if hasher := log.KeyHasher; hasher != nil {
-				tenant.Origin = &metadatapb.Origin{HashSecret: hasher.Hasher.GetSecret(), HashTenantId: hasher.TenantID}
-			}
-		}
 		if isCandidate && !isAdded[tenant.Id] && log.Phase != groupstate.Importing && recovery.StoresWholeLog(g.node.store.Logs, logID, log) {
 			moved := proto.CloneOf(tenant)
 			moved.GroupId, moved.LogId = g.id, logID

@@ -16,15 +16,15 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-// Archive reads the cluster's bucket.
+// Archive reads the cluster's bucket. A nil tenant has no archived log.
 type Archive interface {
 	// FindChainedLog calls done on the event loop with the result of archive.Archive.FindChainedLog.
 	// If the last segment is damaged and does not follow knownHead, the result is nil instead of an error.
-	FindChainedLog(tenantID uint64, knownHead groupstate.SegmentID, done func(chained *groupstate.Log, err error))
+	FindChainedLog(tenant *metadatapb.Tenant, knownHead groupstate.SegmentID, done func(chained *groupstate.Log, err error))
 	// InspectChain does the same for archive.Archive.InspectChain.
 	InspectChain(log groupstate.Log, done func(archive.ChainCondition, error))
 	// ReadSegmentKeys does the same for archive.Archive.ReadSegmentKeys, once the key index has room for more keys.
-	ReadSegmentKeys(chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error))
+	ReadSegmentKeys(tenant *metadatapb.Tenant, chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error))
 	// VerifySegments does the same for archive.Archive.VerifySegments.
 	VerifySegments(chained *groupstate.Log, firstEndOffset, lastEndOffset uint64, done func(error))
 	// FindChainedBlocks passes done the block of chained with the append at offset, and the later ones of its segment.
@@ -33,7 +33,7 @@ type Archive interface {
 	// It fails in a bucket that the cluster has left, so it must precede the other methods.
 	ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error))
 	// FindPackedLog does the same for archive.Archive.FindPackedLog. Damage gives nil, and no error.
-	FindPackedLog(tenantID uint64, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error))
+	FindPackedLog(tenant *metadatapb.Tenant, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error))
 	// ReadContent does the same for archive.Archive.ReadContent, once the key index has room for more keys.
 	ReadContent(block archive.Block, done func(archive.BlockContent, error))
 }
@@ -70,7 +70,7 @@ func (l *logSalvage) adoptLaterSegments() {
 	if !l.lacksChain {
 		knownHead = l.log.GetArchive().Head
 	}
-	l.Archive.FindChainedLog(l.log.TenantID, knownHead, func(chained *groupstate.Log, err error) {
+	l.Archive.FindChainedLog(l.GetTenant(l.log.TenantID), knownHead, func(chained *groupstate.Log, err error) {
 		committedOffset := l.getCommittedOffset()
 		switch {
 		case err != nil:
@@ -116,7 +116,7 @@ func (l *logSalvage) replaceLog() {
 		l.log = *log
 		l.adoptStart()
 	}
-	l.Archive.FindChainedLog(l.log.TenantID, groupstate.SegmentID{}, func(chained *groupstate.Log, err error) {
+	l.Archive.FindChainedLog(l.GetTenant(l.log.TenantID), groupstate.SegmentID{}, func(chained *groupstate.Log, err error) {
 		if chained == nil {
 			replace(err)
 		} else {
@@ -128,7 +128,7 @@ func (l *logSalvage) replaceLog() {
 // verifyAgainstChain replaces the log by the chain, unless one of them continues the other.
 func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 	offset := min(chained.EndOffset, l.log.EndOffset)
-	l.Archive.ReadSegmentKeys(chained, archive.SegmentQuery{Offset: offset}, func(keys archive.SegmentKeys, err error) {
+	l.Archive.ReadSegmentKeys(l.GetTenant(l.log.TenantID), chained, archive.SegmentQuery{Offset: offset}, func(keys archive.SegmentKeys, err error) {
 		if err != nil {
 			l.done(err)
 			return
@@ -173,7 +173,7 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 	if !l.lacksKeys {
 		query.KnownSegment = l.log.GetArchive().Head
 	}
-	l.Archive.ReadSegmentKeys(chained, query, func(keys archive.SegmentKeys, err error) {
+	l.Archive.ReadSegmentKeys(l.GetTenant(l.log.TenantID), chained, query, func(keys archive.SegmentKeys, err error) {
 		for _, page := range keys.Pages {
 			err = errors.Join(err, l.importKeyPage(page, chained))
 		}

@@ -31,7 +31,7 @@ func (l *logSalvage) adoptPacks() {
 
 // findPackedLog ends the log's salvage without the packs, unless it calls next.
 func (l *logSalvage) findPackedLog(known groupstate.Progress, next func(*archive.PackedLog)) {
-	l.Archive.FindPackedLog(l.log.TenantID, l.packedParts[l.log.TenantID], known, func(packed *archive.PackedLog, err error) {
+	l.Archive.FindPackedLog(l.GetTenant(l.log.TenantID), l.packedParts[l.log.TenantID], known, func(packed *archive.PackedLog, err error) {
 		switch {
 		case err != nil:
 			l.done(err)

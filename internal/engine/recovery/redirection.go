@@ -62,14 +62,14 @@ func (r *Redirection) findArchivedLog(done func(*groupstate.Log, error)) {
 			done(nil, err)
 			return
 		}
-		r.Archive.FindPackedLog(tenantID, parts[tenantID], groupstate.Progress{}, func(packed *archive.PackedLog, err error) {
+		r.Archive.FindPackedLog(r.Metadata.GetTenant(tenantID), parts[tenantID], groupstate.Progress{}, func(packed *archive.PackedLog, err error) {
 			switch {
 			case err != nil:
 				done(nil, err)
 			case packed != nil:
 				done(&packed.Log, nil)
 			default:
-				r.Archive.FindChainedLog(tenantID, groupstate.SegmentID{}, done)
+				r.Archive.FindChainedLog(r.Metadata.GetTenant(tenantID), groupstate.SegmentID{}, done)
 			}
 		})
 	})

@@ -60,6 +60,23 @@ func ListEarlierLosses(state *metadata.State) (losses []*fairlogv1.RecoverNodeRe
 	return losses
 }
 
+// FindLastKnownTenant reports whether p or an earlier recovery can have lost the creations of tenants, and returns the
+// name of the newest tenant that precedes all of those, if any. The ID of a restored tenant does not show its age.
+func (p *Plan) FindLastKnownTenant(state *metadata.State) (name string, mayLackTenants bool) {
+	firstLostID := state.GetFirstLostID()
+	if firstLostID == 0 && !p.RebuildsGroup(metadata.GroupID) {
+		return "", false
+	}
+	var newest *metadatapb.Tenant
+	cluster := state.Snapshot()
+	for _, tenant := range cluster.Tenants {
+		if tenant.Origin == nil && tenant.Id < cmp.Or(firstLostID, cluster.FirstLostId, cluster.NextId) && tenant.Id > newest.GetId() {
+			newest = tenant
+		}
+	}
+	return newest.GetName(), true
+}
+
 // listRecoveryEpochs omits the epoch of a restore, and those that the restore has copied from another cluster.
 func listRecoveryEpochs(tenant *metadatapb.Tenant) []*metadatapb.LogEpoch {
 	if metadata.IsRestoring(tenant) {

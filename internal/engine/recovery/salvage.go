@@ -40,6 +40,8 @@ type Salvage struct {
 	State   *groupstate.State
 	// Tenants are those whose current log is in the group.
 	Tenants []*metadatapb.Tenant
+	// GetTenant returns the record whose epochs select a tenant's archived objects, or nil if it has been deleted.
+	GetTenant func(tenantID uint64) *metadatapb.Tenant
 	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
 	CopiedLogIDs []uint64
 	Archive      Archive // Nil if the cluster has none.

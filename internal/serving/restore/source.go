@@ -161,8 +161,10 @@ func (s *Source) selectTenants(names []string) error {
 	if s.recoveryCount > 0 || len(s.tenants) < len(names) { // findState explains how to restore a lost tenant.
 		lostCatalogs, err = retryRequest(s.archive.ReadLostCatalogs)
 	}
+	isLost := map[uint64]bool{}
 	for _, lostCatalog := range lostCatalogs {
 		for _, entry := range lostCatalog.Tenants {
+			isLost[entry.Id] = true
 			tenant := selectName(entry.Name)
 			if !slices.ContainsFunc(tenant.lost, func(newer *metadatapb.Tenant) bool { return newer.Id == entry.Id }) {
 				tenant.lost = append(tenant.lost, entry)
@@ -171,6 +173,11 @@ func (s *Source) selectTenants(names []string) error {
 		// The recovery has lost these too.
 		catalog.NextId = max(catalog.NextId, lostCatalog.NextId)
 		catalog.RevokedTokenIds = append(catalog.RevokedTokenIds, lostCatalog.RevokedTokenIds...)
+	}
+	if len(names) == 0 { // Before its first epoch, a recovered-ID tenant was the lost one, which must get the ID.
+		s.tenants = slices.DeleteFunc(s.tenants, func(tenant *archivedTenant) bool {
+			return isLost[tenant.current.GetId()] && len(tenant.current.Epochs) <= 1 && len(tenant.lost) == 0
+		})
 	}
 	slices.SortFunc(s.tenants, func(a, b *archivedTenant) int { return strings.Compare(a.name, b.name) })
 	return err

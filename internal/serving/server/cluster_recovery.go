@@ -118,6 +118,7 @@ func getRecoveryWaitTimeout(ctx context.Context) time.Duration {
 
 func describeRecovery(plan *recovery.Plan, state *metadata.State, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {
 	response := &fairlogv1.RecoverNodeResponse{Tenants: plan.ListAffectedTenants(state, firstEpochID)}
+	response.LastKnownTenant, response.MayLackTenants = plan.FindLastKnownTenant(state)
 	for _, lost := range plan.Command.LostNodes {
 		response.LostNodeIds = append(response.LostNodeIds, lost.Id)
 	}

@@ -120,22 +120,39 @@ func TestRestoreOmitsATrimThatARecoveryHasUndone(t *testing.T) {
 	}
 }
 
+// With isGroupLost the tenant stays unlisted, and the leader of a new group with that ID collects its packs.
 func TestRecoveryKeepsTheArchiveOfALostTenant(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.waitForArchive()
-		s.c.setIsolated(true)
-		s.advance(2 * time.Second)
-		lost := s.addTenant(&fairlogv1.CreateTenantRequest{})
-		s.store(s.newWrite(lost, 1, 10))
-		s.advance(time.Second)
-		lost.isDeleted = true
-		s.loseAllButC()
-		s.waitForArchive()
-		s.advance(20 * archiveInterval)
-		s.assertTrue(len(s.openBucketView().packed[lost.id]) == 1 && len(s.listObjects("lost/")) == 1,
-			"the packs have %d parts of the lost tenant, and its catalogs are %v, expected one of each",
-			len(s.openBucketView().packed[lost.id]), s.listObjects("lost/"))
-	})
+	for _, isGroupLost := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isGroupLost=%t", isGroupLost), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.waitForArchive()
+				s.c.setIsolated(true)
+				s.advance(2 * time.Second)
+				if isGroupLost {
+					s.addGroup()
+					s.advance(5 * time.Second)
+				}
+				lost := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: uint32(len(s.metadata.GetGroups()) - 1)})
+				s.store(s.newWrite(lost, 1, 10))
+				s.advance(time.Second)
+				lost.isDeleted = isGroupLost
+				s.loseAllButC()
+				lost.request.Name = fmt.Sprintf("recovered-%d", lost.id)
+				s.waitForArchive()
+				if isGroupLost {
+					s.forgetUnlistedGroups()
+					s.advance(10 * time.Second)
+					s.addGroup()
+					s.waitFor("the leader of the new group", func() bool { return s.findLeader(lost.request.GroupId) != nil })
+				}
+				s.advance(20 * archiveInterval)
+				s.assertTrue((s.metadata.GetTenant(lost.id) == nil) == isGroupLost, "tenant = {%v}", s.metadata.GetTenant(lost.id))
+				parts := slices.DeleteFunc(s.openBucketView().packed[lost.id], func(part archive.Part) bool { return part.LogEpoch != metadata.FirstLogEpoch })
+				s.assertTrue(len(parts) == 1 && len(s.listObjects("lost/")) == 1,
+					"the packs have %d parts of the lost tenant's first epoch, and its catalogs are %v, expected one of each", len(parts), s.listObjects("lost/"))
+			})
+		})
+	}
 }
 
 func TestUploadKeepsAFenceThatALaterAppendReplaces(t *testing.T) {

@@ -421,15 +421,6 @@ func TestLostTenantOfARecoveredGroupIsRegistered(t *testing.T) {
 	})
 }
 
-func TestLostTenantOfARecoveredGroupIsRegisteredWithAnArchive(t *testing.T) {
-	sizes := makeNineNodeArchiveSettings()
-	sizes.nodeCount, sizes.groupCount = 6, 4
-	runLostMetadataScriptWith(t, sizes, func(s *script) {
-		s.recoverGroupOfLostTenant()
-		knownissue.ExpectFailure(t, "lost-creation-erases-intact-log", s.metadata.GetTenant(s.tenant.id) == nil, "tenant %d is not listed", s.tenant.id)
-	})
-}
-
 func TestSoleDownNodeRegistersItsLostGroup(t *testing.T) {
 	const addedGroupID = 6 // It is on the nodes of sourceGroupID.
 	runLostMetadataScript(t, 6, func(s *script) {

@@ -1008,8 +1008,10 @@ type LogSearch struct {
 	EndLogId uint64 `protobuf:"varint,5,opt,name=end_log_id,json=endLogId,proto3" json:"end_log_id,omitempty"`
 	// The tenant's only epoch is that of its registration, so a lost move's target has a lower ID.
 	HasLostEpochs bool `protobuf:"varint,6,opt,name=has_lost_epochs,json=hasLostEpochs,proto3" json:"has_lost_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// FinishRecovery has registered the tenant. Its survivor can have missed a move, so even an active log needs the search.
+	HasSalvagedLog bool `protobuf:"varint,7,opt,name=has_salvaged_log,json=hasSalvagedLog,proto3" json:"has_salvaged_log,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogSearch) Reset() {
@@ -1084,6 +1086,13 @@ func (x *LogSearch) GetHasLostEpochs() bool {
 	return false
 }
 
+func (x *LogSearch) GetHasSalvagedLog() bool {
+	if x != nil {
+		return x.HasSalvagedLog
+	}
+	return false
+}
+
 type FoundLog struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TenantId  uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
@@ -1094,8 +1103,10 @@ type FoundLog struct {
 	// The epoch of the log's last archived segment, or 0. A new epoch must exceed it.
 	ArchivedEpoch uint64 `protobuf:"varint,6,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
 	// As in Origin, if the log is a restored tenant's.
-	HashSecret    []byte `protobuf:"bytes,7,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
-	HashTenantId  uint64 `protobuf:"varint,8,opt,name=hash_tenant_id,json=hashTenantId,proto3" json:"hash_tenant_id,omitempty"`
+	HashSecret   []byte `protobuf:"bytes,7,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
+	HashTenantId uint64 `protobuf:"varint,8,opt,name=hash_tenant_id,json=hashTenantId,proto3" json:"hash_tenant_id,omitempty"`
+	// As in VerifyLogs.EndedLog. Set only for a tenant's listed log.
+	Active        bool `protobuf:"varint,9,opt,name=active,proto3" json:"active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1195,13 @@ func (x *FoundLog) GetHashTenantId() uint64 {
 		return x.HashTenantId
 	}
 	return 0
+}
+
+func (x *FoundLog) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
 }
 
 type MoveState struct {
@@ -3015,6 +3033,8 @@ type FinishRecovery struct {
 	EndOffsets []uint64 `protobuf:"varint,4,rep,packed,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty"`
 	// As in LogEpoch. Empty if the cluster has no archive.
 	LostFenceTimes []int64 `protobuf:"varint,7,rep,packed,name=lost_fence_times,json=lostFenceTimes,proto3" json:"lost_fence_times,omitempty"`
+	// The logs among log_ids whose tenants a recovery of the metadata group has lost.
+	LostTenantLogs []*FoundLog `protobuf:"bytes,8,rep,name=lost_tenant_logs,json=lostTenantLogs,proto3" json:"lost_tenant_logs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3080,6 +3100,13 @@ func (x *FinishRecovery) GetEndOffsets() []uint64 {
 func (x *FinishRecovery) GetLostFenceTimes() []int64 {
 	if x != nil {
 		return x.LostFenceTimes
+	}
+	return nil
+}
+
+func (x *FinishRecovery) GetLostTenantLogs() []*FoundLog {
+	if x != nil {
+		return x.LostTenantLogs
 	}
 	return nil
 }
@@ -4049,10 +4076,12 @@ func (x *RecoverGroups_LostGroup) GetCommittedEnds() []*LogEnd {
 }
 
 type VerifyLogs_EndedLog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	Sealed        bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndOffset uint64                 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Sealed    bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The log has not ended, and is listed because of LogSearch.has_salvaged_log.
+	Active        bool `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4104,6 +4133,13 @@ func (x *VerifyLogs_EndedLog) GetEndOffset() uint64 {
 func (x *VerifyLogs_EndedLog) GetSealed() bool {
 	if x != nil {
 		return x.Sealed
+	}
+	return false
+}
+
+func (x *VerifyLogs_EndedLog) GetActive() bool {
+	if x != nil {
+		return x.Active
 	}
 	return false
 }
@@ -4358,7 +4394,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
-	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\x8b\x02\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xb5\x02\n" +
 	"\tLogSearch\x12,\n" +
 	"\x12excluded_group_ids\x18\x01 \x03(\rR\x10excludedGroupIds\x12*\n" +
 	"\x11pending_group_ids\x18\x02 \x03(\rR\x0fpendingGroupIds\x12#\n" +
@@ -4367,7 +4403,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"newest_log\x18\x04 \x01(\v2\x1a.fairlog.metadata.FoundLogR\tnewestLog\x12\x1c\n" +
 	"\n" +
 	"end_log_id\x18\x05 \x01(\x04R\bendLogId\x12&\n" +
-	"\x0fhas_lost_epochs\x18\x06 \x01(\bR\rhasLostEpochs\"\xfe\x01\n" +
+	"\x0fhas_lost_epochs\x18\x06 \x01(\bR\rhasLostEpochs\x12(\n" +
+	"\x10has_salvaged_log\x18\a \x01(\bR\x0ehasSalvagedLog\"\x96\x02\n" +
 	"\bFoundLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
@@ -4378,7 +4415,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0earchived_epoch\x18\x06 \x01(\x04R\rarchivedEpoch\x12\x1f\n" +
 	"\vhash_secret\x18\a \x01(\fR\n" +
 	"hashSecret\x12$\n" +
-	"\x0ehash_tenant_id\x18\b \x01(\x04R\fhashTenantId\"\xc2\x01\n" +
+	"\x0ehash_tenant_id\x18\b \x01(\x04R\fhashTenantId\x12\x16\n" +
+	"\x06active\x18\t \x01(\bR\x06active\"\xc2\x01\n" +
 	"\tMoveState\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +
@@ -4510,18 +4548,19 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12'\n" +
 	"\x0fmember_replicas\x18\x03 \x03(\x04R\x0ememberReplicas\x12?\n" +
-	"\x0ecommitted_ends\x18\x04 \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"\xeb\x01\n" +
+	"\x0ecommitted_ends\x18\x04 \x03(\v2\x18.fairlog.metadata.LogEndR\rcommittedEnds\"\x83\x02\n" +
 	"\n" +
 	"VerifyLogs\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12)\n" +
 	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\x12D\n" +
 	"\n" +
-	"ended_logs\x18\x03 \x03(\v2%.fairlog.metadata.VerifyLogs.EndedLogR\tendedLogs\x1aQ\n" +
+	"ended_logs\x18\x03 \x03(\v2%.fairlog.metadata.VerifyLogs.EndedLogR\tendedLogs\x1ai\n" +
 	"\bEndedLog\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\bR\x06sealed\"\x8a\x01\n" +
+	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x12\x16\n" +
+	"\x06active\x18\x04 \x01(\bR\x06active\"\x8a\x01\n" +
 	"\x12ReportUnlistedLogs\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12)\n" +
 	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\x12.\n" +
@@ -4540,7 +4579,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bAdoption\x12$\n" +
 	"\x0ecurrent_log_id\x18\x01 \x01(\x04R\fcurrentLogId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xae\x01\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xf4\x01\n" +
 	"\x0eFinishRecovery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -4548,7 +4587,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\alog_ids\x18\x03 \x03(\x04R\x06logIds\x12\x1f\n" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
 	"endOffsets\x12(\n" +
-	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\"\xed\x01\n" +
+	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\x12D\n" +
+	"\x10lost_tenant_logs\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\x0elostTenantLogs\"\xed\x01\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
@@ -4761,21 +4801,22 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	27, // 58: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
 	9,  // 59: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
 	46, // 60: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	32, // 61: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	7,  // 62: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	34, // 63: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	13, // 64: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	2,  // 65: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	7,  // 66: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	47, // 67: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	47, // 68: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	41, // 69: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 70: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	9,  // 61: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
+	32, // 62: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	7,  // 63: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	34, // 64: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	13, // 65: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	2,  // 66: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	7,  // 67: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	47, // 68: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	47, // 69: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	41, // 70: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	6,  // 71: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
