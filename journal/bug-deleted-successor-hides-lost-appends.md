@@ -12,6 +12,7 @@ The group elected node 5 without any command. Its log had 100 of 150 records and
 
 **Cost.** Such a group needs `node recover` even if the remaining voter has every entry.
 
-**Not covered.** The successors still delete their replicas, so the 50 records stay lost.
+**Still open.** The successors delete their replicas, so the 50 records stay lost. No fix was attempted. A quarantine takes the node's whole directory, so on two successors it would cost their other groups the quorum.
+A kept replica would be of no use, because a recovery plans only from listed members. `TestRecoveryKeepsTheAppendsThatOnlyTheSuccessorsOfLostDrainsHave` is expected to fail.
 
 **Test.** `TestRecreatedReplicaDoesNotVoteBesideADeletedSuccessor`.

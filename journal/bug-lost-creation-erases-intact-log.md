@@ -26,5 +26,20 @@ Such an epoch now has `needs_segment`, and the restore had 25 of 25 records, the
 **A recovery of the tenant's own group** dropped its log, and nothing reported that. Without an archive, a survivor that was down during the recovery of the metadata now salvages the log.
 A log whose group has only replicas from after that recovery is registered with an epoch at offset 0. The test is `TestLostTenantOfARecoveredGroupIsRegistered`.
 
-**Still open.** The loss is unreported with an archive, or if the survivor lacks the log. The salvage needs the tenant's epochs to read its archive, so the new epoch
-would discard the archived records that the survivor lacks. Unregistered, they stay in the bucket. `TestLostTenantOfARecoveredGroupIsRegisteredWithAnArchive` is expected to fail.
+**With an archive, or from a replica without the log,** the loss was still unreported. The salvage needs a tenant's epochs to read its archive, and now takes them from the newest catalog that lists the tenant, in `catalogs/` or `lost/`.
+Such an entry also names the group and the log, so a survivor without the log builds it from the archive. Three more changes were needed:
+
+- The leader registered the tenant after `node recover` could have returned. `FinishRecovery` now does, so the report lists it.
+- The survivor or the catalog can have missed a move. Registering that log made the intact target's group drop its own, if its nodes started later. A salvaged log now serves only after the search of all groups.
+- A target that is built from the archive can be shorter than its sealed source, which the search then keeps.
+
+The report also names the newest tenant that is known to precede every lost one.
+
+**Cost.** After a recovery of the metadata, every recovery of a data group reads the catalogs, and waits for the bucket even if the group has no tenant.
+Until its first new segment, a restore gives `recovered-ID` an empty log. The original name has the records, with `--before-recovery`.
+
+**Tests.** `TestRecoveryOfItsGroupKeepsAndReportsALostTenantWithAnArchive`, `TestLostTenantReturnsAfterRandomOperations`, `TestSalvagedLogOfALostTenantDoesNotReplaceTheIntactTargetOfItsMove`,
+`TestSearchKeepsASealedLogThatIsLongerThanItsRecoveredTarget`, and on real processes `TestRecoverServesAndReportsATenantThatOnlyTheArchiveHas`.
+The tenant of `TestRecoveryKeepsTheArchiveOfALostTenant` now returns, so the test has a second case in which it stays unlisted.
+
+**Limits.** A tenant that is in no replica and no catalog cannot be named. One that is in a catalog stays only in the bucket if its group's addition is lost too.

@@ -83,6 +83,18 @@ func TestReplicaThatALostDrainDeletedRefillsBesideAQuorum(t *testing.T) {
 }
 
 func TestRecreatedReplicaDoesNotVoteBesideADeletedSuccessor(t *testing.T) {
+	runTwoLostDrains(t, func(s *script) { s.appendRecords(2) })
+}
+
+func TestRecoveryKeepsTheAppendsThatOnlyTheSuccessorsOfLostDrainsHave(t *testing.T) {
+	runTwoLostDrains(t, func(s *script) {
+		actual := s.findLeader(sourceGroupID).findLog(sourceGroupID, s.metadata.GetTenant(s.tenant.id).LogId).EndOffset
+		knownissue.ExpectFailure(t, "deleted-successor-hides-lost-appends", actual < 5, "end offset = %d, expected 5", actual)
+	})
+}
+
+// runTwoLostDrains calls check after the group's recovery. Only the successors had the last two of five records.
+func runTwoLostDrains(t *testing.T, check func(s *script)) {
 	sizes := makeScriptSettings()
 	sizes.nodeCount, sizes.groupCount = 9, 2 // The successors are on the three nodes without a replica.
 	runLostMetadataScriptWith(t, sizes, func(s *script) {
@@ -100,7 +112,7 @@ func TestRecreatedReplicaDoesNotVoteBesideADeletedSuccessor(t *testing.T) {
 		s.recoverLostGroups()
 		s.advance(10 * time.Second)
 		s.assertTrue(len(s.metadata.GetTenant(s.tenant.id).Epochs) > 0, "the recovery has started no epoch")
-		s.appendRecords(2)
+		check(s)
 	})
 }
 
