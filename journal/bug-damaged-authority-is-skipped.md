@@ -8,6 +8,6 @@
 
 **Fix.** The reload of a changed `ca.crt` fails unless each certificate marker belongs to a valid block.
 
-**Cost.** None. A start still skips such a block, so that an upgrade stops no node, and so does `--ca-file`.
+**Cost.** None. A start and `--ca-file` skipped such a block until [a later fix](bug-start-skips-damaged-authority.md).
 
 **Test.** `TestReloadRefusesABundleWithADamagedAuthority`.

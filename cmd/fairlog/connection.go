@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -64,14 +63,11 @@ func loadClientConfig() (client.Config, error) {
 		return config, newUsageError("no token: set FAIRLOG_TOKEN or pass --token")
 	}
 	if caFile != "" {
-		certificates, err := os.ReadFile(caFile)
+		authorities, err := certs.LoadAuthorities(caFile)
 		if err != nil {
-			return config, fmt.Errorf("read the CA file: %w", err)
+			return config, err
 		}
-		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM(certs.RemoveByteOrderMarks(certificates)) {
-			return config, fmt.Errorf("CA file %q has no PEM certificate", caFile)
-		}
+		config.TLS = &tls.Config{RootCAs: authorities}
 	}
 	return config, nil
 }

@@ -1,19 +1,15 @@
 package certs
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -51,25 +47,19 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 			err = fmt.Errorf("load TLS directory %q: %w", s.directory, err)
 		}
 	}()
-	loaded := &material{authorities: x509.NewCertPool()}
+	loaded := new(material)
 	for index, name := range []string{CAFileName, CertificateFileName, KeyFileName} {
-		data, err := os.ReadFile(filepath.Join(s.directory, name))
+		data, err := readPEMFile(filepath.Join(s.directory, name))
 		if err != nil {
 			return false, err
 		}
-		loaded.files[index] = string(RemoveByteOrderMarks(data))
+		loaded.files[index] = string(data)
 	}
 	if current := s.current.Load(); current != nil && current.files == loaded.files {
 		return false, nil
 	}
-	if !loaded.authorities.AppendCertsFromPEM([]byte(loaded.files[0])) {
-		return false, fmt.Errorf("%s has no PEM certificate", CAFileName)
-	}
-	// A damaged block prevents neither a start, nor a renewal with the bundle of that start.
-	if current := s.current.Load(); current != nil && current.files[0] != loaded.files[0] {
-		if err := checkBundle(loaded.files[0]); err != nil {
-			return false, err
-		}
+	if loaded.authorities, err = parseAuthorities([]byte(loaded.files[0])); err != nil {
+		return false, fmt.Errorf("%s: %w", CAFileName, err)
 	}
 	if loaded.certificate, err = tls.X509KeyPair([]byte(loaded.files[1]), []byte(loaded.files[2])); err != nil {
 		return false, err
@@ -98,28 +88,6 @@ func (s *Store) Reload(addresses ...string) (changed bool, err error) {
 	s.current.Store(loaded)
 	return true, nil
 }
-
-// checkBundle fails if bundle has a certificate that AppendCertsFromPEM silently skips, unless it is commented out.
-func checkBundle(bundle string) error {
-	markerCount, validCount := 0, 0
-	for line := range strings.Lines(strings.ReplaceAll(bundle, "\x00", "")) { // The markers of a block in UTF-16 count too.
-		if !strings.HasPrefix(strings.TrimSpace(line), "#") {
-			markerCount += strings.Count(line, " CERTIFICATE--")
-		}
-	}
-	for block, rest := pem.Decode([]byte(bundle)); block != nil; block, rest = pem.Decode(rest) {
-		if x509.NewCertPool().AppendCertsFromPEM(pem.EncodeToMemory(block)) {
-			validCount++
-		}
-	}
-	if markerCount > 2*validCount {
-		return fmt.Errorf("%s has %d certificates, of which only %d are valid PEM blocks", CAFileName, (markerCount+1)/2, validCount)
-	}
-	return nil
-}
-
-// RemoveByteOrderMarks prepares PEM text for its decoder, which silently skips a block that follows such a mark.
-func RemoveByteOrderMarks(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\ufeff"), nil) }
 
 // findExpireTime returns the time after which each of paths has an expired certificate.
 func findExpireTime(paths [][]*x509.Certificate) (expireTime time.Time) {

@@ -154,8 +154,8 @@ func TestReloadRefusesABundleWithADamagedAuthority(t *testing.T) {
 		if _, err := store.Reload(); (err == nil) != isValid {
 			t.Errorf("Reload() = %v after adding %.40q, expected success = %v", err, added, isValid)
 		}
-		if _, err := Open(directory); err != nil {
-			t.Errorf("Open() = %v after adding %.40q, expected success", err, added)
+		if _, err := Open(directory); (err == nil) != isValid {
+			t.Errorf("Open() = %v after adding %.40q, expected success = %v", err, added, isValid)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/serving/certs"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
@@ -82,15 +82,11 @@ func loadClientTLS(authorityFile string) (*tls.Config, error) {
 	if authorityFile == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(authorityFile)
+	authorities, err := certs.LoadAuthorities(authorityFile)
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s has no certificate", authorityFile)
-	}
-	return config, nil
+	return &tls.Config{RootCAs: authorities}, nil
 }
 
 func formatURL(clientTLS *tls.Config, address, path string) string {
