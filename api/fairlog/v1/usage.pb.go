@@ -511,8 +511,10 @@ type GetNodeUsageResponse struct {
 	Source *UsageSource `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	// The sources of which the node has copies in the selected minutes.
 	CopiedSources []*UsageSource `protobuf:"bytes,5,rep,name=copied_sources,json=copiedSources,proto3" json:"copied_sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The blocks that made it incomplete. records has nothing of them. Release 77f9a9b leaves it empty.
+	UnreadableBlockIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unreadable_block_ids,json=unreadableBlockIds,proto3" json:"unreadable_block_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetNodeUsageResponse) Reset() {
@@ -576,6 +578,13 @@ func (x *GetNodeUsageResponse) GetSource() *UsageSource {
 func (x *GetNodeUsageResponse) GetCopiedSources() []*UsageSource {
 	if x != nil {
 		return x.CopiedSources
+	}
+	return nil
+}
+
+func (x *GetNodeUsageResponse) GetUnreadableBlockIds() []uint64 {
+	if x != nil {
+		return x.UnreadableBlockIds
 	}
 	return nil
 }
@@ -1013,7 +1022,7 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x0ffirst_tenant_id\x18\x04 \x01(\x04R\rfirstTenantId\x12\x18\n" +
 	"\asummary\x18\x05 \x01(\bR\asummary\x12(\n" +
 	"\x10max_record_count\x18\x06 \x01(\rR\x0emaxRecordCount\x12<\n" +
-	"\rcopied_source\x18\a \x01(\v2\x17.fairlog.v1.UsageSourceR\fcopiedSource\"\xf8\x01\n" +
+	"\rcopied_source\x18\a \x01(\v2\x17.fairlog.v1.UsageSourceR\fcopiedSource\"\xaa\x02\n" +
 	"\x14GetNodeUsageResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.fairlog.v1.UsageRecordR\arecords\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x1e\n" +
@@ -1021,7 +1030,8 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12/\n" +
 	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
-	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\"r\n" +
+	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\x120\n" +
+	"\x14unreadable_block_ids\x18\x06 \x03(\x06R\x12unreadableBlockIds\"r\n" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// usageCallTimeout limits a call to one node's history. A query makes two rounds of calls within defaultTimeout.
+	// usageCallTimeout limits a call to one node's history. A query makes two rounds of calls within defaultTimeout,
+	// and a third if a file is unreadable.
 	usageCallTimeout = 4 * time.Second
 	// usageQueryPauseFactor lets a tenant's queries at one node run for a tenth of the time.
 	usageQueryPauseFactor = 9

@@ -71,7 +71,7 @@ type nodeRead struct {
 }
 
 // CollectPage adds up the histories of nodeIDs. It uses the copy of each block whose source has not answered,
-// or lacks the block or its last revision, as a restored disk does.
+// or lacks the block or its last revision, as a restored disk does. Either file of a block replaces the other if that is unreadable.
 func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeReader) *fairlogv1.GetUsageHistoryResponse {
 	q.request.MaxRecordCount = uint32(q.computeNodeRecordCount(len(nodeIDs)))
 	var reads, copyReads []*nodeRead
@@ -86,10 +86,11 @@ func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeR
 	for _, read := range reads {
 		for _, source := range read.response.GetCopiedSources() {
 			counted, hasAnswered := countedBlocks[decodeSource(source)]
-			if source.Blocks = subtractBlocks(source.Blocks, counted); !hasAnswered || len(source.Blocks.GetBlockIds()) > 0 {
-				copyReads = append(copyReads, &nodeRead{nodeID: read.nodeID, copiedSource: source})
+			remaining := subtractBlocks(source.Blocks, counted)
+			if !hasAnswered || len(remaining.GetBlockIds()) > 0 {
+				copyReads = append(copyReads, newBlockRead(read.nodeID, source, remaining))
 			}
-			for _, blockID := range source.Blocks.GetBlockIds() {
+			for _, blockID := range remaining.GetBlockIds() {
 				outdatedBlockIDs[blockID] = true
 			}
 		}
@@ -99,14 +100,65 @@ func (q Query) CollectPage(ctx context.Context, nodeIDs []uint32, readNode NodeR
 	for _, read := range reads {
 		if source := read.response.GetSource(); slices.ContainsFunc(source.GetBlocks().GetBlockIds(), isOutdated) {
 			// Its records are sums that include the outdated blocks, so it is read again without those.
-			source.Blocks = &fairlogv1.UsageBlockSet{BlockIds: slices.DeleteFunc(source.Blocks.BlockIds, isOutdated)}
-			copyReads = append(copyReads, &nodeRead{nodeID: read.nodeID, copiedSource: source})
+			current := &fairlogv1.UsageBlockSet{BlockIds: slices.DeleteFunc(slices.Clone(source.Blocks.BlockIds), isOutdated)}
+			copyReads = append(copyReads, newBlockRead(read.nodeID, source, current))
 		} else {
 			currentReads = append(currentReads, read)
 		}
 	}
 	q.runReads(ctx, copyReads, readNode)
-	return q.mergeReads(append(currentReads, copyReads...))
+	countedReads := slices.Concat(currentReads, copyReads)
+	var fallbackReads []*nodeRead
+	for _, read := range countedReads {
+		if len(read.response.GetUnreadableBlockIds()) > 0 {
+			planned, isComplete := planFallbackReads(read, reads)
+			fallbackReads, read.response.Incomplete = append(fallbackReads, planned...), !isComplete
+		}
+	}
+	q.runReads(ctx, fallbackReads, readNode)
+	return q.mergeReads(append(countedReads, fallbackReads...))
+}
+
+// newBlockRead selects blocks of source at nodeID, or all of them if blocks is nil.
+func newBlockRead(nodeID uint32, source *fairlogv1.UsageSource, blocks *fairlogv1.UsageBlockSet) *nodeRead {
+	return &nodeRead{nodeID: nodeID, copiedSource: &fairlogv1.UsageSource{NodeId: source.NodeId, DiskId: source.DiskId, Blocks: blocks}}
+}
+
+// planFallbackReads assigns each unreadable block of incomplete to at most one other node that has listed it in firstReads.
+// isComplete reports whether each has such a node, with at least the same revision.
+func planFallbackReads(incomplete *nodeRead, firstReads []*nodeRead) (planned []*nodeRead, isComplete bool) {
+	unreadableSource, unassignedRevisions := incomplete.response.Source, map[uint64]uint64{}
+	for _, blockID := range incomplete.response.UnreadableBlockIds {
+		unassignedRevisions[blockID] = findRevision(unreadableSource.GetBlocks(), blockID)
+	}
+	isComplete = true
+	for _, read := range firstReads {
+		for _, source := range append(slices.Clip(read.response.GetCopiedSources()), read.response.GetSource()) {
+			if read.nodeID == incomplete.nodeID || decodeSource(source) != decodeSource(unreadableSource) {
+				continue
+			}
+			assigned := new(fairlogv1.UsageBlockSet)
+			for _, blockID := range source.GetBlocks().GetBlockIds() {
+				if revision, isUnassigned := unassignedRevisions[blockID]; isUnassigned {
+					delete(unassignedRevisions, blockID)
+					assigned.BlockIds = append(assigned.BlockIds, blockID)
+					isComplete = isComplete && findRevision(source.Blocks, blockID) >= revision
+				}
+			}
+			if len(assigned.BlockIds) > 0 {
+				planned = append(planned, newBlockRead(read.nodeID, source, assigned))
+			}
+		}
+	}
+	return planned, isComplete && len(unassignedRevisions) == 0
+}
+
+// findRevision returns 0 if blocks has no revision of blockID.
+func findRevision(blocks *fairlogv1.UsageBlockSet, blockID uint64) uint64 {
+	if index, isFound := slices.BinarySearch(blocks.GetBlockIds(), blockID); isFound && index < len(blocks.Revisions) {
+		return blocks.Revisions[index]
+	}
+	return 0
 }
 
 // subtractBlocks returns the IDs in copied of which counted has no revision or an earlier one. It returns nil if either set is unknown.

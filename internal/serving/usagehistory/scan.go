@@ -74,14 +74,24 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 		if name.source != source || rows.isBeyondEnd(firstKey) || ctx.Err() != nil {
 			continue
 		}
+		var records []*fairlogv1.UsageRecord
 		err := h.scanNamedBlock(name, unsaved[name], firstKey.tenantID, func(record *fairlogv1.UsageRecord) bool {
 			record.Minute = firstKey.minute
-			isSelected := request.TenantId == 0 || record.TenantId == request.TenantId
-			return isSelected && rows.addRecord(record, source.NodeID) && request.TenantId == 0
+			if request.TenantId != 0 && record.TenantId != request.TenantId || rows.isBeyondEnd(getRowKey(record)) {
+				return false
+			}
+			records = append(records, record)
+			return request.TenantId == 0
 		})
-		if err != nil && !response.Incomplete {
-			response.Incomplete = true
-			h.logger.Warn("a usage history file cannot be read", "path", h.directory.getPath(name), "error", err)
+		if err != nil { // No record of the block counts, so that another node's file can replace it.
+			if !response.Incomplete {
+				h.logger.Warn("a usage history file cannot be read", "path", h.directory.getPath(name), "error", err)
+			}
+			response.Incomplete, response.UnreadableBlockIds = true, append(response.UnreadableBlockIds, name.blockID)
+			continue
+		}
+		for _, record := range records {
+			rows.addRecord(record, source.NodeID)
 		}
 		rows.applyLimit()
 	}
