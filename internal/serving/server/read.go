@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -127,14 +128,16 @@ func limitReadBytes(maxBytes uint32) uint32 {
 }
 
 // readPage reads with the caller's part of the node's reads and response memory. The size of a
-// response is known only after the read, so one that does not fit is dropped, and read again once
-// its memory is reserved.
+// response is known only after the read, so one that does not fit is dropped, and read again with a
+// lower request.MaxBytes, or once its memory is reserved.
 func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode) (*page, *fairlogv1.Failure) {
 	if failure := s.checkBareOffset(ctx, request.TenantId, request.LogEpoch, request.Offset); failure != nil {
 		return nil, failure
 	}
 	result := &page{account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
-	for {
+	holder := result.account.GetHolder(gate.ResponseBytes)
+	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
+	for previousBytes := math.MaxInt; ; {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
 		if result.isForwarded = !mode.isLocalOnly && shouldForward(ctx, failure); result.isForwarded {
 			sizeBytes, failure = s.readFromLeader(ctx, request, mode, result)
@@ -153,14 +156,21 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 			return result, nil
 		}
 		// The log can grow during the wait, so the reservation covers max_bytes.
-		sizeBytes = max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
+		requiredBytes := max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
 		if result.isForwarded {
-			sizeBytes = max(sizeBytes, usualForwardedFactor*int(request.MaxBytes))
+			requiredBytes = max(requiredBytes, usualForwardedFactor*int(request.MaxBytes))
 		}
-		if failure := result.account.Acquire(ctx, gate.ResponseBytes, sizeBytes); failure != nil {
+		if result.tryReserve(requiredBytes) {
+			continue
+		}
+		if maxBytes := reduceReadBytes(holder, request.MaxBytes, sizeBytes); maxBytes > 0 && sizeBytes < previousBytes {
+			request.MaxBytes, previousBytes = maxBytes, sizeBytes
+			continue
+		}
+		if failure := result.account.Acquire(ctx, gate.ResponseBytes, requiredBytes); failure != nil {
 			return nil, failure
 		}
-		result.reservedBytes = sizeBytes
+		result.reservedBytes = requiredBytes
 	}
 }
 
