@@ -127,7 +127,6 @@ func (n *Node) findPinnedPositions() (diskPosition, cachePosition uint64) {
 func (n *Node) tickPersistence() {
 	_, cachePosition := n.findPinnedPositions()
 	n.store.WAL.PinCache(cachePosition)
-	n.store.Logs.SetFollowerLag(n.measureCatchUpLag())
 	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
 		n.writeWitnessedMarks()
 	}

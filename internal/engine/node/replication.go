@@ -102,19 +102,6 @@ func (n *Node) sendEntries() {
 	})
 }
 
-// measureCatchUpLag returns the largest size of the WAL behind the position of a follower that is not live. It omits a
-// follower that reports a slow disk, which faster reads would not help.
-func (n *Node) measureCatchUpLag() uint64 {
-	now, endPosition := n.loop.Now(), n.store.WAL.GetEndPosition()
-	position := endPosition
-	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
-		if isSlow := p.Status.Slow && p.IsHeard(now, maxStatusAge); !follower.IsLive() && !isSlow {
-			position = min(position, g.replica.GetPinnedPosition(follower, 0))
-		}
-	})
-	return endPosition - position
-}
-
 // detectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this
 // node's congested disk.
 func (n *Node) detectStarvedCatchUp(now time.Duration) bool {

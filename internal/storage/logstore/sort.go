@@ -13,8 +13,6 @@ const (
 	maxRunSegmentCount = 4
 	// maxSortCount lets a sort start while the previous one waits for its syncs.
 	maxSortCount = 2
-	// A follower lags once it lacks 1/lagRunDivisor of a run.
-	lagRunDivisor = 32
 )
 
 // sortState tracks the open run: the newest appends, which are still in the WAL's cache. A full run is sorted,
@@ -33,25 +31,6 @@ type sortState struct {
 	isAllExpiring bool
 	// behindUntil is the end of a period, after a skipped run, in which older runs are not compacted either.
 	behindUntil time.Duration
-	lagBytes    uint64 // From SetFollowerLag.
-}
-
-// SetFollowerLag sets the size of the WAL that a follower has yet to catch up on. During a lag, expiring appends are
-// sorted too: at one disk read for each, the catch-up can be slower than the appends arrive.
-func (s *Store) SetFollowerLag(lagBytes uint64) {
-	state := &s.sorting
-	if state.isAllExpiring && !state.isLag(state.lagBytes) && state.isLag(lagBytes) {
-		s.closeRun() // Its start has left the cache, which would prevent the sort of the rest.
-	}
-	state.lagBytes = lagBytes
-}
-
-func (s *sortState) isLag(lagBytes uint64) bool { return lagBytes > s.runBytes/lagRunDivisor }
-
-// isScattered reports whether a log's appends in a sealed memtable are, on average, too far apart for one read.
-func isScattered(sealed *table) bool {
-	entries := sealed.memtable
-	return (entries.positions.end-entries.positions.start)*uint64(len(sealed.sections)) > maxGapBytes*uint64(entries.slotCount)
 }
 
 func (s *Store) initializeSorting() {
@@ -74,8 +53,7 @@ func (s *Store) initializeRetention(log *openLog) {
 func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
 	state := &s.sorting
 	state.dueSlotCount = max(state.dueSlotCount-int(sealed.memtable.slotCount), 0)
-	isForCatchUp := state.isLag(state.lagBytes) && isScattered(sealed)
-	state.isAllExpiring = !hasLastingAppends && !isForCatchUp && len(state.tables) == 0
+	state.isAllExpiring = !hasLastingAppends && len(state.tables) == 0
 	if !state.isAllExpiring {
 		sealed.isInRun = true
 		state.tables = append(state.tables, sealed)
@@ -175,8 +153,7 @@ func (s *Store) startSort(sources []*table) {
 }
 
 // selectSortInputs returns the live part of each log in sources. It leaves out the logs whose part is about to
-// expire, which isPartial reports, unless they are negligible beside the WAL segments that they would keep, or a
-// follower lags by over half a run.
+// expire, which isPartial reports, unless they are negligible beside the WAL segments that they would keep.
 func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isPartial bool) {
 	rules, nextSections := s.makePolicy(), make([]int, len(sources))
 	inputs = make([]tableInput, 0, len(sources[0].sections))
@@ -204,8 +181,7 @@ func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isParti
 			lasting = append(lasting, input)
 		}
 	}
-	isForCatchUp := s.sorting.lagBytes > s.sorting.runBytes/2 && slices.ContainsFunc(sources, isScattered)
-	if expiringBytes > liveBytes/negligibleDivisor && !isForCatchUp {
+	if expiringBytes > liveBytes/negligibleDivisor {
 		return lasting, true
 	}
 	return inputs, false
