@@ -15,10 +15,6 @@ const (
 	minCatchUpBytes = 1 << 20
 	// maxBatchCatchUpBytes bounds the payload that one batch of events copies for the catch-ups that no commit waits for.
 	maxBatchCatchUpBytes = 1 << 20
-	// maxDiskReaders is the number of groups that catch a peer up from disk at a time. A group that has
-	// finished needs no further reads, so a few at a time end sooner than all at once. Each has one small
-	// read in the device's queue, and the pacer always admits four.
-	maxDiskReaders = 4
 	// starvedCatchUpTime spans the pauses between the reads of a catch-up.
 	starvedCatchUpTime = time.Second
 )
@@ -53,7 +49,7 @@ func (n *Node) sendEntries() {
 	n.peers.SendPages(0.5)
 	defer n.peers.SendPages(1)
 	for _, p := range n.peers.ListPeers() {
-		p.InFlightBytes, p.CatchUpBytes, p.DiskReaderCount = 0, 0, 0
+		p.InFlightBytes, p.CatchUpBytes = 0, 0
 	}
 	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		inFlightBytes := g.replica.CountInFlightBytes(follower)
@@ -61,11 +57,8 @@ func (n *Node) sendEntries() {
 		if !follower.IsLive() {
 			p.CatchUpBytes += inFlightBytes
 		}
-		if follower.IsFedFromDisk() {
-			p.DiskReaderCount++
-		}
 	})
-	batchBudgetBytes := maxBatchCatchUpBytes
+	batchBudgetBytes, replays := maxBatchCatchUpBytes, map[*peers.Peer][]replay{}
 	n.forEachFollower(func(g *group, follower *replica.Follower, p *peers.Peer) {
 		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
 		isCatchUp := !follower.IsLive()
@@ -83,13 +76,15 @@ func (n *Node) sendEntries() {
 		if isSpare {
 			budgetBytes = min(budgetBytes, p.Link.GetFreeBytes())
 		}
-		if p.GetSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull) {
+		isSuspended := p.GetSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull)
+		if isSuspended {
 			budgetBytes = 0
 		}
-		wasFedFromDisk := follower.IsFedFromDisk()
-		sentBytes := g.replica.SendEntries(follower, budgetBytes, wasFedFromDisk || isUrgent || p.DiskReaderCount < maxDiskReaders)
-		if follower.IsFedFromDisk() && !wasFedFromDisk {
-			p.DiskReaderCount++
+		// Neither the metadata group nor one that cannot commit waits for the replays of other groups.
+		readsAlone := g.id == metadata.GroupID || isUrgent && !g.replica.GetConfiguration().HasQuorum(g.replica.IsCurrent)
+		sentBytes := g.replica.SendEntries(follower, budgetBytes, readsAlone)
+		if !follower.IsLive() && follower.IsReachable() && !readsAlone && !isSuspended {
+			replays[p] = append(replays[p], replay{g, follower})
 		}
 		p.InFlightBytes += sentBytes
 		if isCatchUp {
@@ -100,6 +95,11 @@ func (n *Node) sendEntries() {
 			p.Link.AddSentBytes(sentBytes)
 		}
 	})
+	for _, p := range n.peers.ListPeers() {
+		if len(replays[p]) > 0 {
+			n.loadReplayRange(replays[p])
+		}
+	}
 }
 
 // detectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this

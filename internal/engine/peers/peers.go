@@ -87,7 +87,6 @@ type Peer struct {
 	Link        LinkWindow
 	// The payload in flight to the peer from all of this node's leaders, and the part that is catch-up.
 	InFlightBytes, CatchUpBytes int
-	DiskReaderCount             int // Its replicas that are fed from this node's disk.
 
 	isSelf       bool
 	heardAt      time.Duration // 0 if never.

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 // Limits of one append message, and of one disk read for it. One entry can exceed the size.
@@ -33,6 +31,7 @@ func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
 
 // SendEntries sends follower its next entries until their payload reaches budgetBytes, and returns
 // that payload's size. Entries that have left memory are read from disk for a later call, if mayReadDisk is set.
+// Otherwise they wait for StartLoad.
 func (r *Replica) SendEntries(follower *Follower, budgetBytes int, mayReadDisk bool) (sentBytes int) {
 	if follower.state != streaming {
 		return 0
@@ -44,8 +43,9 @@ func (r *Replica) SendEntries(follower *Follower, budgetBytes int, mayReadDisk b
 	for follower.nextIndex <= r.log.getLastIndex() && sentBytes < budgetBytes {
 		entries := r.takeEntries(follower, min(budgetBytes-sentBytes, maxMessageBytes))
 		if len(entries) == 0 {
+			follower.fedFromDisk = true
 			if mayReadDisk && !follower.loading {
-				r.loadEntries(follower)
+				r.startLoadUpTo(follower, r.findMessageEnd(follower.nextIndex, maxMessageBytes)).ReadRecords()
 			}
 			break
 		}
@@ -94,31 +94,4 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 	r.outgoingEntries = entries
 	follower.fedFromDisk = follower.fedFromDisk && len(entries) == 0
 	return entries
-}
-
-func (r *Replica) loadEntries(follower *Follower) {
-	firstIndex := follower.nextIndex
-	lastIndex := min(r.findMessageEnd(firstIndex, maxMessageBytes), r.log.appliedIndex)
-	var locations []wal.Location
-	var payloadSizes []int
-	var entries []Entry
-	for index := firstIndex; index <= lastIndex; index++ {
-		locations = append(locations, r.log.getRecordLocation(index))
-		payloadSizes = append(payloadSizes, r.log.countBytes(index-1, index))
-		entries = append(entries, r.log.getEntry(index))
-	}
-	follower.loading, follower.fedFromDisk = true, true
-	r.host.ReadRecords(locations, func(records [][]byte) {
-		follower.loading = false
-		if records == nil {
-			if follower.state == streaming && follower.nextIndex == firstIndex {
-				follower.changeState(awaitingSnapshot)
-			}
-			return
-		}
-		for position, record := range records {
-			entries[position].Data = record[len(record)-payloadSizes[position]:]
-		}
-		follower.loaded, follower.loadedIndex = entries, firstIndex
-	})
 }

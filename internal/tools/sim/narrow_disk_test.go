@@ -58,11 +58,8 @@ func TestFollowerCatchesUpFromDisksWithFewReadsPerSecond(t *testing.T) {
 					s.advance(time.Second)
 				}
 				s.settings.diskReadTime = 0 // The final checks read every record.
-				isReady := s.c.process.engine.GetReport().Ready
-				if retentionAge < time.Minute {
-					knownissue.ExpectFailure(s.t, "catch-up-never-ends-with-few-iops", !isReady, "ready = %t after %v, expected true", isReady, catchUpTimeout)
-				}
-				s.assertTrue(isReady, "the catch-up has not ended after %v", catchUpTimeout)
+				s.t.Logf("catch-up time = %v", s.now-startTime)
+				s.assertTrue(s.c.process.engine.GetReport().Ready, "the catch-up has not ended after %v", catchUpTimeout)
 			})
 		})
 	}
