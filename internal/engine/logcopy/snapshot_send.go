@@ -2,6 +2,7 @@ package logcopy
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -43,7 +44,11 @@ func (g *Group) AbandonLongReplays() {
 	// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
 	leader, snapshotBytes := g.member.GetReplica(), g.member.GetState().CountRetainedBytes()+g.Store.WAL.GetSegmentBytes()/4
 	for _, follower := range leader.GetFollowers() {
-		if leader.AbandonLongReplay(follower, int(snapshotBytes)) {
+		maxBytes := int(snapshotBytes)
+		if follower.IsLoading() && g.hasUnsortedAppendsOnDisk() { // This disk limits the replay, and a snapshot takes more reads.
+			maxBytes = math.MaxInt
+		}
+		if leader.AbandonLongReplay(follower, maxBytes) {
 			g.Logger.Info("a follower's lag is growing, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 		}
 	}
@@ -74,13 +79,20 @@ func (g *Group) AbandonScatteredReplays() {
 		if entryCount <= maxScatteredEntryCount || isRepeat && entryCount > previousCount/2 || g.prefersReplay() {
 			continue
 		}
-		if g.Store.Logs.HasUnsortedAppendsAt(leader.GetPinnedPosition(follower, 0)) { // A snapshot would take the same reads.
+		if g.Store.Logs.HasUnsortedAppendsAt(leader.GetPinnedPosition(follower, 0)) || g.hasUnsortedAppendsOnDisk() {
 			continue
 		}
 		abandonedCounts[follower.ID] = entryCount
 		leader.RequireSnapshot(follower)
 		g.Logger.Info("a follower's entries are scattered on disk, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 	}
+}
+
+// hasUnsortedAppendsOnDisk reports whether the last WAL segment that has left the cache has retained appends. A snapshot
+// reads those one at a time, whereas the replays of all groups share their reads.
+func (g *Group) hasUnsortedAppendsOnDisk() bool {
+	cacheStart, segmentBytes := g.Store.WAL.GetCacheStart(), g.Store.WAL.GetSegmentBytes()
+	return cacheStart >= segmentBytes && g.Store.Logs.HasUnsortedAppendsAt(cacheStart-segmentBytes)
 }
 
 // countScatteredEntries returns the number of follower's unsent entries that would each take a small disk read.

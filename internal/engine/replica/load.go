@@ -17,6 +17,9 @@ type Load struct {
 	payloadSizes []int
 }
 
+// IsLoading reports whether entries are being read for the follower.
+func (f *Follower) IsLoading() bool { return f.loading }
+
 // HasPendingLoad reports whether entries are being read for the follower, or have been read and are unsent.
 func (f *Follower) HasPendingLoad() bool {
 	return f.loading || len(f.loaded) > 0 && f.state == streaming && f.loadedIndex == f.nextIndex
