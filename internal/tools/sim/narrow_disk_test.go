@@ -65,6 +65,37 @@ func TestFollowerCatchesUpFromDisksWithFewReadsPerSecond(t *testing.T) {
 	}
 }
 
+func TestDamagedEntryInAMergedReadCausesASnapshotOfItsGroupOnly(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = 8
+	runScriptWith(t, sizes, func(s *script) {
+		writers := []*tenant{s.tenant}
+		for groupID := uint32(2); groupID <= uint32(sizes.groupCount); groupID++ {
+			writers = append(writers, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID}))
+		}
+		s.c.setIsolated(true)
+		s.advance(3 * time.Second)
+		var writes []*write
+		for index := range 10 * len(writers) {
+			writes = append(writes, s.newWrite(writers[index%len(writers)], 1, 1000))
+			s.store(writes[index])
+		}
+		for range 8 { // The cache keeps up to 5 MiB for a lagging follower.
+			s.store(s.newWrite(s.tenant, 20, 60000))
+		}
+		s.damageAppend(s.waitForLeader(), writes[len(writers)])
+		s.c.setIsolated(false)
+		for _, last := range writes[len(writes)-len(writers):] {
+			s.waitFor("the catch-up", func() bool {
+				return s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(last.tenant.id).LogId) > last.key.stored.FirstOffset
+			})
+		}
+		s.advance(3 * time.Second)
+		actual := s.counts["log: copied a snapshot"]
+		s.assertTrue(actual == 1, "snapshot count = %d, expected 1", actual)
+	})
+}
+
 // runCongestedDiskScript floods six groups, whose leaders together saturate disks of 60 MB/s.
 func runCongestedDiskScript(t *testing.T, body func(s *script)) {
 	if testing.Short() {
