@@ -1,6 +1,6 @@
-# With a short retention and 3,000 IOPS, a catch-up does not end under load
+# With a short retention and 3,000 IOPS, a catch-up did not end under load
 
-Found by a model that tested catch-ups on real processes. **Open.** a73ad9d has it too.
+Found by a model that tested catch-ups on real processes. **Fixed.**
 
 **Symptom.** Three nodes have modelled disks of 125 MB/s and 3,000 IOPS, 32 groups, and 10,000 appends/s of 1 KB. One is killed and restarted. Its groups keep two current replicas, and `safe-to-stop` stays false for another node. One run each:
 
@@ -12,15 +12,28 @@ Found by a model that tested catch-ups on real processes. **Open.** a73ad9d has 
 | 1 h | 25 | 8 s |
 | 1 h, beside imports of 17 MB/s | Not recorded | Not in 52 s of load |
 
-**Cause.** Records that expire within a minute are not sorted (`selectSortInputs`). A group's entries are about 32 KB apart in the WAL, so a replay takes a disk read for every one or two, and a snapshot reads the same scattered records. A snapshot then ends with a lag beyond the WAL's cache, and the replay after it gains slowly or not at all. `AbandonScatteredReplays` gives no snapshot of unsorted records, and `AbandonLongReplays` waits for a lag of 8 MiB more than the group retains. This is from the code and the controls. See also [the earlier fixes](bug-capacity-lost-after-failovers.md).
+**Cause.** Each group read its own entries, which are about 32 KB apart in the WAL. The IOPS that the WAL leaves allow fewer reads a second than a leader's 16 groups make entries.
+Those reads also congested the disk, so that sorts stopped. A snapshot did not help: records that expire within a minute are never sorted, so it took the same reads. See also [the earlier fixes](bug-capacity-lost-after-failovers.md).
 
-**Attempt, not merged.** In `addToRun` and `selectSortInputs`, a leader sorts expiring records too if three conditions hold: the position of `PinCache` is over half a run before the WAL's end, the WAL writes under 32 MB/s, and a log's appends are on average over `maxGapBytes` apart. No format or command changes.
+**Fix.** No format or message changes.
 
-| Variant, one run each | The simulated test | The first case above | Worst p99 of 5 s, ms |
-|---|---|---|---|
-| The first two conditions | 3 s | 5 s | 13 |
-| All three | Passes | 5 s | 14 |
+| Change | Reason |
+|---|---|
+| The replays for one peer share one pass over the WAL (`loadReplayRange`) | Adjacent entries of different groups take one read, whatever the retention |
+| So do the replays that would spare the commits a slow disk, which are now paced | A leader whose own disk was briefly flagged slow read for all groups separately and at once, which kept it slow. The last case above took 27 s with that, and 11 s without |
+| No snapshot replaces a replay that waits for the leader's disk while retained records there are unsorted | The earlier check saw only the follower's oldest entry, whose record was trimmed. One such snapshot took most reads, so the other replays lost ground and became snapshots too. The simulated test did not end |
 
-The first variant failed `TestFollowerGetsNoSnapshotOfUnsortedRecords`, because it also sorts a single tenant's adjacent records. The second passed the whole simulator package, but too late for a review. It writes those records twice during a lag. `failover.yaml` and `slow-disk.yaml`, where sorts could compete with a catch-up, were not run, nor were the cases with imports.
+One run each on real processes, on a machine that other work shared:
 
-**Test.** `TestFollowerCatchesUpFromDisksWithFewReadsPerSecond`. With a retention of 1 h it catches up in 4 s. With 15 s it has not after 30 s, which is an expected failure.
+| Retention | Outage, s | Catch-up, s |
+|---|---|---|
+| 50 s, beside imports of 8 MB/s | 15 | 12 |
+| 1 h, beside imports of 17 MB/s | 15 | 11 |
+| 15 s | 45, so that all groups need snapshots | 10 |
+
+**Cost.** A peer's groups catch up together instead of four at a time, so one with a small lag waits for the pass to reach it. A leader holds up to 4 MiB of loaded entries for each lagging peer.
+
+**Failed attempt.** Leaders sorted expiring records too while a follower lagged ("Sort expiring appends while a follower lags"). The simulated test took 3 s, and the first case 5 to 13 s.
+Neither case with imports ended in 45 s: most groups had under 4,096 entries on disk, so they replayed, and that stopped the sorts. The peak RSS with a retention of 50 s was 913 MiB, against 411 with the fix.
+
+**Tests.** `TestFollowerCatchesUpFromDisksWithFewReadsPerSecond` takes 10 to 11 s with either retention. Before, it took 4 s with 1 h, and had not ended after 30 s with 15 s. `TestDamagedEntryInAMergedReadCausesASnapshotOfItsGroupOnly` covers a failed read.
