@@ -122,17 +122,34 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 	case found && value.IsFence() && request.FenceToken != uint64(value.CommitTime):
 		op.refuseConfirmed(refuseAsFenced())
 	default:
-		if op.refuseWithoutSpace() {
-			return
-		}
-		if failure := op.checkLimits(); failure != nil {
-			op.refuse(failure)
-			return
-		}
 		op.replacesFence = found && value.IsFence()
-		op.markAccepted()
-		op.checkPredecessor()
+		if marker := nodeapi.DeriveProbedAppendMarker(request); marker != nil {
+			op.loadKey(op.tenant.makeKey(marker), op.checkAppendMarker)
+		} else {
+			op.acceptWithinLimits()
+		}
 	}
+}
+
+// checkAppendMarker selects the refusal of a probe, which cannot be stored, from the state of its import's append marker.
+func (op *operation) checkAppendMarker(value keyindex.Value, found bool) {
+	if found && value.IsFence() {
+		op.refuseConfirmed(refuseAsFenced())
+	} else {
+		op.acceptWithinLimits()
+	}
+}
+
+func (op *operation) acceptWithinLimits() {
+	if op.refuseWithoutSpace() {
+		return
+	}
+	if failure := op.checkLimits(); failure != nil {
+		op.refuse(failure)
+		return
+	}
+	op.markAccepted()
+	op.checkPredecessor()
 }
 
 // addToBatch implements admittable for a point append.

@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"bytes"
+	"math"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -11,6 +12,8 @@ import (
 const (
 	importKeyPrefix    = "import/"
 	AppendMarkerSuffix = "\x00marker"
+	// ClientMarkerSuffix ends the marker that an import fences itself.
+	ClientMarkerSuffix = "marker"
 )
 
 // DeriveAppendMarker returns the append marker that an append of key renews, or nil. The first key of an import
@@ -35,4 +38,17 @@ func DeriveAppendMarker(key []byte) []byte {
 // IsAppendMarker reports whether key is reserved for the results of DeriveAppendMarker.
 func IsAppendMarker(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(importKeyPrefix)) && bytes.HasSuffix(key, []byte("/"+AppendMarkerSuffix))
+}
+
+// DeriveProbedAppendMarker returns the append marker of the import whose client marker request probes, or nil. A probe
+// has an expected offset at which no log ends. The CLI of 77f9a9b probes no other key to detect an earlier run.
+func DeriveProbedAppendMarker(request *Append) []byte {
+	if !request.HasExpectedOffset || request.ExpectedOffset != math.MaxUint64 {
+		return nil
+	}
+	prefix, isClientMarker := bytes.CutSuffix(request.Key, []byte("/"+ClientMarkerSuffix))
+	if !isClientMarker || !bytes.HasPrefix(prefix, []byte(importKeyPrefix)) {
+		return nil
+	}
+	return []byte(string(prefix) + "/" + AppendMarkerSuffix)
 }

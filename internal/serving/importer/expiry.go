@@ -44,7 +44,7 @@ var ErrProgressUnreadable = errors.New("the tenant's oldest keys have expired, a
 // errNoKeyState is the result of probeKey for a key that is neither stored nor fenced.
 var errNoKeyState = errors.New("the key is neither stored nor fenced")
 
-func (m *Importer) formatMarkerKey() string { return m.formatKeyPrefix() + "marker" }
+func (m *Importer) formatMarkerKey() string { return m.formatKeyPrefix() + nodeapi.ClientMarkerSuffix }
 
 // probeKey sends an append that cannot be stored, because no log ends at its expected offset. It returns the
 // result of a duplicate, or an error such as a conflict or a fence, which LookupKey does not report. If a
