@@ -108,6 +108,8 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			s.recordDrop(subject)
 		case commandSetElapsed:
 			s.setElapsed(int64(subject))
+		case commandCorrectAges:
+			s.correctAges(AgeCorrection{EndElapsed: int64(subject), OmittedTime: int64(reader.ReadUvarint()), ClusterTime: int64(reader.ReadUvarint())})
 		case commandRequireMetadata:
 			s.MetadataVersion = max(s.MetadataVersion, subject)
 			s.setDropVersions()
@@ -132,7 +134,7 @@ func (s *State) skipsLog(logID uint64) bool { return s.KeepsLogs && s.Logs[logID
 // changesLog reports whether the subject of a command of kind is the ID of an existing log.
 func changesLog(kind uint64) bool {
 	switch kind {
-	case commandChunk, commandAbort, commandCreateLog, commandRecordDeletion, commandSetElapsed, commandRequireMetadata, commandMetadata:
+	case commandChunk, commandAbort, commandCreateLog, commandRecordDeletion, commandSetElapsed, commandCorrectAges, commandRequireMetadata, commandMetadata:
 		return false
 	}
 	return true
@@ -250,6 +252,7 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 			panic(fmt.Sprintf("log %d: committed page of keys: %v", logID, err))
 		}
 	case commandActivate:
+		s.minCorrectableElapsed = s.Elapsed
 		log.FirstTime = int64(reader.ReadUvarint())
 		s.AdvanceTime(log, int64(reader.ReadUvarint()))
 		log.Phase, log.KeyHorizon = Active, int64(reader.ReadUvarint())

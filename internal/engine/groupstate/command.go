@@ -36,6 +36,7 @@ const (
 
 	// From format version 3 on.
 	commandRecordDeletion = 24 // tenant ID
+	commandCorrectAges    = 25 // elapsed clock: omitted time, cluster time
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -94,6 +95,11 @@ func (b Batch) CutTime(logID uint64, startTime, endTime int64) Batch {
 // SetElapsed states the group's elapsed clock for the commands that follow.
 func (b Batch) SetElapsed(elapsed int64) Batch {
 	return b.addFields(commandSetElapsed, uint64(elapsed))
+}
+
+// CorrectAges applies correction to every log. It follows the SetElapsed that was read with its ClusterTime.
+func (b Batch) CorrectAges(correction AgeCorrection) Batch {
+	return b.addFields(commandCorrectAges, uint64(correction.EndElapsed), uint64(correction.OmittedTime), uint64(correction.ClusterTime))
 }
 
 // SetAges applies another group's result of Log.EncodeAges.

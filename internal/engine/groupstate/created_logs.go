@@ -38,7 +38,7 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 	case commandAbort, commandSeal, commandDropLog, commandRequireMetadata, commandSetElapsed, commandRecordDeletion:
 	case commandSetHorizon:
 		skipUvarints(1)
-	case commandCreateLog, commandDateHorizon, commandCutTime:
+	case commandCreateLog, commandDateHorizon, commandCutTime, commandCorrectAges:
 		skipUvarints(2)
 	case commandTrim, commandEvict, commandActivate:
 		skipUvarints(3)

@@ -21,7 +21,7 @@ func TestCreatedLogIsFoundAfterEveryKindOfCommand(t *testing.T) {
 		b.Seal(500), b.DropLog(500), b.RequireMetadata(500), b.ImportKeys(500, lookalike), b.Activate(500, log), b.ChangeMetadata(lookalike),
 		b.SetElapsed(500), b.DateHorizon(500, 501, 502), b.SetAges(500, log.EncodeAges(nil, 0)), b.AddSegment(500, SegmentID{Sequence: 501}, progress),
 		b.AddPack(500, progress), b.Evict(500, boundary), b.AdoptArchive(500, log), b.SetKeyHasher(500, &keyindex.TenantHasher{}),
-		b.CutTime(500, 501, 502),
+		b.CutTime(500, 501, 502), b.CorrectAges(AgeCorrection{500, 501, 502}),
 	} {
 		if actual, expected := FindMaxCreatedLogID(command.CreateLog(7, 6, Active)), uint64(7); actual != expected {
 			t.Errorf("log ID after a command of kind %d = %d, expected %d", command[0], actual, expected)

@@ -34,6 +34,7 @@ func (s *State) DetachLog(logID uint64) *DetachedLog {
 
 // AttachLog makes detached the state of the log logID. No entry of the present term may be applied afterwards.
 func (s *State) AttachLog(logID uint64, detached *DetachedLog) {
+	s.invalidateObservations()
 	log := detached.Log
 	if log.Timeline = (Timeline{}); s.Elapsed != 0 {
 		log.decodeAges(new(codec.NewReader(detached.ages)), s.Elapsed)

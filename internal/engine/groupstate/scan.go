@@ -91,7 +91,7 @@ func FindLastCommitTime(payload []byte) (lastTime int64) {
 		case commandSetElapsed, commandRequireMetadata, commandAbort:
 		case commandSetHorizon:
 			reader.ReadUvarint()
-		case commandCreateLog, commandDateHorizon:
+		case commandCreateLog, commandDateHorizon, commandCorrectAges:
 			_, _ = reader.ReadUvarint(), reader.ReadUvarint()
 		case commandTrim:
 			readBoundary(&reader)

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
@@ -106,9 +105,9 @@ type State struct {
 	// which a leader proposed with metadataVersion or a later one, and which may never have been committed.
 	MayForbidDeletion func(tenantID, metadataVersion uint64) bool
 
-	// Not encoded. See TrackElapsed.
-	trackedElapsed int64
-	trackedAt      time.Duration
+	// Not encoded. See TrackElapsed, GetClockObservation and GetMinCorrectableElapsed.
+	observation, unreportedObservation ClockObservation
+	minCorrectableElapsed              int64
 
 	// appliedLogs caches Logs for Apply, which alone changes Logs within stagedTerm.
 	appliedLogs idmap.Map[Log]
@@ -231,6 +230,7 @@ func Decode(data []byte) (*State, error) {
 	}
 	if reader.Len() > 0 {
 		s.Elapsed = int64(reader.ReadUvarint())
+		s.minCorrectableElapsed = s.Elapsed
 		for _, logID := range s.ListLogIDs() {
 			s.Logs[logID].decodeAges(&reader, s.Elapsed)
 		}

@@ -170,10 +170,13 @@ func (s *State) setElapsed(elapsed int64) {
 // TrackElapsed returns Elapsed plus the time since the first call that saw its value. now is the node's monotonic
 // clock. Each replica calls it regularly, so that it can continue the elapsed clock if it becomes the leader.
 func (s *State) TrackElapsed(now time.Duration) int64 {
-	if s.trackedElapsed != s.Elapsed {
-		s.trackedElapsed, s.trackedAt = s.Elapsed, now
+	if s.observation.Elapsed != s.Elapsed {
+		if s.unreportedObservation.Elapsed == 0 && s.observation.ExtrapolateElapsed(now)-s.Elapsed > MinAgeCorrection {
+			s.unreportedObservation = s.observation
+		}
+		s.observation = ClockObservation{Elapsed: s.Elapsed, ObservedAt: now}
 	}
-	return s.Elapsed + int64(now-s.trackedAt)
+	return s.observation.ExtrapolateElapsed(now)
 }
 
 // CatchUpElapsed advances Elapsed to the result of TrackElapsed. Records that a dissolved replica adopts afterwards
@@ -183,6 +186,7 @@ func (s *State) CatchUpElapsed(now time.Duration, clusterTime int64) {
 		s.setElapsed(clusterTime)
 	}
 	s.Elapsed = s.TrackElapsed(now)
+	s.invalidateObservations()
 }
 
 // WithAges returns a copy of the log for AdoptAges. ages is a result of EncodeAges, and is ignored if it is empty or malformed.
@@ -196,6 +200,7 @@ func (l *Log) WithAges(ages []byte) Log {
 
 // AdoptAges gives log the timeline of source, a result of WithAges. Later appends and fences of log age from now.
 func (s *State) AdoptAges(log, source *Log) {
+	s.invalidateObservations()
 	log.Timeline = decodeTimeline(new(codec.NewReader(source.Timeline.encode(nil, 0))), s.Elapsed)
 	log.LastTime, s.LastTime = max(log.LastTime, source.LastTime), max(s.LastTime, source.LastTime)
 	if endTime := log.Timeline.last.endTime; endTime < log.LastTime {

@@ -156,6 +156,7 @@ func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)
 	t, term := i.target, i.target.term
 	i.enqueueSteps(done, newImportStep(0, func(draft *groupstate.Draft) {
 		term.takeReading()
+		term.clock.minCorrectableElapsed = term.clock.elapsed
 		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: term.clock.elapsed}
 		batch := draft.Commands.Trim(t.logID, source.Start).Activate(t.logID, source)
 		if source.Archive != nil {

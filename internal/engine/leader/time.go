@@ -26,6 +26,9 @@ type termClock struct {
 	origin int64
 	// isDue is set from RequestClockEntry to the next reading.
 	isDue bool
+	// correctedTime is the sum of this term's age corrections. minCorrectableElapsed is the state's value at the start
+	// of the term, or the reading of its last import.
+	correctedTime, minCorrectableElapsed int64
 
 	// The reading that the commands of the next entry share.
 	isCurrent            bool
@@ -42,7 +45,9 @@ type logClock struct {
 
 func (term *Term) startClock() {
 	if now := term.set.loop.Now(); term.state.Elapsed != 0 {
-		term.clock.origin, term.clock.elapsed = term.state.TrackElapsed(now)-int64(now), term.state.Elapsed
+		// Replicas recognize this term's first reading only if it differs from the last one.
+		term.clock.origin = max(term.state.TrackElapsed(now), term.state.Elapsed+1) - int64(now)
+		term.clock.elapsed, term.clock.minCorrectableElapsed = term.state.Elapsed, term.state.GetMinCorrectableElapsed()
 	}
 }
 

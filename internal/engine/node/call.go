@@ -64,6 +64,8 @@ func (n *Node) handleLeaderRequest(callerID uint32, request *peerpb.Request, res
 			response.Log = log.EncodeForPeer()
 		}
 		respond(response, nil)
+	case peerpb.Request_CORRECT_AGES:
+		g.leadership.serveAgeCorrection(request, respond)
 	case peerpb.Request_PREPARE_MOVE:
 		g.leadership.servePrepareMove(request, respond)
 	default:

@@ -7,14 +7,22 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-func TestAgesIncludeAnOutageThatOneReplicaOutlasts(t *testing.T) {
+// runWithExpiringRecord runs body 2 s after an append whose retention_age is 110 s.
+func runWithExpiringRecord(t *testing.T, body func(s *script)) {
 	runScript(t, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionAge: durationpb.New(110 * time.Second)})
 		s.appendRecords(1)
 		s.advance(2 * time.Second)
+		body(s)
+	})
+}
+
+func TestAgesIncludeAnOutageThatOneReplicaOutlasts(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
 		s.b.stopNode(false)
 		s.c.stopNode(false)
 		s.advance(90 * time.Second)
@@ -22,9 +30,54 @@ func TestAgesIncludeAnOutageThatOneReplicaOutlasts(t *testing.T) {
 		s.b.restartNode()
 		s.c.restartNode()
 		s.advance(3 * time.Second)
+		s.submitTo(s.waitForLeader(s.a), s.newPayment()).expectSuccess()
 		s.a.setIsolated(false)
 		s.expectStartOffset(0)
 		s.advance(25 * time.Second)
+		s.expectStartOffset(1)
+
+		s.moveLeader(s.a) // The second record, which is 32 s old, has not aged by the outage.
+		s.advance(70 * time.Second)
+		s.expectStartOffset(1)
+		s.advance(5 * time.Second)
+		s.expectStartOffset(2)
+	})
+}
+
+func TestAgesIncludeAPeriodOfFullDisks(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
+		keepDisksFull := func(duration time.Duration) {
+			for deadline := s.now + duration; s.now < deadline; s.advance(100 * time.Millisecond) {
+				for _, m := range s.machines {
+					if m.process.store.GetSpace().Level != storage.SpaceFull {
+						m.disk.setFreeBytes(0)
+					}
+				}
+			}
+		}
+		keepDisksFull(90 * time.Second)
+		s.restartUntilReady(s.b)
+		for _, m := range s.machines {
+			s.assertTrue(m.process.store.GetSpace().Level == storage.SpaceFull, "the disk of node %d is not full", m.id)
+		}
+		s.b.disk.repairDisk()
+		s.waitFor("the restarted node to lead", func() bool { return s.findLeader(scriptGroupID) == s.b })
+		s.expectStartOffset(0)
+		s.advance(20 * time.Second)
+		s.expectStartOffset(1)
+	})
+}
+
+func TestAgesIncludeAnOutageWhoseLastReplicaRestarts(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
+		s.b.stopNode(false)
+		s.c.stopNode(false)
+		s.advance(90 * time.Second)
+		s.a.stopNode(false)
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.advance(30 * time.Second)
 		record := s.metadata.GetTenant(s.tenant.id)
 		startOffset := s.getTenantLeader().findLog(record.GroupId, record.LogId).Start.Offset
 		knownissue.ExpectFailure(t, "uncommitted-clock-delays-retention", startOffset == 0, "start offset = %d, expected 1", startOffset)

@@ -63,6 +63,8 @@ const (
 	// Asks replica_id for the state of the snapshot that it offers the caller, whose index is offset.
 	// Earlier releases refuse it.
 	Request_FETCH_SNAPSHOT_STATE Request_Method = 25
+	// Asks the leader of group_id in term to add the time that its elapsed clock has omitted to the ages. From format version 3.
+	Request_CORRECT_AGES Request_Method = 30
 )
 
 // Enum value maps for Request_Method.
@@ -85,6 +87,7 @@ var (
 		23:  "LIST_SOURCES",
 		24:  "PREPARE_REPLICAS",
 		25:  "FETCH_SNAPSHOT_STATE",
+		30:  "CORRECT_AGES",
 	}
 	Request_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":   0,
@@ -104,6 +107,7 @@ var (
 		"LIST_SOURCES":         23,
 		"PREPARE_REPLICAS":     24,
 		"FETCH_SNAPSHOT_STATE": 25,
+		"CORRECT_AGES":         30,
 	}
 )
 
@@ -760,7 +764,12 @@ type Request struct {
 	RenewsSnapshot bool `protobuf:"varint,22,opt,name=renews_snapshot,json=renewsSnapshot,proto3" json:"renews_snapshot,omitempty"`
 	// Unless it is 0, the caller of FETCH_KEYS is a replica of group_id that has applied this index.
 	AppliedIndex uint64 `protobuf:"varint,23,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	ListsTenants bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
+	// CORRECT_AGES: the caller has applied an entry of term. extrapolated_elapsed is observed_elapsed plus the time
+	// since the caller applied that value of the elapsed clock.
+	Term                uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
+	ObservedElapsed     int64  `protobuf:"varint,31,opt,name=observed_elapsed,json=observedElapsed,proto3" json:"observed_elapsed,omitempty"`
+	ExtrapolatedElapsed int64  `protobuf:"varint,32,opt,name=extrapolated_elapsed,json=extrapolatedElapsed,proto3" json:"extrapolated_elapsed,omitempty"`
+	ListsTenants        bool   `protobuf:"varint,110,opt,name=lists_tenants,json=listsTenants,proto3" json:"lists_tenants,omitempty"`
 	// The response's data may be split over several messages.
 	AcceptsParts  bool `protobuf:"varint,111,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -912,6 +921,27 @@ func (x *Request) GetRenewsSnapshot() bool {
 func (x *Request) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Request) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Request) GetObservedElapsed() int64 {
+	if x != nil {
+		return x.ObservedElapsed
+	}
+	return 0
+}
+
+func (x *Request) GetExtrapolatedElapsed() int64 {
+	if x != nil {
+		return x.ExtrapolatedElapsed
 	}
 	return 0
 }
@@ -1445,7 +1475,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
 	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\x12)\n" +
 	"\x10awaits_testimony\x18\n" +
-	" \x01(\bR\x0fawaitsTestimony\"\x9f\a\n" +
+	" \x01(\bR\x0fawaitsTestimony\"\xa3\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1469,9 +1499,12 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\vis_recovery\x18\x15 \x01(\bR\n" +
 	"isRecovery\x12'\n" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
-	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12#\n" +
+	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12\x12\n" +
+	"\x04term\x18\x1e \x01(\x04R\x04term\x12)\n" +
+	"\x10observed_elapsed\x18\x1f \x01(\x03R\x0fobservedElapsed\x121\n" +
+	"\x14extrapolated_elapsed\x18  \x01(\x03R\x13extrapolatedElapsed\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xd7\x02\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xe9\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1490,7 +1523,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x13LIST_ACTIVATED_LOGS\x10\x16\x12\x10\n" +
 	"\fLIST_SOURCES\x10\x17\x12\x14\n" +
 	"\x10PREPARE_REPLICAS\x10\x18\x12\x18\n" +
-	"\x14FETCH_SNAPSHOT_STATE\x10\x19\"\xd3\x03\n" +
+	"\x14FETCH_SNAPSHOT_STATE\x10\x19\x12\x10\n" +
+	"\fCORRECT_AGES\x10\x1e\"\xd3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +

@@ -214,6 +214,9 @@ func (m *Request) CloneVT() *Request {
 	r.IsRecovery = m.IsRecovery
 	r.RenewsSnapshot = m.RenewsSnapshot
 	r.AppliedIndex = m.AppliedIndex
+	r.Term = m.Term
+	r.ObservedElapsed = m.ObservedElapsed
+	r.ExtrapolatedElapsed = m.ExtrapolatedElapsed
 	r.ListsTenants = m.ListsTenants
 	r.AcceptsParts = m.AcceptsParts
 	if rhs := m.Data; rhs != nil {
@@ -1045,6 +1048,27 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ExtrapolatedElapsed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtrapolatedElapsed))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ObservedElapsed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedElapsed))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
 		i--
@@ -1847,6 +1871,15 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.AppliedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
+	if m.Term != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.ObservedElapsed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObservedElapsed))
+	}
+	if m.ExtrapolatedElapsed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtrapolatedElapsed))
 	}
 	if m.ListsTenants {
 		n += 3
@@ -4056,6 +4089,63 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedElapsed", wireType)
+			}
+			m.ObservedElapsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedElapsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtrapolatedElapsed", wireType)
+			}
+			m.ExtrapolatedElapsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtrapolatedElapsed |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7167,6 +7257,63 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedElapsed", wireType)
+			}
+			m.ObservedElapsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedElapsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtrapolatedElapsed", wireType)
+			}
+			m.ExtrapolatedElapsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtrapolatedElapsed |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
+)
+
+const clockReportTimeout = 5 * time.Second
+
+// reportClockObservation tells each new leader how much time this replica has counted, which can be more than the leader has.
+func (g *group) reportClockObservation(now time.Duration) {
+	n, term, leaderNodeID := g.node, g.replica.GetTerm(), g.getLeaderNodeID()
+	observation, isCurrent := g.state.GetClockObservation()
+	if isCurrent && g.clockReportTerm == term || observation.Elapsed == 0 || len(g.state.Logs) == 0 ||
+		leaderNodeID == 0 || !g.replica.HasAppliedCurrentTerm() || !n.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		return
+	}
+	request := &peerpb.Request{
+		Method: peerpb.Request_CORRECT_AGES, GroupId: g.id, Term: term,
+		ObservedElapsed: observation.Elapsed, ExtrapolatedElapsed: observation.ExtrapolateElapsed(now),
+	}
+	n.peers.Call(leaderNodeID, request, clockReportTimeout, func(response *peerpb.Response) {
+		if response.Failure != nil {
+			return
+		}
+		if isCurrent {
+			g.clockReportTerm = term
+		} else {
+			g.state.MarkObservationReported(observation)
+		}
+	})
+}
+
+func (l *leadership) serveAgeCorrection(request *peerpb.Request, respond peers.Responder) {
+	if request.Term != l.term { // Only a replica that has applied an entry of this term has the leader's history.
+		respond(nil, l.node.RefuseAsNotLeader(l.group.id))
+		return
+	}
+	l.CorrectAges(request.ObservedElapsed, request.ExtrapolatedElapsed, func(failure *fairlogv1.Failure) { respond(nil, failure) })
+}
