@@ -124,6 +124,9 @@ func explainImportError(command *cobra.Command, err error, importID string, prog
 	case client.GetFailure(err).GetReason() == fairlogv1.Reason_POSITION_DISCARDED:
 		return fmt.Errorf("%w\nThe log has lost records of this import. To append what is missing, pass the same input with --import-id %s",
 			err, escapeText(importID))
+	case errors.Is(err, importer.ErrOwnershipUnknown):
+		return fmt.Errorf("%w\nIt ended after %s. If no other process has resumed it, append the remaining lines as a new import",
+			err, formatCount(progress.GetRecordCount(), "record"))
 	case errors.Is(err, importer.ErrSuperseded), progress.GetRecordCount() == 0 && !unknown:
 		return err
 	case command.Context().Err() != nil:

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -122,11 +123,42 @@ func (m *Importer) checkOwnership(ctx context.Context, lastKey string, records [
 	if key, err := m.client.LookupKey(ctx, query); key.State != client.KeyExpired {
 		return err
 	}
-	isResumed, err := m.hasUnexpiredState(ctx)
-	if isResumed {
-		return ErrSuperseded
+	mayBeResumed, err := m.hasUnexpiredState(ctx)
+	if mayBeResumed {
+		return m.checkNoLaterRun(ctx)
 	} else if errors.Is(err, ErrProgressUnreadable) {
 		return nil // The marker decides, because a failure would end every pipe that is idle for longer than its keys last.
+	}
+	return err
+}
+
+// checkNoLaterRun returns nil if no process has started a run after the last append, whose key has expired.
+// The marker cannot decide that, because it may be from a renewal that this process could not verify.
+func (m *Importer) checkNoLaterRun(ctx context.Context) error {
+	hasPendingAppend := m.recordIndex > m.GetProgress().GetRecordCount()
+	last := m.getLastAppend()
+	hasLaterAppend, probeErr := m.probeMarker(ctx, nodeapi.AppendMarkerSuffix, 0)
+	key, err := m.client.LookupKey(ctx, m.newKeyRequest(last.takeoverKey))
+	if hasLaterAppend || key.State == client.KeyStored {
+		return ErrSuperseded
+	} else if err := cmp.Or(probeErr, err); err != nil {
+		return err
+	} else if hasPendingAppend { // A later run could start after it, with another key than takeoverKey.
+		return ErrOwnershipUnknown
+	}
+	// Keys expire in order, so takeoverKey was never stored if the log's next append still has its key.
+	page, err := m.client.Read(ctx, client.ReadRequest{Tenant: m.options.Tenant, Position: last.nextPosition, MaxBytes: 1})
+	switch reason := client.GetFailure(err).GetReason(); {
+	case reason == fairlogv1.Reason_PERMISSION_DENIED || reason == fairlogv1.Reason_OFFSET_TRIMMED:
+		return ErrOwnershipUnknown
+	case err != nil || len(page.Records) == 0:
+		return err
+	case page.Records[0].Key == last.takeoverKey:
+		return ErrSuperseded
+	}
+	key, err = m.client.LookupKey(ctx, m.newKeyRequest(page.Records[0].Key))
+	if err == nil && (key.State != client.KeyStored || key.FirstOffset != page.Records[0].Offset) {
+		return ErrOwnershipUnknown
 	}
 	return err
 }
@@ -142,19 +174,24 @@ func isBulk(records [][]byte) bool {
 // hasUnexpiredState reports whether the tenant holds a marker of the import, or a key of its oldest retained records.
 // It ignores the marker that verifyOwnMarker has verified.
 func (m *Importer) hasUnexpiredState(ctx context.Context) (bool, error) {
-	for _, marker := range []string{m.formatMarkerKey(), m.formatKeyPrefix() + nodeapi.AppendMarkerSuffix} {
-		probe := m.newAppend(marker, [][]byte{nil})
-		if marker == m.formatMarkerKey() {
-			probe.FenceToken = m.getLastAppend().verifiedToken
-		}
-		switch _, err := m.sendProbe(ctx, probe); {
-		case errors.Is(err, client.ErrKeyFenced):
-			return true, nil
-		case !errors.Is(err, errNoKeyState):
-			return false, err
-		}
+	if isFenced, err := m.probeMarker(ctx, nodeapi.ClientMarkerSuffix, m.getLastAppend().verifiedToken); isFenced || err != nil {
+		return isFenced, err
+	}
+	if isFenced, err := m.probeMarker(ctx, nodeapi.AppendMarkerSuffix, 0); isFenced || err != nil {
+		return isFenced, err
 	}
 	return m.hasRetainedKey(ctx)
+}
+
+// probeMarker reports whether the import's marker with suffix has a fence other than that of ignoredToken.
+func (m *Importer) probeMarker(ctx context.Context, suffix string, ignoredToken uint64) (isFenced bool, err error) {
+	probe := m.newAppend(m.formatKeyPrefix()+suffix, [][]byte{nil})
+	probe.FenceToken = ignoredToken
+	_, err = m.sendProbe(ctx, probe)
+	if isFenced = errors.Is(err, client.ErrKeyFenced); isFenced || errors.Is(err, errNoKeyState) {
+		return isFenced, nil
+	}
+	return false, err
 }
 
 // hasRetainedKey reports whether the log's first maxUnmarkedTime has an append of the import whose key is still stored.
@@ -250,13 +287,26 @@ func (m *Importer) renewMarker(ctx context.Context) error {
 	marker, err := m.client.ResolveKey(ctx, m.newKeyRequest(m.formatMarkerKey()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.markerToken = max(m.markerToken, marker.FenceToken)
+	m.markerToken, m.hasRenewalFailed = max(m.markerToken, marker.FenceToken), err != nil
 	return err
+}
+
+// repeatFailedRenewal replaces a fence whose token may have been lost, while the last key can still verify the new one.
+func (m *Importer) repeatFailedRenewal(ctx context.Context) {
+	m.mutex.Lock()
+	hasFailed := m.hasRenewalFailed
+	m.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, finalMarkerTimeout)
+	defer cancel()
+	if hasFailed && m.checkLastKey(ctx) == nil {
+		_ = m.renewMarker(ctx)
+	}
 }
 
 // verifyOwnMarker sets verifiedToken to markerToken if no other process has appended before that fence.
 // The fence is newer than the last append, so it can outlast that key without being evidence of a takeover.
 func (m *Importer) verifyOwnMarker(ctx context.Context) {
+	m.repeatFailedRenewal(ctx)
 	m.mutex.Lock()
 	last, token := m.last, m.markerToken
 	m.mutex.Unlock()

@@ -11,7 +11,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
@@ -284,27 +283,4 @@ func TestIdleImportWhoseOwnMarkerOutlastsItsKeys(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestIdleImportContinuesAfterTheResultOfItsRenewalIsLost(t *testing.T) {
-	node := mocknode.Start(t, mocknode.Options{})
-	connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = connection.Close() }()
-	job := New(connection, Options{Tenant: mocknode.TenantName, ID: "test"})
-	result, err := connection.Append(t.Context(), job.newAppend(job.formatNextKey(), [][]byte{[]byte("a")}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	job.recordProgress(result, false, 0)
-	// This is the request of renewMarker, whose fence token job does not receive.
-	if _, err := connection.ResolveKey(t.Context(), job.newKeyRequest(job.formatMarkerKey())); err != nil {
-		t.Fatal(err)
-	}
-	job.verifyOwnMarker(t.Context())
-	node.ExpireKey(result.Key, time.Now())
-	err = job.checkOwnership(t.Context(), result.Key, [][]byte{[]byte("b")})
-	knownissue.ExpectFailure(t, "idle-pipe-finds-its-own-marker", errors.Is(err, ErrSuperseded), "checkOwnership = %v, expected nil", err)
 }

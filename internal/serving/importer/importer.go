@@ -40,6 +40,8 @@ var (
 	ErrInputDiffers = errors.New("the input differs from what this import has stored")
 	// ErrSuperseded means that another process has resumed the import.
 	ErrSuperseded = errors.New("another process has resumed this import")
+	// ErrOwnershipUnknown means that the tenant has forgotten whether another process has resumed an idle import.
+	ErrOwnershipUnknown = errors.New("the import's keys expired while it was idle, so a resumption by another process cannot be ruled out")
 )
 
 // Options configures an Importer.
@@ -92,6 +94,8 @@ type Importer struct {
 	progress    Progress     // Protected by mutex.
 	last        storedAppend // Protected by mutex.
 	markerToken uint64       // The newest fence token that renewMarker has received. Protected by mutex.
+	// hasRenewalFailed is set if the last renewMarker returned an error. Protected by mutex.
+	hasRenewalFailed bool
 }
 
 // storedAppend is the last append that the import has stored or verified. The zero value means that there is none.

@@ -1,0 +1,90 @@
+package importer
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+	"github.com/hollowmere/fairlog/internal/tools/mocknode"
+)
+
+// startIdleImport stores one append and the marker, whose fence token the Importer does not receive, and then laterKeys.
+func startIdleImport(t *testing.T, node *mocknode.Node, laterKeys ...string) *Importer {
+	t.Helper()
+	connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	job := New(connection, Options{Tenant: mocknode.TenantName, ID: "test"})
+	result, appendErr := connection.Append(t.Context(), job.newAppend(job.formatNextKey(), [][]byte{[]byte("a")}))
+	job.recordProgress(result, false, 0)
+	_, err = connection.ResolveKey(t.Context(), job.newKeyRequest(markerKey))
+	if err := errors.Join(appendErr, err); err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range laterKeys {
+		if _, err := connection.Append(t.Context(), job.newAppend(key, [][]byte{[]byte("x")})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return job
+}
+
+// checkOwnershipAfterExpiry expires the import's only key and laterKeys, and returns the result of checkOwnership.
+func checkOwnershipAfterExpiry(t *testing.T, node *mocknode.Node, job *Importer, laterKeys ...string) error {
+	for _, key := range append(laterKeys, job.last.key) {
+		node.ExpireKey(key, time.Now())
+	}
+	return job.checkOwnership(t.Context(), job.last.key, [][]byte{[]byte("b")})
+}
+
+func TestIdleImportContinuesAfterTheResultOfItsRenewalIsLost(t *testing.T) {
+	var isFailing atomic.Bool
+	node := mocknode.Start(t, mocknode.Options{CheckRead: refuseRead, CheckResolve: func() *fairlogv1.Failure {
+		if isFailing.Swap(false) {
+			return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "injected failure")
+		}
+		return nil
+	}})
+	job := startIdleImport(t, node)
+	if isFailing.Store(true); job.renewMarker(t.Context()) == nil {
+		t.Fatal("renewMarker = nil, expected an error")
+	}
+	job.verifyOwnMarker(t.Context())
+	if err := checkOwnershipAfterExpiry(t, node, job); err != nil {
+		t.Errorf("checkOwnership = %v, expected nil", err)
+	}
+}
+
+func TestOwnershipOfAnIdleImportThatReachedNoLeaderBeforeTheExpiry(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterKeys       []string
+		expiredKeyCount int
+		expected        error
+	}{
+		"no later append":             {},
+		"append of another writer":    {laterKeys: []string{"other"}},
+		"takeover":                    {[]string{"other", "import/test/1/1"}, 0, ErrSuperseded},
+		"partly expired takeover":     {[]string{"other", "import/test/1/1", "import/test/1/2"}, 2, ErrSuperseded},
+		"completely expired takeover": {[]string{"other", "import/test/1/1"}, 2, ErrOwnershipUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := mocknode.Start(t, mocknode.Options{RenewsAppendMarkers: test.expiredKeyCount < len(test.laterKeys)})
+			job := startIdleImport(t, node, test.laterKeys...)
+			if err := checkOwnershipAfterExpiry(t, node, job, test.laterKeys[:test.expiredKeyCount]...); !errors.Is(err, test.expected) {
+				t.Errorf("checkOwnership = %v, expected %v", err, test.expected)
+			}
+		})
+	}
+}
+
+func TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead(t *testing.T) {
+	node := startNodeThatRefusesReads(t)
+	err := checkOwnershipAfterExpiry(t, node, startIdleImport(t, node))
+	knownissue.ExpectFailure(t, "idle-pipe-finds-its-own-marker", errors.Is(err, ErrOwnershipUnknown), "checkOwnership = %v, expected nil", err)
+}
