@@ -20,13 +20,8 @@ func (o ClockObservation) ExtrapolateElapsed(now time.Duration) int64 {
 	return o.Elapsed + int64(now-o.ObservedAt)
 }
 
-// GetClockObservation returns the first unreported observation that a later value of Elapsed was behind, or else the current one.
-func (s *State) GetClockObservation() (observation ClockObservation, isCurrent bool) {
-	if s.unreportedObservation.Elapsed != 0 {
-		return s.unreportedObservation, false
-	}
-	return s.observation, true
-}
+// GetUnreportedObservation returns the first unreported observation that a later value of Elapsed was behind, or the zero value.
+func (s *State) GetUnreportedObservation() ClockObservation { return s.unreportedObservation }
 
 // MarkObservationReported records that a leader has answered the report of observation.
 func (s *State) MarkObservationReported(observation ClockObservation) {

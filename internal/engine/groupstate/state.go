@@ -105,7 +105,7 @@ type State struct {
 	// which a leader proposed with metadataVersion or a later one, and which may never have been committed.
 	MayForbidDeletion func(tenantID, metadataVersion uint64) bool
 
-	// Not encoded. See TrackElapsed, GetClockObservation and GetMinCorrectableElapsed.
+	// Not encoded. See TrackElapsed, GetUnreportedObservation and GetMinCorrectableElapsed.
 	observation, unreportedObservation ClockObservation
 	minCorrectableElapsed              int64
 

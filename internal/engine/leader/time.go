@@ -6,6 +6,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 const (
@@ -88,7 +89,12 @@ func (term *Term) takeReading() {
 }
 
 // RequestClockEntry commits the elapsed clock soon. A restarted replica has lost the time since the last such entry.
-func (term *Term) RequestClockEntry() { term.clock.isDue = true }
+// With full disks a term commits only its first reading, which the replicas compare with their own.
+func (term *Term) RequestClockEntry() {
+	if term.clock.isDue = true; term.spaceLevel == storage.SpaceFull && term.clock.readingCount == 0 {
+		term.recordIdleTime()
+	}
+}
 
 // recordIdleTime commits the elapsed clock if no append has done so for idleClockInterval.
 func (term *Term) recordIdleTime() {

@@ -11,25 +11,19 @@ import (
 
 const clockReportTimeout = 5 * time.Second
 
-// reportClockObservation tells each new leader how much time this replica has counted, which can be more than the leader has.
+// reportClockObservation tells the leader how much time this replica has counted, if a clock entry had less.
 func (g *group) reportClockObservation(now time.Duration) {
-	n, term, leaderNodeID := g.node, g.replica.GetTerm(), g.getLeaderNodeID()
-	observation, isCurrent := g.state.GetClockObservation()
-	if isCurrent && g.clockReportTerm == term || observation.Elapsed == 0 || len(g.state.Logs) == 0 ||
+	n, leaderNodeID, observation := g.node, g.getLeaderNodeID(), g.state.GetUnreportedObservation()
+	if observation.Elapsed == 0 || len(g.state.Logs) == 0 ||
 		leaderNodeID == 0 || !g.replica.HasAppliedCurrentTerm() || !n.metadata.HasFormatVersion(metadata.FormatVersion3) {
 		return
 	}
 	request := &peerpb.Request{
-		Method: peerpb.Request_CORRECT_AGES, GroupId: g.id, Term: term,
+		Method: peerpb.Request_CORRECT_AGES, GroupId: g.id, Term: g.replica.GetTerm(),
 		ObservedElapsed: observation.Elapsed, ExtrapolatedElapsed: observation.ExtrapolateElapsed(now),
 	}
 	n.peers.Call(leaderNodeID, request, clockReportTimeout, func(response *peerpb.Response) {
-		if response.Failure != nil {
-			return
-		}
-		if isCurrent {
-			g.clockReportTerm = term
-		} else {
+		if response.Failure == nil {
 			g.state.MarkObservationReported(observation)
 		}
 	})

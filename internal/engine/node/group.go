@@ -32,8 +32,6 @@ type group struct {
 	leaderLostAt time.Duration // 0 while the replica knows a leader.
 
 	stallTimer stallTimer
-	// clockReportTerm is the last term whose leader has answered the report of a current clock observation.
-	clockReportTerm uint64
 
 	copies *logcopy.Group
 	// offeredTerm is the replica's term when it last accepted the offer of a snapshot, or 0 if that is unknown.
