@@ -10,9 +10,15 @@
 
 **Rejected.** Trusting every own token. A process that is paused before its renewal would hide the marker of a takeover.
 
-**Limit.** The import still ends if the result of its last renewal was lost, or if it reached no leader from then until the expiry.
-`TestIdleImportContinuesAfterTheResultOfItsRenewalIsLost` is expected to fail.
+**Second fix.** The import still ended with that message if the result of its last renewal was lost, or if it reached no leader from then until the expiry.
+- An idle import repeats a failed renewal while its last key is stored, and then verifies the new token.
+- An unverified marker no longer counts as a takeover. A later key or the append marker does. Otherwise the import reads the append that follows its own: keys expire in order, so if there is none, or its key is stored, no later run has started.
 
-**Test.** `TestIdleImportWhoseOwnMarkerOutlastsItsKeys`.
+**Rejected.** Continuing whenever only the marker is left. A takeover whose keys have expired leaves the same keys, and its lines would be stored twice.
 
-**Cost.** Two lookups for each pause of a second. An idle import whose verification fails repeats it each second.
+**Open.** An import that reached no leader still ends if its token cannot read, or if that next append is trimmed or has lost its key too. It now says that it cannot rule out a resumption.
+`TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead` is expected to fail.
+
+**Tests.** `TestIdleImportWhoseOwnMarkerOutlastsItsKeys` and `idle_import_test.go`. On three nodes that were built with advanced clocks, a pipe that was stopped 0.5 s after its line failed before the second fix, and continued with it.
+
+**Cost.** Two lookups for each pause of a second. An idle import whose renewal or verification fails repeats it each second.

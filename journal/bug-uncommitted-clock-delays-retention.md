@@ -1,6 +1,6 @@
-# A new leader omits the time in which its group committed no clock
+# A new leader omitted the time in which its group committed no clock
 
-**Found by** a model that tested the core under ordinary faults. It is open.
+**Found by** a model that tested the core under ordinary faults. It is fixed where a replica outlasts the fault.
 
 **Symptom.** With a `retention_age` of 110 s, records were trimmed at 201 to 206 s after two of three nodes had been down for 90 s, or after one node had restarted 90 s into a period of full disks.
 A partition of 90 s directly after an append had the same effect without a restart. One of two rolling restarts of an idle cluster delayed a trim from 65 s to 111 s.
@@ -8,7 +8,28 @@ A partition of 90 s directly after an append had the same effect without a resta
 **Cause.** A new leader continues the elapsed clock from the moment at which its own process applied the last clock entry.
 A group commits none without a quorum or with full disks, and otherwise up to a second after a follower has caught up.
 
-**Options, none tried.** A replica must not keep the higher of its own and the committed clock, because appends that were dated by the lower one would then expire early.
-A new leader could adopt its voters' readings before its first own, which changes the peer protocol. Clock entries on full disks would use the reserve.
+**Fix.** A replica that applies a reading over 1 s below its own count reports the earlier value, and the time since it applied that one. From format version 3, the leader commits a command that adds the difference
+to the ages of the commits up to that value. With full disks, each term now commits its first reading.
 
-**Test.** `TestAgesIncludeAnOutageThatOneReplicaOutlasts` is expected to fail.
+No age becomes too high:
+- Those commits preceded the replica's observation, so they have aged by all that it has counted. A delay only lowers the difference. Later commits and the clock do not change.
+- Time is added once. A leader subtracts its own corrections, from the difference and from the value. It ignores an observation from before an earlier term's correction, a move or restore into the group, a recovery, or the state that it loaded.
+- Independently, no age is raised above the cluster's time minus the commit's date.
+
+On three nodes, with a `retention_age` of 60 s and two nodes down for 40 s, a record was trimmed at 61 s instead of 103 s. One from directly after the outage was trimmed at 60 s in both.
+
+**Rejected.**
+- Keeping the higher clock. Appends that were dated by the lower one would expire early.
+- Adopting the voters' readings at the election. The replica that has counted the time need not vote.
+
+**Earlier versions.**
+- Subtracting a term's corrections only from the difference. The first correction can move a later commit below the second one's value. The randomized test finds that at seed 79.
+- A report from every replica in every term ("Correct ages by the time that a surviving replica has counted"). Only full disks needed it. Its messages changed the simulator's random sequence, so that
+  `TestRetentionWaitsForTheOperatorAfterAMetadataRecovery` and `TestMoveOnEquallySlowDisksCausesOneHandoff` failed. They fail at 4 and 2 of the script seeds 1 to 16, both with that version and without any fix. That was not investigated.
+
+**Open.** The count is only in memory, so a restart or a snapshot of that replica loses it. It does not cover commits that the replica had not applied, nor up to a second before them. An ignored observation adds nothing.
+`TestAgesIncludeAnOutageWhoseLastReplicaRestarts` is expected to fail.
+
+**Tests.** `TestAgesIncludeAnOutageThatOneReplicaOutlasts`, `TestAgesIncludeAPeriodOfFullDisks`, and `age_correction_test.go` in the leader, whose randomized test disables the bound by dates.
+
+**Cost.** A command and a peer method. Each correction visits all logs of its group, and a lagging replica sends up to one report a second. With full disks, a term takes a few more small entries from the reserve.
