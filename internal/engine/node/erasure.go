@@ -50,6 +50,7 @@ func (n *Node) tickErasure() {
 	if !n.isTickDue(ticksPerSecond, n.id) {
 		return
 	}
+	n.eraseFromUnlistedReplicas()
 	w := &n.erasure
 	if w.version == 0 && !w.isConfirming {
 		if w.version = n.findDroppedVersion(); w.version != 0 {

@@ -154,6 +154,11 @@ func (n *Node) applyCreateReplica(groupID uint32, metadataVersion, replicaID uin
 
 func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 	n.membership.requiredVersion = metadataVersion
+	n.removeGroup(groupID, groupstate.New())
+}
+
+// removeGroup removes a replica, and frees those of its logs that keptState does not have.
+func (n *Node) removeGroup(groupID uint32, keptState *groupstate.State) {
 	g := n.groupsByID[groupID]
 	delete(n.groupsByID, groupID)
 	n.clearance.RemoveReplica(groupID)
@@ -163,7 +168,7 @@ func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 		g.leadership.end()
 	}
 	n.RetryDeferred(groupID)
-	g.replaceState(groupstate.New())
+	g.replaceState(keptState)
 }
 
 // findGroupPeers marks the nodes that share a group with this one.

@@ -135,8 +135,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		return
 	}
 	if g == nil {
-		g = n.addGroup(record.Id)
-		g.replica = replica.New(g.getReplicaOptions(), uint64(n.id), nil) // The metadata never allocates this ID.
+		g = n.addPlaceholderGroup(record.Id)
 	}
 	isNew := g.recoveryProgress == nil || g.recoveryProgress.ReplicaID != replicaID
 	if isNew {

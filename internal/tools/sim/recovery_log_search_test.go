@@ -565,9 +565,8 @@ func TestUnlistedReplicaWithoutAQuorumDelaysNoErasure(t *testing.T) {
 				s.a.restartNode()
 				s.b.restartNode()
 				s.advance(time.Minute)
-				member := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool {
-					return m.process.isServing() && m.process.store.Logs.GetEndOffset(logID) == 5
-				})]
+				hasLog := func(m *machine) bool { return m.process.isServing() && m.process.store.Logs.GetEndOffset(logID) == 5 }
+				member := s.machines[slices.IndexFunc(s.machines, hasLog)]
 				if isEmptied {
 					deleteTenant(s.tenant)
 					s.advance(30 * time.Second)
@@ -580,11 +579,23 @@ func TestUnlistedReplicaWithoutAQuorumDelaysNoErasure(t *testing.T) {
 				unrelated := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 1})
 				deleteTenant(unrelated)
 				s.advance(10 * time.Minute)
-				isPending := s.metadata.IsErasurePending(unrelated.id)
+				s.assertTrue(!s.metadata.IsErasurePending(unrelated.id), "tenant %d is not erased", unrelated.id)
 				if !isEmptied {
-					knownissue.ExpectFailure(t, "unlisted-replica-blocks-erasures", isPending, "tenant %d is not erased", unrelated.id)
+					index := slices.IndexFunc(s.machines, hasLog)
+					s.assertTrue(index >= 0, "no node has kept log %d", logID)
+					keeper := s.machines[index]
+					keeper.stopNode(true)
+					keeper.restartNode()
+					s.advance(20 * time.Second)
+					report := keeper.process.engine.GetReport()
+					s.assertTrue(hasLog(keeper) && report.Ready && len(report.Problems) == 1,
+						"node %d has ready=%t and problems %v, expected log %d and only replica_unlisted", keeper.id, report.Ready, report.Problems, logID)
+					deleteTenant(s.tenant)
+					s.waitFor("the drop of the log", func() bool { return !hasLog(keeper) })
+					keeper.process.crash(true)
+					s.advance(10 * time.Minute)
+					s.assertTrue(!s.metadata.IsErasurePending(s.tenant.id) && !hasLog(keeper), "tenant %d is not erased", s.tenant.id)
 				}
-				s.assertTrue(!isPending, "tenant %d is not erased", unrelated.id)
 				address := added.getAddress()
 				addition := &metadatapb.Command_AddNode{AddNode: &fairlogv1.AddNodeRequest{
 					NodeId: added.id, Zone: s.metadata.GetNode(s.a.id).Zone, PeerAddress: address, GrpcAddress: address, HttpAddress: address,
