@@ -8,6 +8,8 @@
 
 **Fix.** The create record and the checkpoint store whether a replica was created after that recovery. Only those count as rolled back.
 
-**Still open.** A node that was down from a replica's allocation until after the recovery first creates it then. With two such members, the empty group needs `node recover`. Telling the cases apart needs the highest replica ID that the node has ever had, which was not tried.
+A node that was down from a replica's allocation until after the recovery first creates it then, and a group with two such members did not start.
+So the checkpoint also has the highest replica ID that the disk has deleted, and no higher one counts as rolled back. A checkpoint of an earlier release gives the ID counter of its metadata instead.
 
-**Test.** `TestEmptyReplicaFromBeforeARecoveryIsNotRolledBack`. `TestGroupStartsOnNodesThatWereDownAtItsAdditionAndARecovery` is expected to fail.
+**Tests.** `TestEmptyReplicaFromBeforeARecoveryIsNotRolledBack` and `TestGroupStartsOnNodesThatWereDownAtItsAdditionAndARecovery`.
+`TestReplicasThatLostDrainsDeletedAreNoQuorum` has the deletion in the WAL, and in a checkpoint.

@@ -24,5 +24,5 @@ and is refused only if such a disk is already registered. `TestGroupAfterALostID
 
 **Still open.** A group is not registered in that case, or if a voter is on a node whose addition is lost too, or got its ID after a lost recovery. No fix was attempted, because the metadata would need the lost nodes and disks.
 The case `node add` of `TestTenantContinuesInAGroupThatWasAddedAfterALostCommand` is expected to fail.
-Its replicas are kept and reported as `replica_unlisted`, and no recovery copies from them. Without a quorum they cannot drop a log, and [every erasure](bug-unlisted-replica-blocks-erasures.md) waits for a `group add`.
+Its replicas are kept and reported as `replica_unlisted`, and no recovery copies from them. Without a quorum they blocked [every erasure](bug-unlisted-replica-blocks-erasures.md) at first.
 `TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion` covers a group with a quorum.

@@ -10,7 +10,11 @@ A replica without logs was deleted only at a restart or a change of the topology
 
 **Fix.** A node deletes an unlisted replica once it has neither a log nor a leader. Deleting it while it has a leader could keep another member from committing the last drop.
 
-**Still open.** A replica with a log and without a quorum blocks every erasure until `group add` reaches its ID. `replica_unlisted` is reported.
-No fix was attempted: ignoring the replica is unsound, because its unapplied entries can have records of any earlier tenant, and erasures are confirmed in order.
+At an erasure, a leaderless one with logs is replaced by a placeholder that has only the applied logs and never starts. The node drops deleted tenants from that alone.
+It waits until every node has reported its groups, because the group could otherwise be listed again. A node that has not reported delays the erasure anyway.
 
-**Test.** `TestUnlistedReplicaWithoutAQuorumDelaysNoErasure`. Its case `isEmptied=false` is expected to fail.
+**Rejected.** Ignoring the replica is unsound: its unapplied entries, and those that a returning member sends, can have records of any earlier tenant.
+
+**Cost.** Such a replica loses its unapplied entries. Its logs were not served before either.
+
+**Test.** `TestUnlistedReplicaWithoutAQuorumDelaysNoErasure`.

@@ -36,6 +36,9 @@ func IsReplicaFromLostHistory(owner *metadatapb.Node, replicaID uint64) bool {
 	return owner.FirstLostId != 0 && replicaID>>nodeIDBits >= owner.FirstLostId
 }
 
+// GetReplicaIDLimit returns a number between the allocated replica IDs and all later ones.
+func (s *State) GetReplicaIDLimit() uint64 { return s.GetNextID() << nodeIDBits }
+
 // PrecedesMetadataRecovery reports whether replicaID was allocated before the last recovery of the metadata group.
 // It is false for an ID after a lost skip.
 func (s *State) PrecedesMetadataRecovery(replicaID uint64) bool {

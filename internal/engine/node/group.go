@@ -36,7 +36,8 @@ type group struct {
 	copies *logcopy.Group
 	// offeredTerm is the replica's term when it last accepted the offer of a snapshot, or 0 if that is unknown.
 	offeredTerm uint64
-	// mayBeRecreated is set if the replica was created after a recovery of the metadata that its ID precedes.
+	// mayBeRecreated is set if the replica was created after a recovery of the metadata that its ID precedes,
+	// and after the deletion of a replica with at least that ID.
 	mayBeRecreated bool
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64

@@ -20,6 +20,9 @@ type membership struct {
 	// requiredVersion is the metadata version that last created or deleted a replica on this disk. It
 	// was saved first: an older one could bring a deleted replica back, without its votes and entries.
 	requiredVersion uint64
+	// maxDeletedReplicaID is at least the ID of every replica that this disk has had, and has deleted.
+	maxDeletedReplicaID uint64
+
 	topologyVersion uint64 // Last seen.
 	changedVersion  uint64 // The metadata version that had topologyVersion first.
 	reconciled      bool   // The replicas match topologyVersion.
@@ -135,7 +138,7 @@ func (n *Node) reconcileReplicas(record *metadatapb.Node) {
 			if slices.Contains(group.InitialReplicas, replicaID) {
 				voters = slices.Sorted(slices.Values(group.InitialReplicas))
 			}
-			mayBeRecreated := n.metadata.PrecedesMetadataRecovery(replicaID)
+			mayBeRecreated := replicaID <= n.membership.maxDeletedReplicaID && n.metadata.PrecedesMetadataRecovery(replicaID)
 			content := codec.AppendUvarints(codec.AppendList(nil, voters), codec.EncodeBool(mayBeRecreated))
 			n.appendRecord(content, nil, recordCreateReplica, uint64(group.Id), version, replicaID)
 			n.applyCreateReplica(group.Id, version, replicaID, voters, mayBeRecreated)
@@ -160,6 +163,7 @@ func (n *Node) applyDeleteReplica(groupID uint32, metadataVersion uint64) {
 // removeGroup removes a replica, and frees those of its logs that keptState does not have.
 func (n *Node) removeGroup(groupID uint32, keptState *groupstate.State) {
 	g := n.groupsByID[groupID]
+	n.membership.maxDeletedReplicaID = max(n.membership.maxDeletedReplicaID, g.replica.GetID())
 	delete(n.groupsByID, groupID)
 	n.clearance.RemoveReplica(groupID)
 	g.copies.Remove()

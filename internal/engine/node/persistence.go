@@ -90,6 +90,7 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		state = codec.AppendUvarints(state, codec.EncodeBool(g.mayBeRecreated))
 	}
+	state = codec.AppendUvarints(state, n.membership.maxDeletedReplicaID)
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -231,6 +232,10 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 		for _, g := range n.groups {
 			g.mayBeRecreated = reader.ReadUvarint() != 0
 		}
+	}
+	n.membership.maxDeletedReplicaID = n.metadata.GetReplicaIDLimit() // The metadata is saved before a replica is created.
+	if reader.Len() > 0 {
+		n.membership.maxDeletedReplicaID = reader.ReadUvarint()
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)

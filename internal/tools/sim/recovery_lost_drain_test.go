@@ -21,13 +21,19 @@ func (s *script) drainSourceReplica(m *machine) {
 }
 
 func TestReplicasThatLostDrainsDeletedAreNoQuorum(t *testing.T) {
-	for _, isThirdLost := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isThirdLost=%t", isThirdLost), func(t *testing.T) {
+	for _, test := range []struct{ isThirdLost, hasCheckpoint bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		isThirdLost := test.isThirdLost
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
 				members := s.listSourceMembersWithZoneOfCLast()
 				s.drainSourceReplica(members[0])
 				s.drainSourceReplica(members[1])
 				s.appendRecords(2)
+				for _, m := range members[:2] {
+					if p := m.process; test.hasCheckpoint { // The deletion's WAL record is then not replayed.
+						p.Post(func() { p.store.RequestCheckpoint(func() {}) })
+					}
+				}
 				s.advance(time.Second)
 				if isThirdLost {
 					members[2].eraseDisk()
@@ -147,7 +153,7 @@ func TestEmptyReplicaFromBeforeARecoveryIsNotRolledBack(t *testing.T) {
 func TestGroupStartsOnNodesThatWereDownAtItsAdditionAndARecovery(t *testing.T) {
 	runLostMetadataScript(t, 6, func(s *script) {
 		s.recoverMetadataBesideEmptyGroup(func([]*machine) {})
-		knownissue.ExpectFailure(t, "empty-replica-counts-as-rolled-back", s.findLeader(6) == nil, "group 6 has no leader")
+		s.assertTrue(s.findLeader(6) != nil, "group 6 has no leader")
 	})
 }
 
