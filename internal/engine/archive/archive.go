@@ -41,6 +41,8 @@ const (
 	maxFrameBytes = 64 << 20
 	// ManifestMemoryBytes is about the most memory of a segment's decoded manifest.
 	ManifestMemoryBytes = 16 << 10
+	// ScanAttemptCount is the argument of WithRetries for a job that repeats hundreds of reads after one has failed.
+	ScanAttemptCount = 4
 )
 
 // ErrCorrupt reports an object that is damaged or does not continue its log.

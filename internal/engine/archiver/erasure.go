@@ -111,7 +111,7 @@ func (c *coordinator) advanceErasure(now time.Duration, a *archive.Archive) {
 		return
 	}
 	c.isErasing, c.nextErasureAt = true, now+c.config.Interval
-	c.runJob(func() error { return c.eraseObjects(a, e) }, func(err error) {
+	c.runJob(func() error { return c.eraseObjects(a.WithRetries(archive.ScanAttemptCount), e) }, func(err error) {
 		if err != nil || !e.arePacksErased {
 			c.isErasing = false
 			return

@@ -74,7 +74,8 @@ func (g *Group) collectPacks(now time.Duration) {
 func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
 	s, c := g.service, &g.packs
 	pass := &collectionPass{
-		archive: s.archive, metadata: s.config.Metadata, local: map[uint64]groupstate.Progress{}, moved: map[uint64]groupstate.Progress{},
+		archive: s.archive.WithRetries(archive.ScanAttemptCount), metadata: s.config.Metadata,
+		local: map[uint64]groupstate.Progress{}, moved: map[uint64]groupstate.Progress{},
 		isDeleted: map[uint64]bool{}, keepers: map[string]archive.Part{}, tenantIDs: map[uint64]bool{},
 		committed: c.committed, groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
 	}

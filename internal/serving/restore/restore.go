@@ -250,6 +250,7 @@ type download struct {
 // startDownloads returns the downloads of the blocks from offset on, in order.
 func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.History, offset uint64) <-chan chan download {
 	downloads := make(chan chan download, prefetchedBlockCount)
+	retrying := t.Source.archive.WithRetries(archive.ScanAttemptCount) // The next attempt would send every page of keys again.
 	go func() {
 		defer close(downloads)
 		for block, err := range history.IterateBlocks(offset) {
@@ -262,9 +263,9 @@ func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.His
 			go func() {
 				d := download{err: err}
 				if err == nil && block.Start == nil {
-					d.data, d.err = t.Source.archive.ReadKeyPage(block)
+					d.data, d.err = retrying.ReadKeyPage(block)
 				} else if err == nil {
-					d.data, d.appends, d.redaction, d.err = t.Source.archive.ReadAppendsAndRedaction(block)
+					d.data, d.appends, d.redaction, d.err = retrying.ReadAppendsAndRedaction(block)
 				}
 				finished <- d
 			}()

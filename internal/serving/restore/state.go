@@ -34,7 +34,7 @@ func (s *Source) findHistory(entry *metadatapb.Tenant) (*archive.History, error)
 	if err != nil {
 		return nil, err
 	}
-	history, err := s.archive.FindHistory(entry, parts)
+	history, err := s.archive.WithRetries(archive.ScanAttemptCount).FindHistory(entry, parts)
 	if err != nil {
 		return nil, err
 	}

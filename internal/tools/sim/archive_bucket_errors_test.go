@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+)
+
+// The leader of group 1 reads all of its packs before it deletes one, and the metadata leader reads all of group 2.
+func TestErasureEndsWhileSomeRequestsToTheBucketFail(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.moveTenantAndWait(s.tenant, 2)
+		for range 70 {
+			s.store(s.newWrite(deleted, 1, 1))
+			s.submitTo(s.findLeader(2), s.newWrite(s.tenant, 1, 1)).expectSuccess()
+			s.advance(2 * archiveInterval)
+		}
+		packCount := min(len(s.listObjects("packs/1/")), len(s.listObjects("packs/2/")))
+		s.assertTrue(packCount >= 60, "packCount = %d, expected at least 60 in each group", packCount)
+		s.bucket.lossChance = 0.1
+		s.deleteTenant(deleted, nil)
+		s.advance(60 * archiveInterval)
+		s.bucket.lossChance = 0
+		s.assertTrue(len(s.metadata.ListUnerased(metadata.ArchiveNodeID)) == 0 && s.openBucketView().packed[deleted.id] == nil,
+			"tenant %d is not erased 60 intervals after its deletion", deleted.id)
+	})
+}
