@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -24,7 +25,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Restore reads the bucket, and creates each tenant with its records, offsets, commit times, keys,
 fences and settings. A tenant serves as soon as it is complete. Repeat an interrupted restore to continue it.
 A tenant that was restored from an older state of the archive is reported as an error, and stays as it is.
-If the archived cluster had this cluster's key, earlier tokens are suspended until 'fairlog token accept-earlier'.`,
+Retention is suspended until 'fairlog token accept-earlier'. So are earlier tokens, if the archived cluster had this cluster's key.`,
 		Example: `  fairlog restore --archive-url s3://ledger-archive/production
   fairlog restore payments --archive-url file:///mnt/archive`,
 	}
@@ -60,7 +61,7 @@ If the archived cluster had this cluster's key, earlier tokens are suspended unt
 	return command
 }
 
-// runRestore shows the progress of run, and reports a suspension of the tokens as soon as it begins.
+// runRestore shows the progress of run, and reports a suspension of the tokens as soon as it begins, or one of retention at the end.
 func runRestore(command *cobra.Command, run *restore.Restore) ([]restore.Result, error) {
 	getProgressText := func() string {
 		return fmt.Sprintf("restored %d of %d tenants, %s", run.FinishedCount.Load(), run.TenantCount.Load(),
@@ -76,20 +77,24 @@ func runRestore(command *cobra.Command, run *restore.Restore) ([]restore.Result,
 			printedNotice, stopProgress = notice, startProgress(getProgressText)
 		}
 	}
-	checkStatus := func(ctx context.Context) error {
+	checkStatus := func(ctx context.Context) (*fairlogv1.GetStatusResponse, error) {
 		status, err := run.Client.Cluster().GetStatus(ctx, &fairlogv1.GetStatusRequest{})
 		if status.GetTokensSuspended() {
 			printNotice("Every earlier token is suspended")
 		}
-		return err
+		return status, err
 	}
 	run.CheckSuspension = func(ctx context.Context, isCommitted bool) {
-		if err := checkStatus(ctx); printedNotice == "" && (err != nil || !isCommitted) {
+		if _, err := checkStatus(ctx); printedNotice == "" && (err != nil || !isCommitted) {
 			printNotice("Every earlier token may be suspended")
 		}
 	}
 	results, err := run.Run(command.Context())
-	_ = checkStatus(command.Context()) // The first status can be that of a lagging node.
+	status, _ := checkStatus(command.Context()) // The first status can be that of a lagging node.
+	isSuspension := func(problem *fairlogv1.Problem) bool { return problem.Kind == "retention_suspended" }
+	if printedNotice == "" && slices.ContainsFunc(status.GetProblemDetails(), isSuspension) {
+		printNotice("The retention of restored tenants is suspended")
+	}
 	return results, err
 }
 

@@ -97,7 +97,7 @@ func newTokenRevokeCommand() *cobra.Command {
 func newTokenAcceptCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-earlier",
-		Short: "Accept the tokens from before a recovery or a restore again; repeat the last revocations, holds and retention changes first",
+		Short: "Accept the tokens from before a recovery or a restore again, and resume retention; repeat the last revocations, holds and retention changes first",
 		Args:  cobra.NoArgs,
 	}
 	command.RunE = runWithClient(func(connection *client.Client, _ []string) error {

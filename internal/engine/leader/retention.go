@@ -98,7 +98,11 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 			t.cutFutureTimes(log)
 			// Until a move is complete, a change of the settings waits only for the source's group. While tokens are
 			// suspended, the operator may not have repeated a hold or a higher limit that the metadata has lost.
-			if logID == record.LogId && !term.set.metadata.HasTokenSuspension() {
+			switch {
+			case logID != record.LogId || term.set.metadata.HasSuspendedTokens():
+			case t.defersRetention() && !t.needsSpace(log):
+				t.findExpiredRecords()
+			default:
 				t.expireKeys(log)
 				t.applyRetention(log)
 			}
@@ -173,8 +177,7 @@ type retentionState struct {
 
 // getAwaitedBoundary returns the boundary up to which the log must have expired before the next search. A search of the
 // archive downloads a block, so retention advances by whole blocks if the quota has room for one and the largest append.
-func (t *tenant) getAwaitedBoundary() logstore.Boundary {
-	r := &t.retention
+func (t *tenant) getAwaitedBoundary(r *retentionState) logstore.Boundary {
 	if r.next.BlockEnd.Byte <= r.start.Byte || t.storageQuota == 0 {
 		return r.next.BlockEnd
 	}
@@ -188,7 +191,7 @@ func (t *tenant) applyRetention(log *groupstate.Log) {
 	ageNs, sizeBytes := metadata.GetRetention(t.record)
 	limit := t.computeRetentionLimit(ageNs, sizeBytes)
 	r := &t.retention
-	isWithinBlock := r.settings == t.record && log.Start.Offset >= r.start.Offset && !limit.SelectsAllBelow(t.getAwaitedBoundary())
+	isWithinBlock := r.settings == t.record && log.Start.Offset >= r.start.Offset && !limit.SelectsAllBelow(t.getAwaitedBoundary(r))
 	if limit != (logstore.BoundaryLimit{}) && log.Start.Offset < log.EndOffset && !r.isTrimming && !isWithinBlock {
 		r.isTrimming = true
 		t.trimTo(limit, t.record, func(*fairlogv1.Failure) { r.isTrimming = false })

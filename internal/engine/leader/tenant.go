@@ -48,6 +48,7 @@ type tenant struct {
 
 	isRestoring bool // A step of a restore is in progress.
 	retention   retentionState
+	deferred    deferredRetention
 	trimmedKeys trimmedKeyState
 }
 
@@ -175,7 +176,10 @@ func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 	}
 	if quota := t.storageQuota; quota > 0 {
 		envelope := op.makeEnvelope()
-		if storedBytes := t.endByte - t.getApplied().Start.Byte; storedBytes+uint64(envelope.GetStoredSize()) > quota {
+		if storedBytes := t.endByte - t.getQuotaStartByte(); storedBytes+uint64(envelope.GetStoredSize()) > quota {
+			if t.awaitsExpirySearch() {
+				return t.refuseAsThrottled(time.Second/2, "the leader has not yet found the expired records, which do not count toward storage_quota")
+			}
 			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "tenant %q stores %d bytes, and %d more would exceed its storage_quota of %d",
 				t.record.Name, storedBytes, envelope.GetStoredSize(), quota)
 		}

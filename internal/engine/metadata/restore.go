@@ -99,6 +99,7 @@ func (s *State) startRestore(request *metadatapb.StartRestore, idSkip uint64) *f
 	if s.HasFormatVersion(FormatVersion3) {
 		origin.Settings, origin.Log, restored.FirstEpochAlias = selectSettings(archived), nil, archived.FirstEpochAlias
 		restored.AmbiguousEndOffset = max(deletedEndOffset, archived.AmbiguousEndOffset)
+		s.suspendRestoredRetention()
 	}
 	if s.canKeepID(origin) {
 		restored.Id = origin.TenantId
@@ -108,6 +109,15 @@ func (s *State) startRestore(request *metadatapb.StartRestore, idSkip uint64) *f
 	s.replaceTenant(created, restored)
 	return nil
 }
+
+// suspendRestoredRetention starts a suspension that covers no token, unless there is one. The archive can lack a hold or
+// a higher limit, which the operator can repeat only once the tenant exists. So no earlier acceptance counts for it.
+func (s *State) suspendRestoredRetention() {
+	s.tokenSuspension.CompareAndSwap(nil, new(metadatapb.TokenSuspension))
+}
+
+// HasSuspendedTokens is HasTokenSuspension, but false for a suspension that covers only the retention of restored tenants.
+func (s *State) HasSuspendedTokens() bool { return s.tokenSuspension.Load().GetIssuedBefore() != 0 }
 
 // repeatRestore succeeds if tenant is a copy of archived, or becomes one when its restore is continued.
 func (s *State) repeatRestore(tenant, archived *metadatapb.Tenant) *fairlogv1.Failure {
@@ -170,6 +180,7 @@ func (s *State) updateRestoredSettings(tenant, previous, archived *metadatapb.Te
 	updated.Origin.Settings, updated.Origin.LimitRate = selectSettings(archived), archived.LimitRate
 	updated.AmbiguousEndOffset = max(current.AmbiguousEndOffset, archived.AmbiguousEndOffset)
 	s.replaceTenant(current, updated)
+	s.suspendRestoredRetention()
 	return nil
 }
 

@@ -34,7 +34,7 @@ func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusReq
 	status.FormatVersion, status.PointCapacity = s.metadata.GetFormatVersion(), s.metadata.GetPointCapacity()
 	status.LatencyTargetMs = float64(s.metadata.GetLatencyTarget()) / float64(time.Millisecond)
 	s.addBalanceStatus(status)
-	status.TokensSuspended = s.metadata.HasTokenSuspension()
+	status.TokensSuspended = s.metadata.HasSuspendedTokens()
 	return status, nil
 }
 

@@ -55,8 +55,11 @@ func (s *Server) listSuspensionProblems() (problems problemList) {
 	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
 		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
-	if s.metadata.HasTokenSuspension() {
+	if s.metadata.HasSuspendedTokens() {
 		problems.add("retention_suspended", severityWarning, "No record or key has expired since a recovery of group 0 or a restore: %s.", suspensionAdvice)
+	} else if s.metadata.HasTokenSuspension() {
+		problems.add("retention_suspended", severityWarning, "The records and keys of restored tenants expire only while disk space is low: "+
+			"an operator must repeat the last holds and retention changes, and then run 'fairlog token accept-earlier'.")
 	}
 	return problems
 }
