@@ -23,6 +23,9 @@ func (c *Config) getArchiveOptions() (options archiver.Options, err error) {
 	if options.Bucket, err = objectstore.Open(c.ArchiveURL); err != nil {
 		return options, fmt.Errorf("--archive-url: %w", err)
 	}
+	if endpoint := objectstore.GetEndpoint(options.Bucket); endpoint != "" { // Another server can have a copy under the same URL.
+		options.URL += " at " + endpoint
+	}
 	return options, nil
 }
 

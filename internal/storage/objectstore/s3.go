@@ -169,3 +169,12 @@ func (b *s3Bucket) Delete(names ...string) error {
 
 // AbortUploads has nothing to remove, because each Put is one request.
 func (b *s3Bucket) AbortUploads() error { return nil }
+
+// GetEndpoint returns the S3 server of a result of Open, which the environment or ~/.aws can name in place of the URL.
+// It returns "" for AWS itself and for a directory.
+func GetEndpoint(bucket Bucket) string {
+	if b, isS3 := bucket.(*s3Bucket); isS3 {
+		return aws.ToString(b.client.Options().BaseEndpoint)
+	}
+	return ""
+}
