@@ -123,9 +123,24 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 	nonce := location.GetNonce()
 	// In the new bucket, the record supersedes that of a change which a recovery of the metadata has lost.
 	isOwnChange := location.GetNextId() != 0 && !location.FollowsUpgrade && location.UrlHash == xxhash.Sum64String(s.config.URL)
-	// Each location is compared once, because the operator's second copy adds the earlier announcement again.
-	needsComparison := s.announcedLocation != nil && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) && s.comparedNonce != nonce
-	isSameBucket := true
+	needsComparison := nonce != 0 && s.announcedLocation != nil && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) && s.comparedNonce != nonce
+	finishProbe := func(isSameBucket bool, err error) {
+		if isBucketFailure(err) {
+			s.nextProbeAt = s.config.Loop.Now() + s.config.Interval/scansPerInterval
+		}
+		if err == nil {
+			s.comparedNonce = nonce
+		}
+		if errors.Is(err, archive.ErrLocationMissing) || err == nil && !isSameBucket {
+			s.announcedLocation = nil // If a copy brings the object, the use of this bucket is another change.
+		}
+		isCurrent := probed == s.getArchive()
+		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
+		if errors.Is(err, objectstore.ErrMarkerMissing) {
+			s.missingArchiveID = probed.GetID()
+		}
+		s.startUploads()
+	}
 	s.runJob(func() error {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
@@ -141,26 +156,13 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 			}
 			recordedNonce = nonce
 		}
-		if err == nil && needsComparison {
-			isSameBucket, err = probed.IsAnnouncedBucket(location)
-		}
 		return err
 	}, func(err error) {
-		if s.recordedNonce = recordedNonce; isBucketFailure(err) {
-			s.nextProbeAt = s.failedAt + s.config.Interval/scansPerInterval
+		if s.recordedNonce = recordedNonce; err == nil && needsComparison {
+			s.compareBuckets(probed, location, finishProbe)
+		} else {
+			finishProbe(true, err)
 		}
-		if err == nil {
-			s.comparedNonce = nonce
-		}
-		if errors.Is(err, archive.ErrLocationMissing) || err == nil && !isSameBucket {
-			s.announcedLocation = nil // If a copy brings the object, the use of this bucket is another change.
-		}
-		isCurrent := probed == s.getArchive()
-		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
-		if errors.Is(err, objectstore.ErrMarkerMissing) {
-			s.missingArchiveID = probed.GetID()
-		}
-		s.startUploads()
 	})
 }
 
@@ -218,9 +220,6 @@ func (s *Service) announceLocation(a *archive.Archive) {
 	isUpgrade := s.verifiedNonce == 0 && replaced != nil
 	s.runJob(func() (err error) {
 		if request.Location.NextId, err = a.FindLaterNextID(replaced); err != nil {
-			return err
-		}
-		if err := a.PutAnnouncement(replaced, request.Location.Nonce); err != nil {
 			return err
 		}
 		if err := a.PutLocation(request.Location.Nonce); err != nil || !isUpgrade {

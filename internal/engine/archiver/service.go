@@ -68,6 +68,7 @@ type Options struct {
 type Host interface {
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
 	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
+	CallPeer(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response))
 	// GetClusterUnixNano returns the cluster's time.
 	GetClusterUnixNano() int64
 	// CheckStorageError stops the node if err reports damage, and returns err.
@@ -98,6 +99,7 @@ type Service struct {
 	catalog catalogAge
 
 	verifications verificationQueue
+	challenges    challengeAttempts
 	packListings  []*packListing // The running one, and the one that follows it.
 	// lostTenantCallbacks has the callers of the running FindLostTenants.
 	lostTenantCallbacks []func(map[uint64]*metadatapb.Tenant, error)

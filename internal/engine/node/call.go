@@ -19,6 +19,8 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 		respond(nil, nil)
 	case peerpb.Request_GET_LOAD:
 		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
+	case peerpb.Request_FIND_CHALLENGE:
+		n.archiver.ServeChallenge(request, respond)
 	case peerpb.Request_GET_METADATA:
 		n.metadataCache.ServeFetch(request, respond)
 	case peerpb.Request_DESCRIBE_TARGET:
@@ -76,4 +78,9 @@ func (n *Node) handleLeaderRequest(callerID uint32, request *peerpb.Request, res
 // CallLeader implements move.Host.
 func (n *Node) CallLeader(request *peerpb.Request, deadline time.Duration, done func(uint32, *peerpb.Response)) {
 	n.peers.CallLeader(request, deadline, done)
+}
+
+// CallPeer implements archiver.Host.
+func (n *Node) CallPeer(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
+	n.peers.Call(nodeID, request, timeout, done)
 }

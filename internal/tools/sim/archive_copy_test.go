@@ -49,7 +49,7 @@ func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
 
 // uploadAfterReverseCopy changes the URL without c, copies the new bucket into the old one, and then appends at c.
 // It reports whether the replicas have evicted a segment that the bucket of the cluster's location lacks.
-func (s *script) uploadAfterReverseCopy(copiesAnnouncement, deletesAnnouncement bool) bool {
+func (s *script) uploadAfterReverseCopy(copiesAll, deletesOthers bool) bool {
 	s.archiveSegments(1)
 	s.waitForArchive()
 	newBucket, objects := new(bucket), map[string][]byte{}
@@ -61,22 +61,17 @@ func (s *script) uploadAfterReverseCopy(copiesAnnouncement, deletesAnnouncement 
 	s.restartWithURL("copy", s.a, s.b)
 	root, nonce := s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce
 	tenantDirectory := fmt.Sprintf("%s/tenants/%d/", root, s.tenant.id)
-	directories, announcementDirectory := []string{root + "/locations/", tenantDirectory}, root+"/announcements/"
-	if copiesAnnouncement {
-		directories = append(directories, announcementDirectory)
-	}
+	newObjects := map[string][]byte{}
+	readBucketObjects(newBucket, "", newObjects)
+	s.readAllObjects("", objects)
 	for name := range objects {
-		if deletesAnnouncement && strings.HasPrefix(name, announcementDirectory) {
+		if _, exists := newObjects[name]; deletesOthers && !exists {
 			mustSucceed(s.bucket.Delete(name))
 		}
 	}
-	for _, directory := range directories {
-		names, err := newBucket.List(directory, "", 1000)
-		mustSucceed(err)
-		for _, name := range names {
-			object, err := newBucket.GetSuffix(directory+name, 1<<30)
-			mustSucceed(err)
-			mustSucceed(s.bucket.Memory.Put(directory+name, object))
+	for name, object := range newObjects {
+		if copiesAll || strings.HasPrefix(name, root+"/locations/") || strings.HasPrefix(name, tenantDirectory) {
+			mustSucceed(s.bucket.Memory.Put(name, object))
 		}
 	}
 	s.c.setIsolated(false)
@@ -91,10 +86,10 @@ func (s *script) uploadAfterReverseCopy(copiesAnnouncement, deletesAnnouncement 
 }
 
 func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T) {
-	for _, copiesAnnouncement := range []bool{false, true} {
-		t.Run(fmt.Sprintf("copiesAnnouncement=%t", copiesAnnouncement), func(t *testing.T) {
+	for _, copiesAll := range []bool{false, true} {
+		t.Run(fmt.Sprintf("copiesAll=%t", copiesAll), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
-				s.assertTrue(!s.uploadAfterReverseCopy(copiesAnnouncement, false), "the location's bucket lacks an evicted segment")
+				s.assertTrue(!s.uploadAfterReverseCopy(copiesAll, false), "the location's bucket lacks an evicted segment")
 				s.expectProblem(s.a, "archive_failing", "has continued in another copy")
 				s.settings.archive.URL = ""
 				s.restartAllNodes()
@@ -106,8 +101,26 @@ func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T)
 
 func TestNodeDetectsAReverseCopyWithDeletionsBeforeItsProbe(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		knownissue.ExpectFailure(t, "copied-location-keeps-old-bucket-in-use", s.uploadAfterReverseCopy(true, true),
-			"the location's bucket lacks an evicted segment")
+		s.assertTrue(!s.uploadAfterReverseCopy(true, true), "the location's bucket lacks an evicted segment")
+		s.expectProblem(s.a, "archive_failing", "has continued in another copy")
+		s.settings.archive.URL = ""
+		s.restartAllNodes()
+		s.expectCompleteRestore()
+		s.assertTrue(len(s.listObjects("challenges/")) == 0, "objects in challenges/ = %q, expected none", s.listObjects("challenges/"))
+	})
+}
+
+func TestNodeAnnouncesItsURLIfNoNodeAnswersItsChallenge(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		own, other := s.metadata.GetArchiveLocation(), &metadatapb.ArchiveLocation{UrlHash: 5, Nonce: 7}
+		mustSucceed(s.openBucketView().archive.PutLocation(other.Nonce))
+		start := &metadatapb.StartArchive{ArchiveId: s.metadata.GetArchiveID(), NodeId: s.a.id, Location: other, ReplacedLocationNonce: own.Nonce}
+		hasChanged := func() bool { return s.metadata.GetArchiveLocation().Nonce != own.Nonce }
+		s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_StartArchive{StartArchive: start}}, hasChanged, func() {})
+		s.waitFor("a new location with the nodes' URL", func() bool { return hasChanged() && s.metadata.GetArchiveLocation().UrlHash == own.UrlHash })
+		s.appendRecords(1)
+		s.expectCompleteRestore()
 	})
 }
 

@@ -442,14 +442,18 @@ func TestNodesWithDifferentURLsOfOneBucketAnnounceEachOnce(t *testing.T) {
 
 // readAllObjects adds the objects below directory to objects.
 func (s *script) readAllObjects(directory string, objects map[string][]byte) {
-	names, err := s.bucket.List(directory, "", 1000)
+	readBucketObjects(&s.bucket, directory, objects)
+}
+
+func readBucketObjects(source *bucket, directory string, objects map[string][]byte) {
+	names, err := source.List(directory, "", 1000)
 	mustSucceed(err)
 	for _, name := range names {
 		if strings.HasSuffix(name, "/") {
-			s.readAllObjects(directory+name, objects)
+			readBucketObjects(source, directory+name, objects)
 			continue
 		}
-		objects[directory+name], err = s.bucket.GetSuffix(directory+name, 1<<30)
+		objects[directory+name], err = source.GetSuffix(directory+name, 1<<30)
 		mustSucceed(err)
 	}
 }

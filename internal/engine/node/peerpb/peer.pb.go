@@ -63,6 +63,9 @@ const (
 	// Asks replica_id for the state of the snapshot that it offers the caller, whose index is offset.
 	// Earlier releases refuse it.
 	Request_FETCH_SNAPSHOT_STATE Request_Method = 25
+	// Asks a node that uses an archive location whether its bucket has a challenge. data has three uvarints: the location's
+	// url_hash and nonce, and the challenge's nonce. Needs format version 3.
+	Request_FIND_CHALLENGE Request_Method = 40
 	// Asks the leader of group_id in term to add the time that its elapsed clock has omitted to the ages. From format version 3.
 	Request_CORRECT_AGES Request_Method = 30
 )
@@ -87,6 +90,7 @@ var (
 		23:  "LIST_SOURCES",
 		24:  "PREPARE_REPLICAS",
 		25:  "FETCH_SNAPSHOT_STATE",
+		40:  "FIND_CHALLENGE",
 		30:  "CORRECT_AGES",
 	}
 	Request_Method_value = map[string]int32{
@@ -107,6 +111,7 @@ var (
 		"LIST_SOURCES":         23,
 		"PREPARE_REPLICAS":     24,
 		"FETCH_SNAPSHOT_STATE": 25,
+		"FIND_CHALLENGE":       40,
 		"CORRECT_AGES":         30,
 	}
 )
@@ -978,8 +983,10 @@ type Response struct {
 	// DESCRIBE_TARGET: the ID of log.
 	LogId uint64 `protobuf:"varint,21,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
-	Timeline []byte    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Load     *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
+	Timeline []byte `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The result of FIND_CHALLENGE.
+	HasChallenge bool      `protobuf:"varint,40,opt,name=has_challenge,json=hasChallenge,proto3" json:"has_challenge,omitempty"`
+	Load         *NodeLoad `protobuf:"bytes,110,opt,name=load,proto3" json:"load,omitempty"`
 	// In a part of a response: the bytes of data in the earlier and in the later parts. Only the last has other fields.
 	DataOffset     uint64 `protobuf:"varint,111,opt,name=data_offset,json=dataOffset,proto3" json:"data_offset,omitempty"`
 	RemainingBytes uint64 `protobuf:"varint,112,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
@@ -1094,6 +1101,13 @@ func (x *Response) GetTimeline() []byte {
 		return x.Timeline
 	}
 	return nil
+}
+
+func (x *Response) GetHasChallenge() bool {
+	if x != nil {
+		return x.HasChallenge
+	}
+	return false
 }
 
 func (x *Response) GetLoad() *NodeLoad {
@@ -1475,7 +1489,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
 	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\x12)\n" +
 	"\x10awaits_testimony\x18\n" +
-	" \x01(\bR\x0fawaitsTestimony\"\xa3\b\n" +
+	" \x01(\bR\x0fawaitsTestimony\"\xb7\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1504,7 +1518,7 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x10observed_elapsed\x18\x1f \x01(\x03R\x0fobservedElapsed\x121\n" +
 	"\x14extrapolated_elapsed\x18  \x01(\x03R\x13extrapolatedElapsed\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xe9\x02\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xfd\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1523,8 +1537,9 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x13LIST_ACTIVATED_LOGS\x10\x16\x12\x10\n" +
 	"\fLIST_SOURCES\x10\x17\x12\x14\n" +
 	"\x10PREPARE_REPLICAS\x10\x18\x12\x18\n" +
-	"\x14FETCH_SNAPSHOT_STATE\x10\x19\x12\x10\n" +
-	"\fCORRECT_AGES\x10\x1e\"\xd3\x03\n" +
+	"\x14FETCH_SNAPSHOT_STATE\x10\x19\x12\x12\n" +
+	"\x0eFIND_CHALLENGE\x10(\x12\x10\n" +
+	"\fCORRECT_AGES\x10\x1e\"\xf8\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
@@ -1537,7 +1552,8 @@ const file_internal_engine_node_peerpb_peer_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12\x17\n" +
 	"\aboot_id\x18\t \x01(\x04R\x06bootId\x12\x15\n" +
 	"\x06log_id\x18\x15 \x01(\x04R\x05logId\x12\x1a\n" +
-	"\btimeline\x18\x14 \x01(\fR\btimeline\x12*\n" +
+	"\btimeline\x18\x14 \x01(\fR\btimeline\x12#\n" +
+	"\rhas_challenge\x18( \x01(\bR\fhasChallenge\x12*\n" +
 	"\x04load\x18n \x01(\v2\x16.fairlog.peer.NodeLoadR\x04load\x12\x1f\n" +
 	"\vdata_offset\x18o \x01(\x04R\n" +
 	"dataOffset\x12'\n" +

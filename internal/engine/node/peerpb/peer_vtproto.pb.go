@@ -245,6 +245,7 @@ func (m *Response) CloneVT() *Response {
 	r.ReplicaId = m.ReplicaId
 	r.BootId = m.BootId
 	r.LogId = m.LogId
+	r.HasChallenge = m.HasChallenge
 	r.Load = m.Load.CloneVT()
 	r.DataOffset = m.DataOffset
 	r.RemainingBytes = m.RemainingBytes
@@ -1245,6 +1246,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.HasChallenge {
+		i--
+		if m.HasChallenge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogId))
 		i--
@@ -1943,6 +1956,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.LogId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogId))
+	}
+	if m.HasChallenge {
+		n += 3
 	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
@@ -4550,6 +4566,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasChallenge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasChallenge = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -7706,6 +7742,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasChallenge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasChallenge = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
