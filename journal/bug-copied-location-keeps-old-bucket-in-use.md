@@ -1,6 +1,6 @@
 # A copied location keeps the old bucket in use
 
-**Found by** a model that fixed [a related bug](bug-reverted-url-counts-as-complete.md), from reading. A simulator test with two buckets confirmed it, and so did real processes. It is fixed for a copy that deletes nothing.
+**Found by** a model that fixed [a related bug](bug-reverted-url-counts-as-complete.md), from reading. A simulator test with two buckets confirmed it, and so did real processes.
 
 **Symptom.** A node with bucket A is cut off while the others change to B, and B is copied into A. The node then leads, uploads a segment to A, and the replicas evict its records. B lacks them, and the lag is 0.
 
@@ -12,12 +12,15 @@ By reading, it also misses a second change to B. Announcing after every change w
 
 **Rejected on paper.** Uploading only at the location's own URL: nodes with other endpoints of one bucket would archive nothing.
 
-**Fix.** A copy can add any object, so the evidence is a deletion. A node that announces a location stores an object in `announcements/`, and deletes those of the earlier locations.
-A node with another URL whose bucket shows no such deletion announces its own URL again, as after a missing location. The nodes with B then report `archive_failing`, and the chains are verified again.
+**Incomplete fix.** A node that announced a location deleted an object of the earlier one, and a node with another URL looked for that deletion.
+A copy that also deletes makes A equal to B, so no content of A can tell them apart. That code is removed.
 
-**Cost.** Three requests for each announcement, and one listing at each node with another URL. A second copy that just precedes that listing causes one more announcement.
+**Fix.** The node asked whether B's writes reach its bucket, but its uploads need the opposite direction. It now stores a random object in `challenges/`, and asks the other nodes to look for it.
+Only one that has the location's URL, or has passed this test, answers. If the object is missing, or four challenges get no answer, the node announces its own URL again, as after a restart.
+The nodes with B then report `archive_failing`, and the chains are verified again.
 
-**Remains.** A copy that also deletes what B lacks makes A equal to B, so no request to A can tell them apart. By reading, neither is a copy noticed after a node with another URL of A was killed during its announcement.
-Copy A into B after the last node has B's URL, as the documented procedure does. That procedure has no copy into A.
+**Cost.** For each location, a node with another URL makes two requests, and so does each that answers. If none answers, its uploads wait for about 20 s, and the verification starts again.
 
-**Tests.** `TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe`. `TestNodeDetectsAReverseCopyWithDeletionsBeforeItsProbe` is expected to fail.
+**Limit.** A replication from A to B that is faster than the call makes the two count as one bucket. It then copies the node's uploads too, so it must run until the last node has B's URL.
+
+**Tests.** `TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe`, `TestNodeDetectsAReverseCopyWithDeletionsBeforeItsProbe` and `TestNodeAnnouncesItsURLIfNoNodeAnswersItsChallenge`.
