@@ -8,7 +8,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestFollowerGetsNoSnapshotOfUnsortedRecords(t *testing.T) {
@@ -145,10 +144,8 @@ func TestFloodsGiveWayToACatchUpFromACongestedDisk(t *testing.T) {
 		startPosition := log.GetEndPosition()
 		s.advance(2 * time.Second)
 		actual, limit := (log.GetEndPosition()-startPosition)/2, uint64(0.3*s.settings.diskBandwidth)
-		knownissue.AllowFailure(s.t, "capacity-lost-after-failovers", actual >= limit,
-			"the source's WAL grew by %d bytes per second during the catch-up, expected less than %d", actual, limit)
+		s.assertTrue(actual < limit, "the source's WAL grew by %d bytes per second during the catch-up, expected less than %d", actual, limit)
 		for deadline := s.now + stepTimeout; !s.c.process.engine.GetReport().Ready; s.advance(100 * time.Millisecond) {
-			knownissue.AllowFailure(s.t, "capacity-lost-after-failovers", s.now >= deadline, "the catch-up has not ended after %v", stepTimeout)
 			s.assertTrue(s.now < deadline, "the catch-up has not ended after %v", stepTimeout)
 		}
 	})
