@@ -52,9 +52,24 @@ While a catch-up is starved, simulated floods get 5 to 16 MB/s instead of 20 to 
 ## What remains
 
 - A catch-up is far slower if one node leads all groups, because the other was recently slow. That was the run of 38 s, in which floods got a quarter of their rate until its end.
-- On simulated disks of 60 MB/s beside six closed loops, three groups caught up at once and two gained slowly. The busiest lost ground for all of 20 s, which was not traced. Without the fixes three did. That part of the test is expected to fail.
-- Those closed loops often do not give way at all. The test passed at its default seed by chance: after unrelated changes, 5 of seeds 1 to 8 exceeded its limit of 18 MB/s, with up to 36.
-  The follower's own disk was flagged slow, which ends the signal. Ignoring that flag still left three seeds at 29 to 36 MB/s, and would let a sick disk slow the imports, so it was not kept. That check is now allowed to fail, so no strict test covers the signal's detection.
+- On simulated disks of 60 MB/s, six closed loops often [keep their rate](#floods-within-their-share) during a catch-up.
 - With 40% steal time, a group had no quorum for 7.3 s after the loss of the zone. Its replica had probably not caught up from the partition before.
 
-**Tests.** `TestFollowerGetsNoSnapshotOfUnsortedRecords`, `TestFloodsGiveWayToACatchUpFromACongestedDisk`, `TestFloodsAndImportsOfAllLeadersGiveWayToAStarvedCatchUp` and `TestStagedChunksAreNotCopiedOnACongestedDiskWithFreeSpace`.
+## Floods within their share
+
+**Open.** `TestFloodsGiveWayToACatchUpFromACongestedDisk` passed at its default seed by chance. At 17 of 48 seeds the loops exceeded its limit of 18 MB/s, with up to 31.
+A trace showed that they had become established: each wrote 5 MB/s with a share of 10, no tenant was backlogged, and the small window applies only to a lasting backlog.
+Since [the replays share their reads](bug-catch-up-never-ends-with-few-iops.md), the catch-up ends all the same, in about 6 s instead of 3. Before, the busiest group could keep losing ground.
+
+| Attempt | Seeds over the limit | Why it was not kept |
+|---|---|---|
+| Ignore the follower's slow flag, which ends the signal | 3 of 8 | A sick disk would slow the imports |
+| The same only while its entries are being read, and shares fall to the guaranteed rates | 1 of 6 | Established payments would lose their promised share |
+| An over-share append behind a delayed commit does not establish a rate ("Do not count over-share appends behind delayed commits as a tenant's rate") | 7 of 48 | No cure: loops that grow for 4 s kept 30 MB/s at all of 8 seeds |
+| The same for 500 ms after a delayed commit | 2 of 24 | The admission model failed: a p99 of 83 ms, against 50 without admission |
+| The third, and the fair rate falls during a starved catch-up | 1 of 24 | The shares of payments would fall with it. That was not measured |
+
+Admission cannot tell those loops from established payments, so a cure would weaken the promise of a share.
+The test's loops now grow for 4 s, so that it is an expected failure at every seed tried, with the same limit. Its former script strictly checks the signal and the end of the catch-up.
+
+**Tests.** `TestFollowerGetsNoSnapshotOfUnsortedRecords`, `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds`, `TestFloodsAndImportsOfAllLeadersGiveWayToAStarvedCatchUp` and `TestStagedChunksAreNotCopiedOnACongestedDiskWithFreeSpace`.

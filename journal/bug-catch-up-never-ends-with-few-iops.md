@@ -23,13 +23,24 @@ Those reads also congested the disk, so that sorts stopped. A snapshot did not h
 | So do the replays that would spare the commits a slow disk, which are now paced | A leader whose own disk was briefly flagged slow read for all groups separately and at once, which kept it slow. The last case above took 27 s with that, and 11 s without |
 | No snapshot replaces a replay that waits for the leader's disk while retained records there are unsorted | The earlier check saw only the follower's oldest entry, whose record was trimmed. One such snapshot took most reads, so the other replays lost ground and became snapshots too. The simulated test did not end |
 
-One run each on real processes, on a machine that other work shared:
+On real processes, on a machine that other work shared. A figure in parentheses is from a build without the third change:
 
 | Retention | Outage, s | Catch-up, s |
 |---|---|---|
-| 50 s, beside imports of 8 MB/s | 15 | 12 |
-| 1 h, beside imports of 17 MB/s | 15 | 11 |
-| 15 s | 45, so that all groups need snapshots | 10 |
+| 15 s | 25 | 5 |
+| 50 s, beside imports of 8 MB/s | 15 | 8 (12). Without the fix, not in 30 s |
+| 1 h, beside imports of 17 MB/s | 15 | 9 (11) |
+| 15 s | 45, so that all groups need snapshots | (10) |
+
+Two workloads ran on three nodes with a quarter of their load, once for each build:
+
+| Workload | Before | With the fix |
+|---|---|---|
+| `failover.yaml`: the two catch-ups, s | 8.7, 12.0 | 7.6, 12.4 |
+| Its p99, ms | 18.6 | 14.6 |
+| Its recovery ratio, which misses 0.95 at this size although the catch-ups have ended. That was not traced | 0.88 | 0.89 |
+| `slow-disk.yaml`, shortened to 85 s, on modelled disks: p99, ms | 11.3 | 9.3 |
+| Its peak RSS, MiB | 650 | 731 |
 
 **Cost.** A peer's groups catch up together instead of four at a time, so one with a small lag waits for the pass to reach it. A leader holds up to 4 MiB of loaded entries for each lagging peer.
 

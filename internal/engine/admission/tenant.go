@@ -183,9 +183,7 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	// An over-share append behind a delayed commit waits at the disks, so it does not show that the tenant's rate fits.
-	isQueuedAtDisks := isOverShare && t.group.path.inShare.isDelayed(s.timing, t.group.path.commitLag)
-	if s.now-item.ArrivedAt <= s.getTime(shortDelay) && !isQueuedAtDisks {
+	if s.now-item.ArrivedAt <= s.getTime(shortDelay) {
 		t.establishedRate.Add(s.now, item.Cost)
 		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}

@@ -7,7 +7,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestFollowerGetsNoSnapshotOfUnsortedRecords(t *testing.T) {
@@ -95,8 +97,9 @@ func TestDamagedEntryInAMergedReadCausesASnapshotOfItsGroupOnly(t *testing.T) {
 	})
 }
 
-// runCongestedDiskScript floods six groups, whose leaders together saturate disks of 60 MB/s.
-func runCongestedDiskScript(t *testing.T, body func(s *script)) {
+// runCongestedDiskScript floods six groups, whose leaders together saturate disks of 60 MB/s. The floods reach their
+// concurrency in rampDuration.
+func runCongestedDiskScript(t *testing.T, rampDuration time.Duration, body func(s *script)) {
 	if testing.Short() {
 		t.Skip("simulates saturated disks")
 	}
@@ -113,17 +116,22 @@ func runCongestedDiskScript(t *testing.T, body func(s *script)) {
 					s.sendLoadWrite(&load{}, s.newWrite(flooder, 1, 2000), sendNext)
 				}
 			}
-			for range 60 {
-				sendNext()
+			const concurrency = 60
+			for index := range time.Duration(concurrency) {
+				if rampDuration == 0 {
+					sendNext()
+				} else {
+					s.after(rampDuration*index/concurrency, sendNext)
+				}
 			}
 		}
-		s.advance(2 * time.Second)
+		s.advance(rampDuration + 2*time.Second)
 		body(s)
 	})
 }
 
 func TestStagedChunksAreNotCopiedOnACongestedDiskWithFreeSpace(t *testing.T) {
-	runCongestedDiskScript(t, func(s *script) {
+	runCongestedDiskScript(t, 0, func(s *script) {
 		s.submit(route{machine: s.waitForLeader(), timeout: time.Minute}, s.newWrite(s.tenant, 2, 60_000), attemptOptions{chunkInterval: 2 * time.Second})
 		state := s.c.process.engine.GetGroupState(scriptGroupID)
 		s.waitFor("a staged chunk", state.HasStagedChunks)
@@ -134,20 +142,48 @@ func TestStagedChunksAreNotCopiedOnACongestedDiskWithFreeSpace(t *testing.T) {
 	})
 }
 
-func TestFloodsGiveWayToACatchUpFromACongestedDisk(t *testing.T) {
-	runCongestedDiskScript(t, func(s *script) {
-		s.c.stopNode(false)
-		s.advance(3 * time.Second)
-		s.c.restartNode()
-		s.advance(500 * time.Millisecond)
-		log := s.a.process.store.WAL
-		startPosition := log.GetEndPosition()
-		s.advance(2 * time.Second)
-		actual, limit := (log.GetEndPosition()-startPosition)/2, uint64(0.3*s.settings.diskBandwidth)
-		s.assertTrue(actual < limit, "the source's WAL grew by %d bytes per second during the catch-up, expected less than %d", actual, limit)
-		for deadline := s.now + stepTimeout; !s.c.process.engine.GetReport().Ready; s.advance(100 * time.Millisecond) {
-			s.assertTrue(s.now < deadline, "the catch-up has not ended after %v", stepTimeout)
+// maxCatchUpWriteRate is 30% of the bandwidth in runCongestedDiskScript, in bytes per second.
+const maxCatchUpWriteRate = 18_000_000
+
+// measureCatchUpWriteRate restarts s.c, waits for its catch-up, and returns the bytes per second by which the WAL of
+// s.a has grown in 2 s of it.
+func (s *script) measureCatchUpWriteRate() uint64 {
+	s.c.stopNode(false)
+	s.advance(3 * time.Second)
+	s.c.restartNode()
+	s.advance(500 * time.Millisecond)
+	log := s.a.process.store.WAL
+	startPosition := log.GetEndPosition()
+	s.advance(2 * time.Second)
+	writeRate := (log.GetEndPosition() - startPosition) / 2
+	for deadline := s.now + stepTimeout; !s.c.process.engine.GetReport().Ready; s.advance(100 * time.Millisecond) {
+		s.assertTrue(s.now < deadline, "the catch-up has not ended after %v", stepTimeout)
+	}
+	return writeRate
+}
+
+func TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds(t *testing.T) {
+	runCongestedDiskScript(t, 0, func(s *script) {
+		starvedStatusCount := 0
+		countStatus := func(class transport.Class, frame []byte) bool {
+			envelope := &peerpb.Envelope{}
+			if class == transport.Control && envelope.UnmarshalVT(frame[1:]) == nil && envelope.GetStatus().GetCatchUpStarved() {
+				starvedStatusCount++
+			}
+			return false
 		}
+		s.getLink(s.a.id, s.b.id).dropsFrame, s.getLink(s.b.id, s.a.id).dropsFrame = countStatus, countStatus
+		s.measureCatchUpWriteRate()
+		s.assertTrue(starvedStatusCount > 0, "no status had CatchUpStarved, expected at least one")
+	})
+}
+
+// Floods that start at once become established at a third of the seeds, and those that grow for 4 s at every seed.
+func TestFloodsGiveWayToACatchUpFromACongestedDisk(t *testing.T) {
+	runCongestedDiskScript(t, 4*time.Second, func(s *script) {
+		actual := s.measureCatchUpWriteRate()
+		knownissue.ExpectFailure(s.t, "capacity-lost-after-failovers", actual >= maxCatchUpWriteRate,
+			"write rate during the catch-up = %d, expected less than %d", actual, maxCatchUpWriteRate)
 	})
 }
 
