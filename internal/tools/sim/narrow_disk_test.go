@@ -117,11 +117,11 @@ func runCongestedDiskScript(t *testing.T, rampDuration time.Duration, body func(
 				}
 			}
 			const concurrency = 60
-			for index := range time.Duration(concurrency) {
+			for index := range concurrency {
 				if rampDuration == 0 {
 					sendNext()
 				} else {
-					s.after(rampDuration*index/concurrency, sendNext)
+					s.after(rampDuration*time.Duration(index)/concurrency, sendNext)
 				}
 			}
 		}
