@@ -223,6 +223,8 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		log.RecordFence(commitTime)
 	case commandAddSegment, commandAddPack, commandEvict, commandAdoptArchive:
 		log.applyArchiveCommand(indexes, kind, logID, reader)
+	case commandSetEpochAlias:
+		log.FirstEpochAlias = reader.ReadUvarint()
 	case commandSetKeyHasher:
 		log.KeyHasher = keyindex.DecodeTenantHasher(reader)
 	case commandTrim:

@@ -154,15 +154,27 @@ func readArchive(reader *codec.Reader) *Archive {
 	}
 }
 
-func (l *Log) hasExtension() bool { return l.Archive != nil || l.KeyHasher != nil }
+func (l *Log) hasExtension() bool {
+	return l.Archive != nil || l.KeyHasher != nil || l.FirstEpochAlias != 0
+}
 
-// encodeExtension appends Archive and KeyHasher to buffer, each after a flag of its presence.
+// The bits of the flags that follow Archive in an extension.
+const (
+	flagKeyHasher  = 1 << iota
+	flagEpochAlias // From format version 3 on.
+)
+
+// encodeExtension appends Archive, KeyHasher and FirstEpochAlias to buffer, after flags of their presence.
 func (l *Log) encodeExtension(buffer []byte) []byte {
 	if buffer = codec.AppendUvarints(buffer, codec.EncodeBool(l.Archive != nil)); l.Archive != nil {
 		buffer = l.Archive.encode(buffer)
 	}
-	if buffer = codec.AppendUvarints(buffer, codec.EncodeBool(l.KeyHasher != nil)); l.KeyHasher != nil {
+	flags := codec.EncodeBool(l.KeyHasher != nil)*flagKeyHasher | codec.EncodeBool(l.FirstEpochAlias != 0)*flagEpochAlias
+	if buffer = codec.AppendUvarints(buffer, flags); l.KeyHasher != nil {
 		buffer = l.KeyHasher.Encode(buffer)
+	}
+	if l.FirstEpochAlias != 0 {
+		buffer = codec.AppendUvarints(buffer, l.FirstEpochAlias)
 	}
 	return buffer
 }
@@ -171,12 +183,16 @@ func (l *Log) decodeExtension(reader *codec.Reader) {
 	if reader.ReadUvarint() != 0 {
 		l.Archive = readArchive(reader)
 	}
-	if reader.ReadUvarint() != 0 {
+	flags := reader.ReadUvarint()
+	if flags&flagKeyHasher != 0 {
 		l.KeyHasher = keyindex.DecodeTenantHasher(reader)
+	}
+	if flags&flagEpochAlias != 0 {
+		l.FirstEpochAlias = reader.ReadUvarint()
 	}
 }
 
-// EncodeForPeer returns the result of Encode, and after it Archive and KeyHasher if the log has either.
+// EncodeForPeer returns the result of Encode, and after it the fields of encodeExtension if the log has any.
 func (l *Log) EncodeForPeer() []byte {
 	if !l.hasExtension() {
 		return l.Encode(nil)

@@ -37,6 +37,7 @@ const (
 	// From format version 3 on.
 	commandRecordDeletion = 24 // tenant ID
 	commandCorrectAges    = 25 // elapsed clock: omitted time, cluster time
+	commandSetEpochAlias  = 26 // log ID: alias of the first epoch
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -47,6 +48,11 @@ func (b Batch) addFields(fields ...uint64) Batch { return codec.AppendUvarints(b
 // CreateLog creates an empty log. It precedes every other command for logID.
 func (b Batch) CreateLog(logID, tenantID uint64, phase Phase) Batch {
 	return b.addFields(commandCreateLog, logID, tenantID, uint64(phase))
+}
+
+// SetEpochAlias sets Log.FirstEpochAlias.
+func (b Batch) SetEpochAlias(logID, alias uint64) Batch {
+	return b.addFields(commandSetEpochAlias, logID, alias)
 }
 
 // AppendRecords stores the append with envelope whose body holds records.

@@ -17,7 +17,7 @@ func TestCreatedLogIsFoundAfterEveryKindOfCommand(t *testing.T) {
 	for _, command := range []Batch{
 		b.CreateLog(5, 1000, Active), b.AppendRecords(500, envelope, [][]byte{lookalike}), b.StageChunk(500, lookalike),
 		b.Publish(500, 501, envelope), b.AbortUpload(500), b.Fence(500, lookalike, 501), b.Trim(500, boundary), b.SetHorizon(500, 501),
-		b.RecordDeletion(500),
+		b.RecordDeletion(500), b.SetEpochAlias(500, 501),
 		b.Seal(500), b.DropLog(500), b.RequireMetadata(500), b.ImportKeys(500, lookalike), b.Activate(500, log), b.ChangeMetadata(lookalike),
 		b.SetElapsed(500), b.DateHorizon(500, 501, 502), b.SetAges(500, log.EncodeAges(nil, 0)), b.AddSegment(500, SegmentID{Sequence: 501}, progress),
 		b.AddPack(500, progress), b.Evict(500, boundary), b.AdoptArchive(500, log), b.SetKeyHasher(500, &keyindex.TenantHasher{}),

@@ -45,9 +45,11 @@ type Log struct {
 	KeyHorizonDate int64
 	Timeline       Timeline
 	Archive        *Archive // Nil before the first upload.
+	// FirstEpochAlias repeats that of the tenant, whose record a recovery of the metadata can lose.
+	FirstEpochAlias uint64
 }
 
-// Encode appends the log's description, without its ages, Archive and KeyHasher, to buffer.
+// Encode appends the log's description, without its ages and the fields of encodeExtension, to buffer.
 func (l *Log) Encode(buffer []byte) []byte {
 	return codec.AppendUvarints(buffer, l.TenantID, uint64(l.Phase), l.Start.Offset, l.Start.Byte,
 		uint64(l.Start.PreviousCommitTime), l.EndOffset, l.EndByte, uint64(l.FirstTime), uint64(l.LastTime), uint64(l.KeyHorizon))

@@ -71,7 +71,7 @@ func (term *Term) isLogOfLostTenant(logID uint64) bool {
 func DescribeFoundLog(groupID uint32, logID uint64, log *groupstate.Log) *metadatapb.FoundLog {
 	found := &metadatapb.FoundLog{
 		TenantId: log.TenantID, GroupId: groupID, LogId: logID, EndOffset: log.EndOffset, Sealed: log.Phase == groupstate.Sealed,
-		ArchivedEpoch: log.GetArchive().Head.LogEpoch,
+		ArchivedEpoch: log.GetArchive().Head.LogEpoch, FirstEpochAlias: log.FirstEpochAlias,
 	}
 	if log.KeyHasher != nil {
 		found.HashSecret, found.HashTenantId = log.KeyHasher.Hasher.GetSecret(), log.KeyHasher.TenantID

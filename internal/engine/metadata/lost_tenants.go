@@ -108,6 +108,8 @@ func (s *State) registerLostTenants(logs []*metadatapb.FoundLog, areSalvaged boo
 		mayBeSalvaged := areSalvaged || slices.Contains(recoveredGroupIDs, log.GroupId)
 		if startID == 0 || tenant.Origin != nil || mayBeSalvaged { // That or a lost epoch can have discarded any offset.
 			tenant.Epochs, tenant.LogSearch.HasLostEpochs = []*metadatapb.LogEpoch{{Id: s.allocateID(), LogId: log.LogId, NeedsSegment: true}}, true
+		} else {
+			tenant.FirstEpochAlias = log.FirstEpochAlias
 		}
 		s.insertTenant(tenant)
 		s.topologyVersion.Add(1) // The group's leader must verify the log now.

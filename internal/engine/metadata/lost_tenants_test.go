@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestNewNameCountsAsReusedOnlyAfterARecoveryOfTheMetadataGroup(t *testing.T) {
@@ -46,9 +45,10 @@ func TestLostTenantWithAReusedNameKeepsItsFirstEpoch(t *testing.T) {
 	lost.raiseDeletedEndOffset("payments", 5)
 	tenant := lost.GetTenant(createWithEntropy(t, lost, "payments", 1))
 	recoverTestGroup(t, survivor, GroupID)
-	actual := registerTestLog(t, survivor, &metadatapb.FoundLog{TenantId: tenant.Id, GroupId: tenant.GroupId, LogId: tenant.LogId})
-	knownissue.ExpectFailure(t, "lost-creation-loses-first-epoch", GetClientLogEpoch(actual) != GetClientLogEpoch(tenant),
-		"log epoch = %d, expected %d", GetClientLogEpoch(actual), GetClientLogEpoch(tenant))
+	actual := registerTestLog(t, survivor, &metadatapb.FoundLog{TenantId: tenant.Id, GroupId: tenant.GroupId, LogId: tenant.LogId, FirstEpochAlias: tenant.FirstEpochAlias})
+	if GetClientLogEpoch(actual) != GetClientLogEpoch(tenant) {
+		t.Errorf("log epoch = %d, expected %d", GetClientLogEpoch(actual), GetClientLogEpoch(tenant))
+	}
 }
 
 func TestLostRestoredTenantKeepsItsKeyHasherAndRetiresItsID(t *testing.T) {

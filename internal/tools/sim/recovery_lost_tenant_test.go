@@ -7,6 +7,8 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/recovery"
 )
 
@@ -145,6 +147,34 @@ func TestLostTenantReturnsAfterRandomOperations(t *testing.T) {
 				}
 				s.expectRecoveredTenant()
 				s.expectCompleteRestoreAfterRestarts()
+			})
+		})
+	}
+}
+
+func TestLostTenantWithAReusedNameAcceptsItsPositions(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isMoved=%t", isMoved), func(t *testing.T) {
+			runLostMetadataScript(t, 6, func(s *script) {
+				deleted := s.tenant
+				s.deleteTenant(deleted, func() {
+					s.createNamedTenant(&fairlogv1.CreateTenantRequest{Name: deleted.request.Name, GroupId: sourceGroupID})
+				})
+				s.advance(10 * time.Second)
+				s.tenant = s.model.tenantsByID[s.metadata.GetTenantByName(deleted.request.Name).Id]
+				s.appendRecords(3)
+				if isMoved {
+					s.startMoveToGroup(4)
+					s.advance(5 * time.Second)
+				}
+				expected := metadata.GetClientLogEpoch(s.metadata.GetTenant(s.tenant.id))
+				s.assertTrue(expected != metadata.FirstLogEpoch, "the first epoch has no alias")
+				s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
+				s.proposeUntil(makeDeletion(deleted), func() bool { return s.metadata.GetTenant(deleted.id) == nil }, nil)
+				s.expectRecoveredTenant()
+				leader := s.findLeader(s.metadata.GetTenant(s.tenant.id).GroupId)
+				s.readFrom(leader, nodeapi.ReadRequest{Offset: 3, LogEpoch: expected, MaxBytes: 1}).expectSuccess()
+				s.readFrom(leader, nodeapi.ReadRequest{Offset: 3, LogEpoch: metadata.FirstLogEpoch, MaxBytes: 1}).expectReason(fairlogv1.Reason_POSITION_DISCARDED)
 			})
 		})
 	}

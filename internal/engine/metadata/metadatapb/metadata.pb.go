@@ -1106,9 +1106,11 @@ type FoundLog struct {
 	HashSecret   []byte `protobuf:"bytes,7,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
 	HashTenantId uint64 `protobuf:"varint,8,opt,name=hash_tenant_id,json=hashTenantId,proto3" json:"hash_tenant_id,omitempty"`
 	// As in VerifyLogs.EndedLog. Set only for a tenant's listed log.
-	Active        bool `protobuf:"varint,9,opt,name=active,proto3" json:"active,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Active bool `protobuf:"varint,9,opt,name=active,proto3" json:"active,omitempty"`
+	// As in Tenant.
+	FirstEpochAlias uint64 `protobuf:"varint,10,opt,name=first_epoch_alias,json=firstEpochAlias,proto3" json:"first_epoch_alias,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FoundLog) Reset() {
@@ -1202,6 +1204,13 @@ func (x *FoundLog) GetActive() bool {
 		return x.Active
 	}
 	return false
+}
+
+func (x *FoundLog) GetFirstEpochAlias() uint64 {
+	if x != nil {
+		return x.FirstEpochAlias
+	}
+	return 0
 }
 
 type MoveState struct {
@@ -4404,7 +4413,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"end_log_id\x18\x05 \x01(\x04R\bendLogId\x12&\n" +
 	"\x0fhas_lost_epochs\x18\x06 \x01(\bR\rhasLostEpochs\x12(\n" +
-	"\x10has_salvaged_log\x18\a \x01(\bR\x0ehasSalvagedLog\"\x96\x02\n" +
+	"\x10has_salvaged_log\x18\a \x01(\bR\x0ehasSalvagedLog\"\xc2\x02\n" +
 	"\bFoundLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
@@ -4416,7 +4425,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vhash_secret\x18\a \x01(\fR\n" +
 	"hashSecret\x12$\n" +
 	"\x0ehash_tenant_id\x18\b \x01(\x04R\fhashTenantId\x12\x16\n" +
-	"\x06active\x18\t \x01(\bR\x06active\"\xc2\x01\n" +
+	"\x06active\x18\t \x01(\bR\x06active\x12*\n" +
+	"\x11first_epoch_alias\x18\n" +
+	" \x01(\x04R\x0ffirstEpochAlias\"\xc2\x01\n" +
 	"\tMoveState\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +

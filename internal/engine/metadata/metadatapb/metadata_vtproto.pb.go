@@ -333,6 +333,7 @@ func (m *FoundLog) CloneVT() *FoundLog {
 	r.ArchivedEpoch = m.ArchivedEpoch
 	r.HashTenantId = m.HashTenantId
 	r.Active = m.Active
+	r.FirstEpochAlias = m.FirstEpochAlias
 	if rhs := m.HashSecret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2692,6 +2693,11 @@ func (m *FoundLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstEpochAlias != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpochAlias))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Active {
 		i--
@@ -6336,6 +6342,9 @@ func (m *FoundLog) SizeVT() (n int) {
 	}
 	if m.Active {
 		n += 2
+	}
+	if m.FirstEpochAlias != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpochAlias))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10745,6 +10754,25 @@ func (m *FoundLog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Active = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpochAlias", wireType)
+			}
+			m.FirstEpochAlias = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpochAlias |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20885,6 +20913,25 @@ func (m *FoundLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Active = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpochAlias", wireType)
+			}
+			m.FirstEpochAlias = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpochAlias |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
