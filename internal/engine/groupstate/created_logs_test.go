@@ -26,5 +26,8 @@ func TestCreatedLogIsFoundAfterEveryKindOfCommand(t *testing.T) {
 		if actual, expected := FindMaxCreatedLogID(command.CreateLog(7, 6, Active)), uint64(7); actual != expected {
 			t.Errorf("log ID after a command of kind %d = %d, expected %d", command[0], actual, expected)
 		}
+		if actual, expected := FindLastCommitTime(command.Fence(7, lookalike, 900)), int64(900); actual != expected {
+			t.Errorf("commit time after a command of kind %d = %d, expected %d", command[0], actual, expected)
+		}
 	}
 }

@@ -84,19 +84,10 @@ func (x *Indexes) scanFrom(scan *Scan, payload []byte, start int) error {
 }
 
 // FindLastCommitTime returns the highest commit time of the appends and fences in payload, or 0. It reads up to the
-// first command that belongs neither to a write nor to retention.
+// first invalid command.
 func FindLastCommitTime(payload []byte) (lastTime int64) {
 	for reader := codec.NewReader(payload); reader.Len() > 0; {
 		switch kind, _ := reader.ReadUvarint(), reader.ReadUvarint(); kind {
-		case commandSetElapsed, commandRequireMetadata, commandAbort:
-		case commandSetHorizon:
-			reader.ReadUvarint()
-		case commandCreateLog, commandDateHorizon, commandCorrectAges:
-			_, _ = reader.ReadUvarint(), reader.ReadUvarint()
-		case commandTrim:
-			readBoundary(&reader)
-		case commandChunk:
-			reader.ReadBytes()
 		case commandFence:
 			lastTime = max(lastTime, int64(reader.ReadUvarint()))
 			reader.ReadBytes()
@@ -113,7 +104,9 @@ func FindLastCommitTime(payload []byte) (lastTime int64) {
 				reader.ReadRaw(uint64(envelope.BodyBytes))
 			}
 		default:
-			return lastTime
+			if !skipFields(&reader, kind) {
+				return lastTime
+			}
 		}
 	}
 	return lastTime
