@@ -102,6 +102,9 @@ func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
 		t.term.next.draft.Commands = t.term.next.draft.Commands.CreateLog(t.logID, t.record.Id, t.phase)
+		if alias := t.record.FirstEpochAlias; alias != 0 { // It implies format version 3.
+			t.term.next.draft.Commands = t.term.next.draft.Commands.SetEpochAlias(t.logID, alias)
+		}
 		if t.keyHasher != nil {
 			t.term.next.draft.Commands = t.term.next.draft.Commands.SetKeyHasher(t.logID, t.keyHasher)
 		}
