@@ -10,4 +10,4 @@ whose source is sealed before the version rises, which starting the clock earlie
 
 **Cost.** None.
 
-**Test.** `TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes`.
+**Tests.** `TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes`, `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade`.

@@ -296,3 +296,23 @@ A model that had not written the change of `TestRetryOfAForwardedTailHoldsNoForw
 
 The test was wrong: it required the remote watch that [polled the replicas](bug-leaderless-tails-poll-replicas.md). The replacement failed with that watch, without a retry, and with a leaked forwarded read.
 But it was **looser:** it passed if the second read held a forwarded read during its search. The reviewer made it require a third read and no remote watch until then, and that mutation fails. No second model has checked this.
+
+## Nine reproduction scripts with an outdated setup
+
+Eight of the finders' scripts waited for format version 2 exactly, and now accept a later one. The ninth appended with a token that a recovery now suspends.
+A model that had written neither the corrections nor the Go tests reviewed both. The verdicts are model-labelled.
+Each corrected script shows its bug on 77f9a9b, and passes on this release. Each mutation was run against the Go tests.
+
+| Bug | Corrected script | Go test, and the mutation that it detects |
+|---|---|---|
+| [A deleted log's keys](bug-deleted-log-acknowledges-append.md) | As strict | As strict: a duplicate or a resolution without a barrier |
+| [`TENANT_NOT_FOUND`](bug-existing-tenant-not-found.md) | As strict | As strict: the node returns the engine's refusal. The SDK's tests were only read |
+| [Freed records](bug-recovery-hides-freed-records.md) | As strict | Stricter, because it adds a disk that is low on space: a recovery ignores the freed logs |
+| [`since`](bug-since-returns-earlier-records.md) | As strict | As strict, and deterministic: the read uses the state after its search |
+| [A removed node](bug-removed-old-node-bypasses-hold.md) | As strict | As strict for the refusal, but it runs no old binary: a removed node's credential is accepted |
+| [A hold during an upgrade](bug-upgrade-hold-splits-metadata.md) | As strict | Stricter, because it compares checksums: `hold` applies at version 1 |
+| [Deleted names](bug-upgrade-forgets-deleted-names.md) | As strict, but its deletion during the upgrade is now refused | Stricter, because it deletes before the upgrade: no `coverUnrecordedDeletions` |
+| [Ages after a move](bug-upgrade-move-resets-ages.md) | As strict | **Looser:** its group had an elapsed clock, so it passed if a group without one exports no ages, which is the bug's trigger. The added `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade` fails then |
+| [The audit of `confirm-disk`](bug-confirm-disk-not-audited.md) | **Looser:** the recovery's own entry has the same token, so it passed without any `confirm_disk` entry. A copy that requires that operation fails then | Stricter, because it counts that operation's entries at both nodes: no start entry |
+
+No second model has checked the added test.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 func TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes(t *testing.T) {
@@ -19,5 +20,30 @@ func TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes(t *testing.T) 
 	log.Timeline = groupstate.Timeline{} // As format version 1 leaves it.
 	if actual := f.Term.EncodeAges(&log); len(expected) == 0 || !bytes.Equal(actual, expected) {
 		t.Fatalf("ages = %x, expected %x", actual, expected)
+	}
+}
+
+func TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade(t *testing.T) {
+	f := leadertest.New(t, "a")
+	setFormatVersion := func(version uint32) {
+		cluster := f.Metadata.Snapshot().CloneVT()
+		cluster.FormatVersion = version
+		f.Metadata.Restore(cluster)
+	}
+	setFormatVersion(metadata.FormatVersion1)
+	submitAppend(f, "a", "key")
+	f.Commit()
+	const expectedAge = 30 * time.Second
+	f.Loop.Advance(expectedAge)
+	setFormatVersion(metadata.MaxFormatVersion)
+	source := f.State.Logs[f.Metadata.GetTenantByName("a").LogId]
+	if f.State.Elapsed != 0 || !source.Timeline.IsEmpty() {
+		t.Fatalf("Elapsed = %d and Timeline = %+v, expected zero values", f.State.Elapsed, source.Timeline)
+	}
+	target, imported := groupstate.New(), new(groupstate.Log)
+	target.Elapsed = int64(time.Hour)
+	target.AdoptAges(imported, new(source.WithAges(f.Term.EncodeAges(source))))
+	if age := time.Duration(target.Elapsed - imported.Timeline.FindElapsed(source.LastTime)); age.Round(time.Millisecond) != expectedAge {
+		t.Fatalf("age at the target = %v, expected %v", age, expectedAge)
 	}
 }
