@@ -20,7 +20,7 @@ A page that still does not fit is read again at half of its size or less, and wa
 | 1 GiB | 24, 128 KB | 14.8, 0.4 | 14.8, **14.8** |
 | 1 GiB and 8 GiB | 24, 16 MB | 26.0, 0.4 | 26.0, **25.9** |
 
-**Cost.** Pages are shorter while the pool is in use, so a distant reader needs more round trips, and stalled connections are closed later, because fewer reads wait. At 256 MiB a page of several appends has at most 4 MiB.
+**Cost.** Pages are shorter while the pool is in use, so a distant reader needs more round trips. Stalled connections stayed open, because fewer reads wait, until [a later fix](bug-stalled-readers-shorten-pages-forever.md). At 256 MiB a page of several appends has at most 4 MiB.
 A large append that must wait is read once more. On a busy machine, 48 healthy readers of 24 tenants with 16 MiB got 791, 988 and 658 MB/s before, and 1,868, 1,332 and 1,052 after.
 96 readers with 1 MiB got 1,230, 1,401 and 878, and then 1,495, 1,463 and 815.
 

@@ -32,6 +32,8 @@ type connectionTable struct {
 	maxCount int
 	// defersEviction keeps watchForEviction from closing connections. Only tests set it.
 	defersEviction atomic.Bool
+	// shortenedPageCount counts the pages that a lack of gate.ResponseBytes has limited to less than defaultReadBytes.
+	shortenedPageCount atomic.Uint64
 
 	mutex            sync.Mutex
 	all              list.List // Of *connection.

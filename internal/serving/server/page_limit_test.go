@@ -83,3 +83,27 @@ func TestUnreadPagesOfFourTenantsLeaveRoomForALargeAppend(t *testing.T) {
 	isReserved := f.getLeaderAccount("beta").GetHolder(gate.ResponseBytes).TryAcquire(appendBytes)
 	knownissue.ExpectFailure(t, "stalled-readers-delay-other-tenants", !isReserved, "another tenant's page is reserved at once = %t, expected true", isReserved)
 }
+
+func TestStalledReaderIsEvictedWhileOtherPagesAreShortened(t *testing.T) {
+	f := startFixture(t)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(f.admin)) // A deadline would also release the page.
+	defer cancel()
+	body, appends := record.EncodeBody(nil, [][]byte{make([]byte, 16<<10)}), make([]record.Append, 32)
+	for index := range appends {
+		appends[index] = record.Append{FirstOffset: uint64(index), RecordCount: 1, Body: body, BodyBytes: uint32(len(body))}
+	}
+	for _, name := range []string{"alpha", "beta"} {
+		f.runOnLoop(func() { f.cluster.logs[f.leader.metadata.GetTenantByName(name).Id] = appends })
+	}
+	call := must(f.connect(f.leader).NewStream(ctx, &grpc.StreamDesc{}, fairlogv1.LogService_Read_FullMethodName))
+	must(0, call.SendMsg(&fairlogv1.ReadRequest{Tenant: "alpha"}))
+	stalled := f.getLeaderAccount("alpha").GetHolder(gate.ResponseBytes)
+	f.waitUntil("the page is reserved", func() bool { return stalled.GetUsed() > 0 })
+	other, otherBytes := &fairpool.Holder{Pool: stalled.Pool}, stalled.Pool.GetCapacity()*3/4
+	must(0, other.Acquire(ctx, otherBytes))
+	defer other.Release(otherBytes)
+	if page := must(f.leader.log.Read(ctx, &fairlogv1.ReadRequest{Tenant: "beta"})); page.NextOffset == page.EndOffset {
+		t.Fatalf("next_offset = %d, expected a shortened page", page.NextOffset)
+	}
+	f.waitUntil("the stalled page is released", func() bool { return stalled.GetUsed() == 0 })
+}

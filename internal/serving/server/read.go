@@ -136,6 +136,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 	}
 	result := &page{account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
 	holder := result.account.GetHolder(gate.ResponseBytes)
+	fullPageBytes := min(request.MaxBytes, defaultReadBytes)
 	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
 	for previousBytes := math.MaxInt; ; {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
@@ -152,6 +153,9 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 			return nil, failure
 		}
 		if result.ReadResponse != nil {
+			if request.MaxBytes < fullPageBytes && result.NextOffset < result.EndOffset {
+				s.connections.shortenedPageCount.Add(1)
+			}
 			s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
 			return result, nil
 		}
@@ -323,20 +327,24 @@ func sendPage(call grpc.ServerStream, result *page, recordsField protowire.Numbe
 }
 
 // watchForEviction closes the connection of a client that receives p at under 1 MB/s while other
-// reads wait for its memory. gRPC has no other way to discard a queued message.
+// reads wait for its memory or get shortened pages. gRPC has no other way to discard a queued message.
 func (p *page) watchForEviction(receiver *connection, encodedBytes int) (stop func()) {
 	if p.reservedBytes == 0 {
 		return func() {}
 	}
 	ticker := time.NewTicker(evictionDelay + time.Duration(encodedBytes)*time.Microsecond)
 	stopped := make(chan struct{})
+	holder, shortenedCount := p.account.GetHolder(gate.ResponseBytes), receiver.table.shortenedPageCount.Load()
 	go func() {
 		for {
 			select {
 			case <-stopped:
 				return
 			case <-ticker.C:
-				if p.account.GetHolder(gate.ResponseBytes).IsDelayingOthers() && !receiver.table.defersEviction.Load() {
+				previousCount := shortenedCount
+				shortenedCount = receiver.table.shortenedPageCount.Load()
+				isShorteningPages := shortenedCount > previousCount && computePageLimit(holder.Pool) < defaultReadBytes
+				if (holder.IsDelayingOthers() || isShorteningPages) && !receiver.table.defersEviction.Load() {
 					_ = receiver.Close()
 				}
 			}
