@@ -229,6 +229,29 @@ func TestCallsContinueWithARotatedToken(t *testing.T) {
 	requireNoError(t, err)
 }
 
+// A node ends a stream with UNAVAILABLE while it saves the revocation of the stream's token, and when it stops.
+func TestUnansweredAppendHasTheOutcomeOfItsStreamsFailure(t *testing.T) {
+	for _, failure := range []*fairlogv1.Failure{
+		fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "injected"),
+		fairlogv1.NewUnknown(fairlogv1.Reason_UNAVAILABLE, "injected"),
+	} {
+		cluster := startCluster(t)
+		var hasEnded atomic.Bool
+		cluster.setIntercept(func(*fairlogv1.AppendRequest) fault {
+			if hasEnded.Swap(true) {
+				return fault{}
+			}
+			return fault{skipStore: true, failure: failure, streamStatus: newStatusError(failure)}
+		})
+		_, err := cluster.newClient(client.Config{Retry: oneAttempt}).Append(newContext(t), newRequest("a", "key"))
+		if failure.Outcome == fairlogv1.Outcome_NOT_STORED {
+			requireNoError(t, err)
+		} else {
+			requireFailure(t, err, client.ErrOutcomeUnknown, fairlogv1.Reason_CONNECTION_LOST)
+		}
+	}
+}
+
 func TestUnsentUploadFollowsANewLeaderInItsLastAttempt(t *testing.T) {
 	cluster := startCluster(t)
 	c, request := cluster.newClient(client.Config{Retry: oneAttempt}), newRequest("a", "before")

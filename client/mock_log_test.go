@@ -114,6 +114,8 @@ func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 				}
 				if injected.resetStream {
 					err = errStreamReset
+				} else if injected.streamStatus != nil {
+					err = injected.streamStatus
 				}
 			}
 		})

@@ -54,6 +54,7 @@ type fault struct {
 	skipStore    bool
 	dropResult   bool
 	resetStream  bool
+	streamStatus error // Ends an append stream.
 	windowBytes  uint32
 	withholdLast bool // An upload's last chunk is never granted.
 }

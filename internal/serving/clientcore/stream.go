@@ -107,7 +107,9 @@ func (s *appendStream) runStream() {
 	if s.hasEndedForToken(err) {
 		s.closeStream(newTokenRedirect())
 	} else {
-		s.closeStream(fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", GetFailure(err).Message))
+		// A node that ends the stream with a refusal has answered every append that it accepted.
+		failure := GetFailure(err)
+		s.closeStream(&fairlogv1.Failure{Outcome: failure.Outcome, Reason: fairlogv1.Reason_CONNECTION_LOST, Message: failure.Message})
 	}
 }
 
