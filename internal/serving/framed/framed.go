@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
 )
 
 // Preface has the length of HTTP/2's preface and another first byte, so a node without this protocol rejects it at once.
@@ -28,7 +29,7 @@ const (
 	Message
 	// End is a side's last frame. The node's has a Failure unless it only answers the client's, and can replace its Open.
 	End
-	// Ping is empty, and the node echoes it.
+	// Ping is empty, and the node echoes it. The node also sends it for Connection.ProgressInterval.
 	Ping
 )
 
@@ -41,8 +42,13 @@ const (
 // Connection reads and writes frames. One goroutine may read while any number write.
 type Connection struct {
 	net.Conn
-	reader *bufio.Reader
-	header [headerBytes]byte
+	// ProgressInterval, unless 0, is the period of the Pings that the reader sends while a payload keeps arriving.
+	// They replace the echo of a Ping that is queued behind that payload.
+	ProgressInterval time.Duration
+
+	reader       *bufio.Reader
+	header       [headerBytes]byte
+	nextPingTime time.Time // For ProgressInterval. Zero while a header is read.
 }
 
 // NewConnection wraps a socket whose Preface has been sent or received.
@@ -52,7 +58,10 @@ func NewConnection(socket net.Conn) *Connection {
 
 // ReadHeader starts the next frame. The caller checks its size, and then reads all of its payload.
 func (c *Connection) ReadHeader() (kind Kind, sizeBytes int, err error) {
-	_, err = c.AppendPayload(c.header[:0], headerBytes)
+	c.nextPingTime = time.Time{}
+	if _, err = c.AppendPayload(c.header[:0], headerBytes); c.ProgressInterval > 0 {
+		c.nextPingTime = time.Now().Add(c.ProgressInterval)
+	}
 	return Kind(c.header[0]), int(binary.BigEndian.Uint32(c.header[1:])), err
 }
 
@@ -60,11 +69,23 @@ func (c *Connection) ReadHeader() (kind Kind, sizeBytes int, err error) {
 func (c *Connection) AppendPayload(buffer []byte, byteCount int) ([]byte, error) {
 	start := len(buffer)
 	buffer = slices.Grow(buffer, byteCount)[:start+byteCount]
-	_, err := io.ReadFull(c.reader, buffer[start:])
+	_, err := io.ReadFull(progressReader{c}, buffer[start:])
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return buffer, err
+}
+
+// progressReader implements Connection.ProgressInterval.
+type progressReader struct{ *Connection }
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer)
+	if err == nil && !r.nextPingTime.IsZero() && time.Until(r.nextPingTime) <= 0 {
+		err = r.WriteFrame(Ping, nil)
+		r.nextPingTime = time.Now().Add(r.ProgressInterval)
+	}
+	return byteCount, err
 }
 
 // WriteFrame sends a frame with one write, which TCP and TLS connections do not interleave with another.

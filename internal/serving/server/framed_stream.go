@@ -20,6 +20,10 @@ import (
 // resets it, which discards the results that the client has not read.
 const lingerTimeout = time.Second
 
+// progressInterval is the period of the responses to a request that is still arriving, behind which a client's probe
+// is queued. It is below half of the SDK's default SilenceTimeout.
+const progressInterval = 100 * time.Millisecond
+
 // dispatchingCredentials takes the connections that start with framed.Preface away from gRPC.
 type dispatchingCredentials struct {
 	credentials.TransportCredentials
@@ -88,6 +92,7 @@ func (s *Server) runFramedStream(ctx context.Context, socket *framed.Connection,
 		err = socket.WriteFrame(framed.Open, nil)
 	}
 	if err == nil {
+		socket.ProgressInterval = progressInterval
 		err = s.runAppendStream(ctx, frameReader{socket, source, getCaller(ctx).account}, socket)
 	}
 	return clientcore.GetFailure(err)

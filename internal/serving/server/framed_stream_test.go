@@ -27,6 +27,9 @@ func (f *fixture) dialFramed(token string) *framed.Connection {
 func (f *fixture) readFrame(socket *framed.Connection, expectedKind framed.Kind) []byte {
 	f.Helper()
 	kind, sizeBytes, err := socket.ReadHeader()
+	for err == nil && kind == framed.Ping && expectedKind != framed.Ping { // See progressInterval.
+		kind, sizeBytes, err = socket.ReadHeader()
+	}
 	if err != nil || kind != expectedKind {
 		f.Fatalf("frame kind = %d with error %v, expected %d", kind, err, expectedKind)
 	}

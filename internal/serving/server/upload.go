@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -17,6 +18,10 @@ import (
 
 // maxUploadMessageBytes has room for a chunk and a header.
 const maxUploadMessageBytes = fairlogv1.MaxChunkBytes + 16<<10
+
+// grantRepeatInterval is the period of the responses to an upload whose chunks keep arriving. The SDK's probe is queued
+// behind them, and by default replaces a connection that delivers nothing for 2 s.
+const grantRepeatInterval = time.Second
 
 func (s *Server) serveUpload(call grpc.ServerStream) error {
 	ctx := call.Context()
@@ -155,6 +160,7 @@ func (s *Server) runUpload(call grpc.ServerStream, messages *messageReader, uplo
 func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attempt) *fairlogv1.Failure {
 	verifier := newBodyVerifier(upload.RecordCount, upload.BodyBytes, upload.Digest)
 	joiner := chunkJoiner{remainingBytes: int(upload.BodyBytes)}
+	progressTime := gate.ReadClock()
 	for receivedBytes, bodyBytes := 0, int(upload.BodyBytes); receivedBytes < bodyBytes; {
 		var message fairlogv1.UploadRequest
 		buffer, failure := receiveUploadMessage(messages, upload, receivedBytes, &message)
@@ -179,6 +185,10 @@ func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attem
 		}
 		joiner.addBytes(chunk, upload.addChunk)
 		buffer.Release()
+		if now := gate.ReadClock(); now-progressTime >= grantRepeatInterval && receivedBytes < int(upload.grantedBytes.Load()) {
+			progressTime = now
+			signalWakeup(upload.grantWakeup) // Repeats the current grant.
+		}
 	}
 	return nil
 }
