@@ -88,3 +88,10 @@ func TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead(t *testi
 	err := checkOwnershipAfterExpiry(t, node, startIdleImport(t, node))
 	knownissue.ExpectFailure(t, "idle-pipe-finds-its-own-marker", errors.Is(err, ErrOwnershipUnknown), "checkOwnership = %v, expected nil", err)
 }
+
+func TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired(t *testing.T) {
+	node := mocknode.Start(t, mocknode.Options{})
+	job := startIdleImport(t, node, "other", "import/test/1/1")
+	err := checkOwnershipAfterExpiry(t, node, job, "other", "import/test/1/1", markerKey)
+	knownissue.ExpectFailure(t, "superseded-import-continues-after-expiry", err == nil, "checkOwnership = %v, expected an error", err)
+}
