@@ -126,10 +126,26 @@ func (m *Importer) checkOwnership(ctx context.Context, lastKey string, records [
 	mayBeResumed, err := m.hasUnexpiredState(ctx)
 	if mayBeResumed {
 		return m.checkNoLaterRun(ctx)
-	} else if errors.Is(err, ErrProgressUnreadable) {
-		return nil // The marker decides, because a failure would end every pipe that is idle for longer than its keys last.
+	} else if err != nil && !errors.Is(err, ErrProgressUnreadable) {
+		return err
 	}
-	return err
+	// The markers of a later run can have expired too.
+	if m.isAtLogEnd(ctx) {
+		return nil
+	}
+	if err := m.checkNoLaterRun(ctx); !m.options.IsNewID || errors.Is(err, ErrSuperseded) {
+		return err
+	}
+	return nil // A failure would end every unnamed pipe that shares its tenant and is idle for longer than its keys last.
+}
+
+// isAtLogEnd reports whether the last append is known to be the log's last one. It does not need the scope read.
+func (m *Importer) isAtLogEnd(ctx context.Context) bool {
+	probe := m.newAppend(m.getLastAppend().takeoverKey, [][]byte{nil})
+	probe.ExpectedOffset, probe.LogEpoch = new(uint64(math.MaxUint64)), probe.After.LogEpoch
+	_, err := m.client.Append(ctx, probe)
+	failure := client.GetFailure(err)
+	return failure.GetReason() == fairlogv1.Reason_OFFSET_MISMATCH && failure.EndOffset == probe.After.Offset
 }
 
 // checkNoLaterRun returns nil if no process has started a run after the last append, whose key has expired.

@@ -92,6 +92,34 @@ func TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead(t *testi
 func TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired(t *testing.T) {
 	node := mocknode.Start(t, mocknode.Options{})
 	job := startIdleImport(t, node, "other", "import/test/1/1")
+	job.options.IsNewID = true
 	err := checkOwnershipAfterExpiry(t, node, job, "other", "import/test/1/1", markerKey)
 	knownissue.ExpectFailure(t, "superseded-import-continues-after-expiry", err == nil, "checkOwnership = %v, expected an error", err)
+}
+
+func TestOwnershipOfAnIdleImportWithoutMarkers(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterKeys   []string
+		nodeOptions mocknode.Options
+		isNewID     bool
+		expected    error
+	}{
+		"no later append":                 {},
+		"no later append, no read scope":  {nodeOptions: mocknode.Options{CheckRead: refuseRead}},
+		"takeover":                        {laterKeys: []string{"import/test/1/1"}, expected: ErrSuperseded},
+		"takeover, no read scope":         {[]string{"import/test/1/1"}, mocknode.Options{CheckRead: refuseRead}, false, ErrOwnershipUnknown},
+		"takeover after another append":   {laterKeys: []string{"other", "import/test/1/1"}, expected: ErrOwnershipUnknown},
+		"new ID, takeover":                {laterKeys: []string{"import/test/1/1"}, isNewID: true, expected: ErrSuperseded},
+		"new ID, another writer's append": {laterKeys: []string{"other"}, isNewID: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := mocknode.Start(t, test.nodeOptions)
+			job := startIdleImport(t, node, test.laterKeys...)
+			job.options.IsNewID = test.isNewID
+			node.ExpireKey(markerKey, time.Now())
+			if err := checkOwnershipAfterExpiry(t, node, job, test.laterKeys...); !errors.Is(err, test.expected) {
+				t.Errorf("checkOwnership = %v, expected %v", err, test.expected)
+			}
+		})
+	}
 }

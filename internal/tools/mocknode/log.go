@@ -47,7 +47,9 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 	case request.AfterKey != "" && n.keys[request.AfterKey].recordCount == 0:
 		return refuse(fairlogv1.Reason_PREDECESSOR_MISSING)
 	case request.ExpectedOffset != nil && *request.ExpectedOffset != endOffset:
-		return refuse(fairlogv1.Reason_OFFSET_MISMATCH)
+		result := refuse(fairlogv1.Reason_OFFSET_MISMATCH)
+		result.Failure.EndOffset = endOffset
+		return result
 	}
 	recordCount := uint32(len(request.Records))
 	for _, data := range request.Records {
