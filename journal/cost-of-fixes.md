@@ -63,3 +63,12 @@ In the five runs with that sample, two to four nodes of the restarted zone led n
 |---|---|---|---|
 | a73ad9d | 1.042, **0.877**, 1.071 | Not recorded | 46 to 57 |
 | ade0528 | 1.012, 1.044, 0.988 | 14.0, 13.8, 14.0 | About 16 |
+
+## The shared pass of replays
+
+`failover.yaml` on 32 cores, alternately. Only the first run of ade0528 had steal time, of up to 17%.
+
+| Build | Ratio | p99, ms | Catch-up of the zone, s | Peak RSS, MiB |
+|---|---|---|---|---|
+| ade0528 | 1.150, 0.992, 0.951 | 17.2, 14.0, 13.6 | 13.4, 19.4, 20.7 | 615, 618, 573 |
+| 0419e8e | 1.024, 0.995, 1.009 | 14.4, 14.6, 14.0 | 14.4, 13.4, 15.1 | 496, 514, 492 |

@@ -168,6 +168,9 @@ func TestReleasedVersion2DirectoryOpens(t *testing.T) { verifyFixture(t, "testda
 
 func TestVersion3DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-3") }
 
+// The final code of format version 3 wrote this one, and an earlier commit the previous one.
+func TestFinalVersion3DirectoryOpens(t *testing.T) { verifyFixture(t, "testdata/version-3-final") }
+
 func TestNewDirectoryOpens(t *testing.T) {
 	directory := *fixtureOutput
 	if directory == "" {
