@@ -316,3 +316,10 @@ Each corrected script shows its bug on 77f9a9b, and passes on this release. Each
 | [The audit of `confirm-disk`](bug-confirm-disk-not-audited.md) | **Looser:** the recovery's own entry has the same token, so it passed without any `confirm_disk` entry. A copy that requires that operation fails then | Stricter, because it counts that operation's entries at both nodes: no start entry |
 
 No second model has checked the added test.
+
+## The reverse copy of a bucket
+
+`uploadAfterReverseCopy` copied or deleted objects in `announcements/`, which [challenges have replaced](bug-copied-location-keeps-old-bucket-in-use.md).
+A model that had not written the change read the diff, and ran no mutation. Its verdict is that the helper is at least as strict.
+The partial copy has the same directories, the full copy has every object, and the deleting copy removes whatever the new bucket lacks.
+The timing and the returned condition are unchanged, and the deleting copy's expected failure is now an assertion.

@@ -31,7 +31,7 @@ func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time) bool {
 	return suspension != nil && issueTime.Unix() < suspension.IssuedBefore && tokenID != suspension.ExemptTokenId
 }
 
-// HasTokenSuspension reports whether IsTokenSuspended can be true.
+// HasTokenSuspension reports whether tokens or the retention of restored tenants are suspended.
 func (s *State) HasTokenSuspension() bool { return s.tokenSuspension.Load() != nil }
 
 func validateRecoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {

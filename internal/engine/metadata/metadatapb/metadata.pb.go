@@ -110,10 +110,10 @@ type Cluster struct {
 	ArchiveLocation    *ArchiveLocation `protobuf:"bytes,46,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
 	// The catalog_time of the last command that had one.
 	CatalogTime int64 `protobuf:"varint,47,opt,name=catalog_time,json=catalogTime,proto3" json:"catalog_time,omitempty"`
-	// The last catalog whose restore has set token_suspension, as ARCHIVE_ID/METADATA_VERSION.
+	// The last catalog whose restore has suspended tokens, as ARCHIVE_ID/METADATA_VERSION.
 	SuspendingCatalog string `protobuf:"bytes,48,opt,name=suspending_catalog,json=suspendingCatalog,proto3" json:"suspending_catalog,omitempty"`
 	BalancingPaused   bool   `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3" json:"balancing_paused,omitempty"`
-	// Set from a recovery of the metadata group, or a restore under the same key, until an operator accepts the earlier tokens.
+	// Set from a recovery of the metadata group, or from a restore, until an operator accepts the earlier tokens.
 	TokenSuspension *TokenSuspension `protobuf:"bytes,62,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	// Set only in the metadata that a recovery starts from, if that has renumbered IDs: the counter before them.
 	FirstLostId uint64 `protobuf:"varint,63,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
@@ -342,10 +342,10 @@ func (x *Cluster) GetLostHistoryStartIds() []uint64 {
 	return nil
 }
 
-// TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost.
+// TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost, and suspends retention.
 type TokenSuspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In Unix seconds.
+	// In Unix seconds. 0 covers no token, and suspends only the retention of restored tenants.
 	IssuedBefore int64 `protobuf:"varint,1,opt,name=issued_before,json=issuedBefore,proto3" json:"issued_before,omitempty"`
 	// The token that ran the command.
 	ExemptTokenId string `protobuf:"bytes,2,opt,name=exempt_token_id,json=exemptTokenId,proto3" json:"exempt_token_id,omitempty"`
