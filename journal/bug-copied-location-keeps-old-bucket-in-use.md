@@ -6,7 +6,7 @@
 
 **Cause.** A node accepted any bucket that has `locations/NONCE`, so that nodes can have different URLs of one bucket. It could not tell that from a copy which had preceded its first probe.
 
-**Failed attempt** (0a905eb, not merged). A node announced its own URL again after each URL that it had not seen. The test then showed the lag, but the one node moved the whole cluster back to A.
+**Failed attempt** (not merged). A node announced its own URL again after each URL that it had not seen. The test then showed the lag, but the one node moved the whole cluster back to A.
 With three URLs of one bucket, the location changed 4 to 6 times instead of at most 3, in all 17 cases of `TestNodesWithDifferentURLsOfOneBucketAnnounceEachOnce`. Each change restarts the verification of every segment.
 By reading, it also misses a second change to B. Announcing after every change would never end.
 

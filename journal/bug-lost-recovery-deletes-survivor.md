@@ -12,4 +12,4 @@
 
 **Not attempted.** Listing the replica again would also need the lost epochs and disk registrations.
 
-**Test.** `TestSurvivorOfALostRecoveryQuarantinesItsReplicas`.
+**Tests.** `TestSurvivorOfALostRecoveryQuarantinesItsReplicas`. `TestSurvivorOfALostRecoveryServesItsAppends` is expected to fail.

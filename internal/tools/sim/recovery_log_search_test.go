@@ -244,7 +244,9 @@ func TestIntactLogOfALostTenantIsServedUntilItsDeletion(t *testing.T) {
 	}
 }
 
-func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
+// runLostRecovery returns the tenant's end offset after a recovery of the metadata has lost that of its group.
+func runLostRecovery(t *testing.T) uint64 {
+	var endOffset uint64
 	runLostMetadataScript(t, 6, func(s *script) {
 		members := s.listMemberMachines(sourceGroupID)
 		members[1].eraseDisk()
@@ -263,7 +265,18 @@ func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
 		s.advance(10 * time.Second)
 		s.expectEpochStart(0)
 		s.expectProblem(survivor, "quarantine_retained", "quarantined/")
+		record := s.metadata.GetTenant(s.tenant.id)
+		endOffset = s.findLeader(record.GroupId).process.store.Logs.GetEndOffset(record.LogId)
 	})
+	return endOffset
+}
+
+func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) { runLostRecovery(t) }
+
+func TestSurvivorOfALostRecoveryServesItsAppends(t *testing.T) {
+	const expected = 5
+	actual := runLostRecovery(t)
+	knownissue.ExpectFailure(t, "lost-recovery-deletes-survivor", actual < expected, "end offset = %d, expected %d", actual, expected)
 }
 
 func (s *script) expectCompleteRestoreAfterRestarts() {
