@@ -72,3 +72,18 @@ In the five runs with that sample, two to four nodes of the restarted zone led n
 |---|---|---|---|---|
 | ade0528 | 1.150, 0.992, 0.951 | 17.2, 14.0, 13.6 | 13.4, 19.4, 20.7 | 615, 618, 573 |
 | 0419e8e | 1.024, 0.995, 1.009 | 14.4, 14.6, 14.0 | 14.4, 13.4, 15.1 | 496, 514, 492 |
+
+## All fixes against 77f9a9b
+
+Alternately on 32 cores, without warmup runs. The release's first run had up to 11% steal time.
+
+| Workload | Figure | 77f9a9b | 4ecfdbe |
+|---|---|---|---|
+| `hollowmere-modelled` | p99, ms | **45.3**, 14.2, 15.2 | 15.7, 15.2, 15.4 |
+| | Worst tenant | **82.4**, 15.6, 17.4 | 17.7, 16.5, 17.4 |
+| | µs of CPU per write | 64.0, 60.3, 61.5 | 62.6, 62.9, 62.8 |
+| `imports`, on a slow virtual disk | p99, ms | **130**, **1,327**, **317** | **473**, **301**, **258** |
+| | Refused payments | 0, 8,759, 0 | 66, 97, 135 |
+| | Imports, MB/s | 88, 91, 63 | 73, 94, 81 |
+
+In quiet runs, the fixes cost about 3% of processor time and up to 1 ms of p99. Both versions fail `imports` on that disk, and the new one refused payments in every run.
