@@ -17,7 +17,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/sdk"
 )
 
 var (
@@ -326,7 +326,7 @@ func TestIncompleteUploadIsNotStored(t *testing.T) {
 func TestForwardAppendAddsNothing(t *testing.T) {
 	cluster := startCluster(t)
 	ctx := newContext(t)
-	c, err := clientcore.New(ctx, client.Config{Endpoints: []string{cluster.nodes[3].address}, Token: mockToken})
+	c, err := sdk.New(ctx, client.Config{Endpoints: []string{cluster.nodes[3].address}, Token: mockToken})
 	requireNoError(t, err)
 	defer func() { _ = c.Close() }()
 	_, err = c.ForwardAppend(ctx, &fairlogv1.AppendRequest{Tenant: "a", Records: [][]byte{{1}}})

@@ -13,7 +13,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
 // sinkNode acknowledges every append at once. Node N leads group N.

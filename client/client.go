@@ -12,16 +12,16 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/sdk"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use.
-type Client struct{ core *clientcore.Client }
+type Client struct{ core *sdk.Client }
 
 // New returns a client. It does no I/O: connections are made on first use, so the cluster need not
 // be up yet. ctx does not limit the client's lifetime.
 func New(ctx context.Context, config Config) (*Client, error) {
-	core, err := clientcore.New(ctx, config)
+	core, err := sdk.New(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 func (c *Client) Close() error { return c.core.Close() }
 
 // NewKey returns a new idempotency key: a UUIDv7 string. The keys of one process increase.
-func NewKey() string { return clientcore.NewKey() }
+func NewKey() string { return sdk.NewKey() }
 
 // Append stores request and waits for the outcome. An error matches exactly one of ErrNotStored,
 // ErrOutcomeUnknown and ErrKeyConflict. The result has the key even then.

@@ -2,51 +2,51 @@ package client
 
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/sdk"
 )
 
 // The outcomes of a failed append. Its error matches exactly one of them with errors.Is.
 var (
 	// ErrNotStored means that no attempt of the call was stored, or ever will be.
-	ErrNotStored = clientcore.ErrNotStored
+	ErrNotStored = sdk.ErrNotStored
 	// ErrOutcomeUnknown means that the append may be stored. Repeat it with the same key, or call ResolveKey.
-	ErrOutcomeUnknown = clientcore.ErrOutcomeUnknown
+	ErrOutcomeUnknown = sdk.ErrOutcomeUnknown
 	// ErrKeyConflict means that the key is stored with different records. See KeyConflictError.
-	ErrKeyConflict = clientcore.ErrKeyConflict
+	ErrKeyConflict = sdk.ErrKeyConflict
 )
 
 // Causes that an error can match in addition to its outcome. GetFailure returns the others.
 var (
-	ErrClosed         = clientcore.ErrClosed
-	ErrTenantNotFound = clientcore.ErrTenantNotFound
-	ErrKeyFenced      = clientcore.ErrKeyFenced
-	ErrKeyExpired     = clientcore.ErrKeyExpired
+	ErrClosed         = sdk.ErrClosed
+	ErrTenantNotFound = sdk.ErrTenantNotFound
+	ErrKeyFenced      = sdk.ErrKeyFenced
+	ErrKeyExpired     = sdk.ErrKeyExpired
 )
 
 // Error is a failed call. Every error of a call is an *Error or wraps one. Its Failure has the outcome
 // of the whole call and the reason of the last attempt, and must not be modified.
-type Error = clientcore.Error
+type Error = sdk.Error
 
 // ThrottledError means that the tenant is over its share until RetryAfter has passed. It matches ErrNotStored.
-type ThrottledError = clientcore.ThrottledError
+type ThrottledError = sdk.ThrottledError
 
 // KeyConflictError has the FirstOffset and RecordCount of the append that is stored under the key.
 // It matches ErrKeyConflict.
-type KeyConflictError = clientcore.KeyConflictError
+type KeyConflictError = sdk.KeyConflictError
 
 // OffsetMismatchError means that ExpectedOffset differs from its EndOffset. It matches ErrNotStored.
-type OffsetMismatchError = clientcore.OffsetMismatchError
+type OffsetMismatchError = sdk.OffsetMismatchError
 
 // OffsetTrimmedError means that a read began below its StartOffset.
-type OffsetTrimmedError = clientcore.OffsetTrimmedError
+type OffsetTrimmedError = sdk.OffsetTrimmedError
 
 // PositionDiscardedError means that a recovery or a restore discarded records before a Position.
 // Of the records that were read, those below its EndOffset are still in the log.
-type PositionDiscardedError = clientcore.PositionDiscardedError
+type PositionDiscardedError = sdk.PositionDiscardedError
 
 // NewError returns the typed error for failure.
-func NewError(failure *fairlogv1.Failure) error { return clientcore.NewError(failure) }
+func NewError(failure *fairlogv1.Failure) error { return sdk.NewError(failure) }
 
 // GetFailure returns the Failure of an error of this package or of a gRPC call, and nil for nil.
 // Any other error has the outcome UNKNOWN. The result must not be modified.
-func GetFailure(err error) *fairlogv1.Failure { return clientcore.GetFailure(err) }
+func GetFailure(err error) *fairlogv1.Failure { return sdk.GetFailure(err) }

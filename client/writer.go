@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/sdk"
 )
 
 // Writer pipelines appends to one tenant, and stores them in the order in which they were issued.
@@ -13,7 +13,7 @@ import (
 // flight report their own outcomes.
 //
 // It is safe for concurrent use, although concurrent calls have no defined order.
-type Writer struct{ core *clientcore.Writer }
+type Writer struct{ core *sdk.Writer }
 
 // NewWriter returns a Writer for tenant. A Writer with no pending appends holds no resources.
 func (c *Client) NewWriter(tenant string, options WriterOptions) *Writer {

@@ -41,12 +41,12 @@ Two series of three alternating runs of `failover.yaml`, on 32 cores. The limits
 | a20f767 | 0.756, 1.019, 0.865 | 122, 142, 153 | 92, 145, 133 | 22.7, 17.5, 19.8 | 7/21, 1/0, 0/0 |
 | 02f6e83 | 0.762, 0.803, 0.705 | 114, 142, 160 | 87, 114, 113 | 26.4, 18.4, 19.97 | 21/24, 0/0, 0/0 |
 | 9ce0526, the parent of 02f6e83 | 0.943, 1.323, 0.781 | 104, 69, 89 | 98, 92, 69 | 799, infinite, 3,654 | 31/41, 62/10, 47/24 |
-| 02f6e83 with [a fix](bug-pulsed-flood-starves-imports.md) | 0.731, 0.997, 0.664 | 106, 134, 111 | 78, 133, 74 | 112, 18.6, 29.4 | 25/31, 7/2, 18/26 |
+| 02f6e83 with [a fix](bugs/pulsed-flood-starves-imports.md) | 0.731, 0.997, 0.664 | 106, 134, 111 | 78, 133, 74 | 112, 18.6, 29.4 | 25/31, 7/2, 18/26 |
 
 Without steal time, 02f6e83 had 15 to 21% less capacity afterwards than a20f767. The second series was to separate its change of admission from the commits between them, but steal time makes it inconclusive.
 In it, 9ce0526 refused payments in each run, and had outages of 8.6 and 7.5 s after the loss of the zone.
 
-In the five runs with that sample, two to four nodes of the restarted zone led no group at about 100 s. They [were still catching up](bug-capacity-lost-after-failovers.md).
+In the five runs with that sample, two to four nodes of the restarted zone led no group at about 100 s. They [were still catching up](bugs/capacity-lost-after-failovers.md).
 
 ## Commit times, append markers and the catch-up
 

@@ -29,7 +29,7 @@ group's commit delay. Without the wait, the simulated handoff beside a 160 ms fo
 Wrong guess: that the allowance could follow the target's delay. A manual transfer to a stalled disk then holds the group for twice the
 stall, and a random run found a transfer unanswered after a second.
 
-At 400 ms per fsync the caller got `TIMEOUT`, and another voter could win: see [the fix](bug-transfer-fails-on-slow-disks.md).
+At 400 ms per fsync the caller got `TIMEOUT`, and another voter could win: see [the fix](bugs/transfer-fails-on-slow-disks.md).
 
 ## Elections
 In 60 simulated power losses after which the machine resets connections, the longest outage was 302 ms: the follower with the shorter log

@@ -118,8 +118,8 @@ A model that had written none of these changes read them. The verdicts are model
 
 | Script | Cause | Change |
 |---|---|---|
-| `TestClocksThatAreBehindAfterAnOutageReviveNoKey` | [A key was stored twice](bug-clocks-behind-twice-store-key-again.md) | The product |
-| `TestTargetOfATransferWinsOnUniformlySlowDisks` | [A transfer was given up](bug-transfer-fails-on-slow-disks.md) | The product |
+| `TestClocksThatAreBehindAfterAnOutageReviveNoKey` | [A key was stored twice](bugs/clocks-behind-twice-store-key-again.md) | The product |
+| `TestTargetOfATransferWinsOnUniformlySlowDisks` | [A transfer was given up](bugs/transfer-fails-on-slow-disks.md) | The product |
 | `TestRefilledReplicaVotesBesideADeadLearner` | Its one drain request went to the dead node | It repeats the request |
 | `TestOldDiskWaitsForTheReplacementOfARemovedVoter` | The node learned of its removal while it started, and rightly exited | The removal comes later |
 | `TestReadsDoNotWaitForABucketThatHasStoppedAnswering` | The bucket's random delay was short, so it answered | A fixed delay |
@@ -156,11 +156,11 @@ Four recovery scripts failed at higher seeds. The product answered as documented
 
 | Changed | Verdict |
 |---|---|
-| The latency scripts' disk of 30 MB/s | Restored. Two of three cases [miss the target](bug-slow-device-misses-latency.md), and are expected to fail |
+| The latency scripts' disk of 30 MB/s | Restored. Two of three cases [miss the target](bugs/slow-device-misses-latency.md), and are expected to fail |
 | The key filter's budget of 1 byte | Restored, and passes |
 | The slowness test's stall in each second | Rightly changed. A leader that stalls for a quarter of the time misses its p99, so it should hand off |
 | The simulator's limit counts an unregistered disk (2011760), and a new replica that has not caught up (2302879) | Right: both schedules lose two disks of one group |
-| It excuses a doubted new replica (2013311) | It hides [an outage](bug-new-group-doubted-after-two-restores.md) only from the `recovery` check. `progress` still fails, and did |
+| It excuses a doubted new replica (2013311) | It hides [an outage](bugs/new-group-doubted-after-two-restores.md) only from the `recovery` check. `progress` still fails, and did |
 | Its operator emptied a refused directory (1025294) | The excuse is gone |
 | The recovery model's `expectsChain` | It excused discarded segments. That is gone too |
 | A wait in `TestReplacedConnectionStopsWaitingForProcessorTime`; the order of the growth test's seeds | As strict: each creates a precondition, and the assertions are the same |
@@ -172,7 +172,7 @@ Four recovery scripts failed at higher seeds. The product answered as documented
 A change of 3 ms in the append's end moved the first staged chunk from 11 to 25 s, beyond the timeout of the setup. 9697ac2 added a wait of 20 s before the move, and blamed the append's background work.
 
 Another model reviewed 9697ac2. **Verdict: the wait hid a regression.** On real processes an import alone moved no leader, and the move's own reads
-[caused the handoffs](bug-move-on-slow-disks-moves-leaders.md). That bug is fixed, and the wait is removed.
+[caused the handoffs](bugs/move-on-slow-disks-moves-leaders.md). That bug is fixed, and the wait is removed.
 
 ## Two changes to the recovery model that are slightly looser
 
@@ -192,7 +192,7 @@ Each verdict is by a model that had not written the change.
 | `TestStateOfAnEarlierReleaseMayHaveDroppedAnyLog` | Its input had asserted a bug. The assertions are unchanged, and still fail under a mutation |
 | The recovery model for seeds 367 and 377, and for archived fences | Stricter: three injected losses fail it, and pass the earlier one |
 | The setup of four recovery scripts (f213cb2) | As strict, by reading |
-| `TestProblemNamesTheConfirmationThatReplacesAFounder` | It had asserted [a second founding](bug-accepted-loss-during-founding-changes-entry.md). As strict, by reading |
+| `TestProblemNamesTheConfirmationThatReplacesAFounder` | It had asserted [a second founding](bugs/accepted-loss-during-founding-changes-entry.md). As strict, by reading |
 | The expected failure at seed 2539694 | The seed no longer reaches the case. `TestAcceptedDataLossFoundsNoSecondHistory` does |
 | The simulated operator's recovery without a founder | Looser at first. The reviewer's patch restored both checks |
 
@@ -279,7 +279,7 @@ A model that had not written a106f06..879ea49 reviewed these changes, and ran ea
 |---|---|
 | Three assertions in `metadata/log_search_test.go`: "the log is excluded" became "no position in it is valid" | The old ones required the loss of an intact log. As strict for positions: all three tests fail if a log after a lost recovery keeps its positions, or if every epoch starts at offset 0, and two fail without a recovery's ID skip. They pass if the log is excluded again, or if a recovered group's log keeps its positions. `TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords` fails for the first, and `TestRecoveredTargetOfALostMoveKeepsItsAppends` for the second |
 | e722686: the model discards the appends of an unlisted group | The model was wrong: without the change, it reports the documented reuse of offset 0 as a second append there. It discards them only after asserting the epoch at offset 0, and another test keeps the loss as an expected failure |
-| dbbf132: the model forgets the leaders of lost group IDs again | The model was wrong, by reading: a new group reuses the ID and the terms. The default seed also passes without that line. The timeout is still 30 s, and the test fails if the replica is deleted at once or never drops a deleted tenant's log. It also forgets the first leaders of the new groups, but not their votes. It asserts [no erasure](bug-unlisted-replica-blocks-erasures.md) |
+| dbbf132: the model forgets the leaders of lost group IDs again | The model was wrong, by reading: a new group reuses the ID and the terms. The default seed also passes without that line. The timeout is still 30 s, and the test fails if the replica is deleted at once or never drops a deleted tenant's log. It also forgets the first leaders of the new groups, but not their votes. It asserts [no erasure](bugs/unlisted-replica-blocks-erasures.md) |
 | 879ea49: a minute before the deletion in `TestIntactLogOfALostTenantIsServedUntilItsDeletion` | The test was wrong. Without the change, `move=complete` fails after an erasure of 6.0 s that ends at 9.0 s, and [the documented pause](../docs/storage.md#erasure) lasts until 69 s. The timeout after the deletion is unchanged, and two of the three cases fail if a deleted tenant can be registered again. A deletion within seconds of the registration is no longer covered |
 
 A model that had written none of those three changes reviewed them. The verdicts are model-labelled.
@@ -294,7 +294,7 @@ A model that had written none of those three changes reviewed them. The verdicts
 
 A model that had not written the change of `TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader` reviewed it. The verdict is model-labelled.
 
-The test was wrong: it required the remote watch that [polled the replicas](bug-leaderless-tails-poll-replicas.md). The replacement failed with that watch, without a retry, and with a leaked forwarded read.
+The test was wrong: it required the remote watch that [polled the replicas](bugs/leaderless-tails-poll-replicas.md). The replacement failed with that watch, without a retry, and with a leaked forwarded read.
 But it was **looser:** it passed if the second read held a forwarded read during its search. The reviewer made it require a third read and no remote watch until then, and that mutation fails. No second model has checked this.
 
 ## Nine reproduction scripts with an outdated setup
@@ -305,21 +305,21 @@ Each corrected script shows its bug on 77f9a9b, and passes on this release. Each
 
 | Bug | Corrected script | Go test, and the mutation that it detects |
 |---|---|---|
-| [A deleted log's keys](bug-deleted-log-acknowledges-append.md) | As strict | As strict: a duplicate or a resolution without a barrier |
-| [`TENANT_NOT_FOUND`](bug-existing-tenant-not-found.md) | As strict | As strict: the node returns the engine's refusal. The SDK's tests were only read |
-| [Freed records](bug-recovery-hides-freed-records.md) | As strict | Stricter, because it adds a disk that is low on space: a recovery ignores the freed logs |
-| [`since`](bug-since-returns-earlier-records.md) | As strict | As strict, and deterministic: the read uses the state after its search |
-| [A removed node](bug-removed-old-node-bypasses-hold.md) | As strict | As strict for the refusal, but it runs no old binary: a removed node's credential is accepted |
-| [A hold during an upgrade](bug-upgrade-hold-splits-metadata.md) | As strict | Stricter, because it compares checksums: `hold` applies at version 1 |
-| [Deleted names](bug-upgrade-forgets-deleted-names.md) | As strict, but its deletion during the upgrade is now refused | Stricter, because it deletes before the upgrade: no `coverUnrecordedDeletions` |
-| [Ages after a move](bug-upgrade-move-resets-ages.md) | As strict | **Looser:** its group had an elapsed clock, so it passed if a group without one exports no ages, which is the bug's trigger. The added `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade` fails then |
-| [The audit of `confirm-disk`](bug-confirm-disk-not-audited.md) | **Looser:** the recovery's own entry has the same token, so it passed without any `confirm_disk` entry. A copy that requires that operation fails then | Stricter, because it counts that operation's entries at both nodes: no start entry |
+| [A deleted log's keys](bugs/deleted-log-acknowledges-append.md) | As strict | As strict: a duplicate or a resolution without a barrier |
+| [`TENANT_NOT_FOUND`](bugs/existing-tenant-not-found.md) | As strict | As strict: the node returns the engine's refusal. The SDK's tests were only read |
+| [Freed records](bugs/recovery-hides-freed-records.md) | As strict | Stricter, because it adds a disk that is low on space: a recovery ignores the freed logs |
+| [`since`](bugs/since-returns-earlier-records.md) | As strict | As strict, and deterministic: the read uses the state after its search |
+| [A removed node](bugs/removed-old-node-bypasses-hold.md) | As strict | As strict for the refusal, but it runs no old binary: a removed node's credential is accepted |
+| [A hold during an upgrade](bugs/upgrade-hold-splits-metadata.md) | As strict | Stricter, because it compares checksums: `hold` applies at version 1 |
+| [Deleted names](bugs/upgrade-forgets-deleted-names.md) | As strict, but its deletion during the upgrade is now refused | Stricter, because it deletes before the upgrade: no `coverUnrecordedDeletions` |
+| [Ages after a move](bugs/upgrade-move-resets-ages.md) | As strict | **Looser:** its group had an elapsed clock, so it passed if a group without one exports no ages, which is the bug's trigger. The added `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade` fails then |
+| [The audit of `confirm-disk`](bugs/confirm-disk-not-audited.md) | **Looser:** the recovery's own entry has the same token, so it passed without any `confirm_disk` entry. A copy that requires that operation fails then | Stricter, because it counts that operation's entries at both nodes: no start entry |
 
 No second model has checked the added test.
 
 ## The reverse copy of a bucket
 
-`uploadAfterReverseCopy` copied or deleted objects in `announcements/`, which [challenges have replaced](bug-copied-location-keeps-old-bucket-in-use.md).
+`uploadAfterReverseCopy` copied or deleted objects in `announcements/`, which [challenges have replaced](bugs/copied-location-keeps-old-bucket-in-use.md).
 A model that had not written the change read the diff, and ran no mutation. Its verdict is that the helper is at least as strict.
 The partial copy has the same directories, the full copy has every object, and the deleting copy removes whatever the new bucket lacks.
 The timing and the returned condition are unchanged, and the deleting copy's expected failure is now an assertion.

@@ -1,6 +1,6 @@
 # The limits of the restart rule
 
-Several of these limits have been narrowed since: [one node](bug-one-node-image-leads-alone.md), [a moved directory](bug-moved-directory-original-votes.md) and [an upgrade](bug-old-disk-votes-beside-first-release.md).
+Several of these limits have been narrowed since: [one node](bugs/one-node-image-leads-alone.md), [a moved directory](bugs/moved-directory-original-votes.md) and [an upgrade](bugs/old-disk-votes-beside-first-release.md).
 
 ## Problem
 

@@ -135,7 +135,7 @@ the slow disk counted as current. Four groups committed through that disk or not
 The rule for a congested link is the likely reason why the follower was behind.
 
 The simulator showed a similar wait: a follower returns over a path that is 8 ms longer while the other one's fsync takes 150 ms, and the p99 is still 209 ms after 2 s. Counting a catch-up as urgent
-whenever the quorum includes a persistently slow disk did not change that figure, and was not kept. A later [fix](bug-lagging-follower-beside-slow-disk.md) did.
+whenever the quorum includes a persistently slow disk did not change that figure, and was not kept. A later [fix](bugs/lagging-follower-beside-slow-disk.md) did.
 
 ## The builds of the published figures
 

@@ -12,7 +12,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/serving/importer"
+	"github.com/hollowmere/fairlog/internal/sdk/importer"
 )
 
 func init() { rootCommand.AddCommand(newAppendCommand()) }

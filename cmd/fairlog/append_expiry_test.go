@@ -7,7 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/serving/importer"
+	"github.com/hollowmere/fairlog/internal/sdk/importer"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
-	"github.com/hollowmere/fairlog/internal/serving/importer"
+	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/sdk/importer"
 )
 
 // importResult is the JSON output of an import. Its offsets are strings, as in the HTTP API.
@@ -33,7 +33,7 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 	information := input.information
 	options := importer.Options{Tenant: tenant, ID: flags.importID, Stream: !information.Mode().IsRegular()}
 	options.Raw = flags.rawLines
-	options.BulkRetry = &client.RetryPolicy{TotalTimeout: cmp.Or(globalFlags.timeout, clientcore.DefaultBulkTotalTimeout)}
+	options.BulkRetry = &client.RetryPolicy{TotalTimeout: cmp.Or(globalFlags.timeout, sdk.DefaultBulkTotalTimeout)}
 	interactive := term.IsTerminal(int(input.Fd()))
 	totalBytes := int64(0)
 	if !options.Stream {

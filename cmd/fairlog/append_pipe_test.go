@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/serving/importer"
+	"github.com/hollowmere/fairlog/internal/sdk/importer"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 

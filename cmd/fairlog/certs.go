@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowmere/fairlog/internal/serving/certs"
+	"github.com/hollowmere/fairlog/internal/server/certs"
 )
 
 func init() {

@@ -16,8 +16,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/serving/certs"
-	"github.com/hollowmere/fairlog/internal/serving/clientcore"
+	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/certs"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
@@ -109,7 +109,7 @@ func runWithClient(run func(connection *client.Client, arguments []string) error
 
 		err = run(connection, arguments)
 		var coded *exitError
-		if clientcore.MayHaveEffect(err) && !errors.As(err, &coded) && command.Context().Err() == nil {
+		if sdk.MayHaveEffect(err) && !errors.As(err, &coded) && command.Context().Err() == nil {
 			return &exitError{code: exitOutcomeUnknown, cause: err}
 		}
 		return err

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/hollowmere/fairlog/internal/daemon"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
-	"github.com/hollowmere/fairlog/internal/serving/daemon"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 func init() { rootCommand.AddCommand(newInitCommand()) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
-	"github.com/hollowmere/fairlog/internal/serving/importer"
+	"github.com/hollowmere/fairlog/internal/sdk/importer"
 )
 
 func init() { rootCommand.AddCommand(newReadCommand()) }

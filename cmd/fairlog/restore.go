@@ -12,7 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
-	"github.com/hollowmere/fairlog/internal/serving/restore"
+	"github.com/hollowmere/fairlog/internal/sdk/restore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 )
 
 // The histories have appends of equal sizes, so no offset or byte position shows where they diverge.

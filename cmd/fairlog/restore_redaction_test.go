@@ -5,9 +5,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/hollowmere/fairlog/internal/engine/archive"
-	"github.com/hollowmere/fairlog/internal/engine/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/serving/restore"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/sdk/restore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )

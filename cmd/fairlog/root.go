@@ -7,8 +7,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/serving/server"
 	"github.com/spf13/cobra"
+
+	"github.com/hollowmere/fairlog/internal/server"
 )
 
 // Exit codes. docs/cli.md lists them for scripts.

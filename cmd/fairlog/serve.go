@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hollowmere/fairlog/internal/daemon"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
-	"github.com/hollowmere/fairlog/internal/engine/archiver"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
-	"github.com/hollowmere/fairlog/internal/serving/daemon"
-	"github.com/hollowmere/fairlog/internal/serving/server"
+	"github.com/hollowmere/fairlog/internal/server"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/hollowmere/fairlog/internal/serving/daemon"
+	"github.com/hollowmere/fairlog/internal/daemon"
 )
 
 const configFlagName = "config"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -145,7 +145,7 @@ func (s *Store) writeCheckpoint(task *checkpointTask) {
 		task.manifest.metadataNumber = s.checkpoints.lastMetadataNumber
 		costBytes += len(s.metadata)
 	}
-	s.pacer.Go(pacer.Checkpoint, costBytes, func() {
+	s.ioScheduler.Go(ioscheduler.Checkpoint, costBytes, func() {
 		number := task.manifest.metadataNumber
 		if encodeMetadata != nil {
 			task.metadata = encodeMetadata()

@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -83,7 +83,7 @@ func openContent(options Options, names []string) (*Store, error) {
 		options:        options,
 		readTimer:      timer,
 		loop:           options.Loop,
-		pacer:          pacer.New(options.Loop),
+		ioScheduler:    ioscheduler.New(options.Loop),
 		directory:      dataDirectory{timer, options.Directory},
 		hasQuarantined: slices.Contains(names, quarantinedName),
 	}
@@ -148,7 +148,7 @@ func (s *Store) openWAL() (err error) {
 		epochs[index] = boot.epoch
 	}
 	s.WAL, err = wal.Open(wal.Options{
-		Loop: s.loop, Pacer: s.pacer, FS: s.directory.fs, Directory: s.directory.getPath(walName),
+		Loop: s.loop, IOScheduler: s.ioScheduler, FS: s.directory.fs, Directory: s.directory.getPath(walName),
 		SegmentBytes:   s.history.segmentBytes,
 		Salt:           s.drawRandomID(),
 		Epochs:         epochs,
@@ -167,7 +167,7 @@ func (s *Store) openIndexes() (err error) {
 	keys.IsSpaceReserved = s.isSpaceReserved
 	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
 	s.indexReads.FS = s.directory.fs
-	if s.Logs, err = logstore.Open(s.loop, s.pacer, &s.indexReads, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
+	if s.Logs, err = logstore.Open(s.loop, s.ioScheduler, &s.indexReads, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
 		return err
 	}
 	for start, end := range s.WAL.IterateMissingRanges() {
@@ -175,7 +175,7 @@ func (s *Store) openIndexes() (err error) {
 			return fmt.Errorf("%w: the offset index refers to WAL positions between %d and %d, whose segments are missing", vfs.ErrCorrupt, start, end)
 		}
 	}
-	s.Keys, err = keyindex.Open(s.loop, s.pacer, &s.indexReads, s.directory.getPath(keysName), s.durable.keysManifest, keys)
+	s.Keys, err = keyindex.Open(s.loop, s.ioScheduler, &s.indexReads, s.directory.getPath(keysName), s.durable.keysManifest, keys)
 	return err
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -99,7 +99,7 @@ func (s *Store) DeleteQuarantined() {
 	s.isDeletingQuarantined = true
 	path := s.directory.getPath(quarantinedName)
 	var err error
-	s.pacer.Go(pacer.Maintenance, vfs.BlockBytes, func() {
+	s.ioScheduler.Go(ioscheduler.Maintenance, vfs.BlockBytes, func() {
 		if err = s.directory.fs.Remove(path); err == nil {
 			err = s.directory.fs.SyncDirectory(s.directory.path)
 		}

@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -73,12 +73,12 @@ type Store struct {
 	Logs *logstore.Store
 	Keys *keyindex.Index
 
-	options   Options
-	loop      eventloop.Loop
-	pacer     *pacer.Pacer
-	directory dataDirectory
-	lock      io.Closer
-	isStopped bool // Closed or failed.
+	options     Options
+	loop        eventloop.Loop
+	ioScheduler *ioscheduler.Scheduler
+	directory   dataDirectory
+	lock        io.Closer
+	isStopped   bool // Closed or failed.
 
 	identity              Identity
 	lineage, markLocation optionalFile
@@ -98,8 +98,8 @@ type Store struct {
 	readTimer     *readTimer
 }
 
-// GetPacer returns the budget for background I/O on this disk.
-func (s *Store) GetPacer() *pacer.Pacer { return s.pacer }
+// GetIOScheduler returns the budget for background I/O on this disk.
+func (s *Store) GetIOScheduler() *ioscheduler.Scheduler { return s.ioScheduler }
 
 // GetDiskID returns the ID of the directory's content.
 func (s *Store) GetDiskID() uint64 { return s.identity.DiskID }

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -61,7 +61,7 @@ func (s *Store) checkFailedRead() {
 	monitor.isChecking = true
 	s.loop.After(s.getUnreadableDelay(), func() {
 		var damage error
-		s.pacer.Go(pacer.SmallRead, failed.sizeBytes, func() { damage = s.repeatFailedRead(failed) }, func() {
+		s.ioScheduler.Go(ioscheduler.SmallRead, failed.sizeBytes, func() { damage = s.repeatFailedRead(failed) }, func() {
 			monitor.isChecking = false
 			monitor.failed.Store(nil)
 			if damage != nil {

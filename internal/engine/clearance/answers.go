@@ -8,7 +8,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 )
 
@@ -25,14 +25,14 @@ type answer struct {
 func (s *Set) sendQuestions() {
 	groupIDsByNode := map[uint32][]uint32{}
 	for _, m := range s.members {
-		needsNoAnswer := s.getVerdict(m) == continuity.Current && !s.isUnfounded(m) && (m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
+		needsNoAnswer := s.getDiskState(m) == continuity.Current && !s.isUnfounded(m) && (m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
 		if m.stage > catchingUp || m.replica.GetLeaderID() != 0 || needsNoAnswer {
 			continue
 		}
 		others := s.listOtherMembers(m)
 		maps.DeleteFunc(m.answers, func(replicaID uint64, _ answer) bool { return !slices.Contains(others, replicaID) })
 		for _, replicaID := range others {
-			if nodeID := metadata.GetNodeID(replicaID); s.hasReturnedMark(replicaID) && !s.getTestimony(replicaID).IsLegacy {
+			if nodeID := metadata.GetNodeID(replicaID); s.hasReturnedMark(replicaID) && !s.getObservation(replicaID).IsLegacy {
 				groupIDsByNode[nodeID] = append(groupIDsByNode[nodeID], m.groupID)
 			}
 		}
@@ -57,7 +57,7 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 			answer.Replicas = append(answer.Replicas, &peerpb.ReplicaState{
 				GroupId: groupID, ReplicaId: r.GetID(), Term: r.GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
 				AppliedIndex: r.GetAppliedIndex(), Voters: r.ListVoters(), PendingVoters: r.ListPendingVoters(),
-				IsRolledBack: s.countsAsOld(m), AwaitsTestimony: s.awaitsTestimony(m),
+				IsRolledBack: s.countsAsOld(m), AwaitsObservation: s.awaitsObservation(m),
 			})
 		}
 	}
@@ -68,12 +68,12 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 	})
 }
 
-// awaitsTestimony reports whether the mark of a voter can still change the verdict of m from Unknown to old.
-func (s *Set) awaitsTestimony(m *member) bool {
+// awaitsObservation reports whether the mark of a voter can still change the disk state of m from Unknown to old.
+func (s *Set) awaitsObservation(m *member) bool {
 	voters := m.listVoters()
-	return m.stage == waiting && s.getVerdict(m) == continuity.Unknown &&
+	return m.stage == waiting && s.getDiskState(m) == continuity.Unknown &&
 		slices.ContainsFunc(s.listOtherMembers(m), func(replicaID uint64) bool {
-			return slices.Contains(voters, replicaID) && (!s.hasReturnedMark(replicaID) || s.getTestimony(replicaID).ProvesRollback())
+			return slices.Contains(voters, replicaID) && (!s.hasReturnedMark(replicaID) || s.getObservation(replicaID).ProvesRollback())
 		})
 }
 

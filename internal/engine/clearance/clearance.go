@@ -3,7 +3,7 @@
 //
 //  1. the continuity mark shows that the disk is current, and a majority has witnessed nothing later; or
 //  2. every other voter has told it its term and the end of its log, after each of the others has done so once; or
-//  3. the operator vouches for the disk, and a majority has witnessed nothing later.
+//  3. the operator confirms the disk, and a majority has witnessed nothing later.
 //
 // After the second, the replica never votes in the highest of those terms, and until it has caught up it supports
 // no log that ends before the highest of those ends, its floor. docs/disks.md has the reasoning.
@@ -22,7 +22,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
@@ -49,7 +49,7 @@ type Host interface {
 // Witnesses is the part of witness.Exchange that a Set uses.
 type Witnesses interface {
 	GetOwnMark() witness.Mark
-	GetTestimony(nodeID uint32) witness.Testimony
+	GetObservation(nodeID uint32) witness.PeerObservation
 	IsAdmitted(nodeID uint32, bootID uint64) bool
 	DismissEarlierBoots()
 }
@@ -82,7 +82,7 @@ type Set struct {
 	isAnswering       map[uint32]bool // By the ID of the node that asked.
 	nextLogTime       time.Duration   // 0 while there is no problem.
 
-	// lostMarks has the last refutation by each node. It stays in the testimony when that node's disk is replaced,
+	// lostMarks has the last refutation by each node. It stays in the observation when that node's disk is replaced,
 	// but says nothing about the replicas that were allocated after it.
 	lostMarks map[uint32]witness.Mark
 	// lostMarksBeforeSync has those that preceded the last successful call of SyncMetadata.
@@ -189,18 +189,18 @@ func (s *Set) HandleRecovery() {
 	s.setFirstNewReplica(s.Metadata.GetGroup(metadata.GroupID).GetRecovery().GetReplicaId())
 }
 
-// HandleTestimony follows a change of a peer's testimony. If that refutes the continuity mark on which a replica has
+// HandleObservation follows a change of a peer's observation. If that refutes the continuity mark on which a replica has
 // started, the error wraps witness.ErrSuperseded. The node must then stop, and its next boot asks every voter.
-func (s *Set) HandleTestimony(now time.Duration, nodeID uint32) error {
-	if testimony := s.Witnesses.GetTestimony(nodeID); testimony.ProvesRollback() && testimony.LostMark != s.lostMarks[nodeID] {
-		s.lostMarks[nodeID] = testimony.LostMark
+func (s *Set) HandleObservation(now time.Duration, nodeID uint32) error {
+	if observation := s.Witnesses.GetObservation(nodeID); observation.ProvesRollback() && observation.LostMark != s.lostMarks[nodeID] {
+		s.lostMarks[nodeID] = observation.LostMark
 		s.Logger.Error("the data directory is an old copy, or has lost synced writes",
-			"witness", nodeID, "boot", testimony.LostMark.BootNumber, "position", testimony.LostMark.Position)
-		if !s.precedesNewReplicas(testimony.LostMark) {
+			"witness", nodeID, "boot", observation.LostMark.BootNumber, "position", observation.LostMark.Position)
+		if !s.precedesNewReplicas(observation.LostMark) {
 			s.revokeMark()
 		}
 		if slices.ContainsFunc(s.members, func(m *member) bool { return m.reliesOnMark }) {
-			return fmt.Errorf("%w: node %d has witnessed its boot %d", witness.ErrSuperseded, nodeID, testimony.LostMark.BootNumber)
+			return fmt.Errorf("%w: node %d has witnessed its boot %d", witness.ErrSuperseded, nodeID, observation.LostMark.BootNumber)
 		}
 	}
 	s.AdvanceReplicas(now)
@@ -219,8 +219,8 @@ func (s *Set) precedesNewReplicas(lostMark witness.Mark) bool {
 func (s *Set) revokeMark() {
 	s.Mark.ForgetOrigin()
 	for _, m := range s.members {
-		if (m.stage == waiting || m.reliesOnMark) && s.getVerdict(m) == continuity.Current {
-			s.setVerdict(m, continuity.Unknown)
+		if (m.stage == waiting || m.reliesOnMark) && s.getDiskState(m) == continuity.Current {
+			s.setDiskState(m, continuity.Unknown)
 		}
 	}
 }
@@ -228,7 +228,7 @@ func (s *Set) revokeMark() {
 // DissolveReplica removes the replica of a group that this node rebuilds. If the disk was not known to be current, the
 // recovery has given up what its earlier boots wrote, so a returning witness of those proves nothing.
 func (s *Set) DissolveReplica(groupID uint32) {
-	if m := s.findMember(groupID); m != nil && s.getVerdict(m) != continuity.Current {
+	if m := s.findMember(groupID); m != nil && s.getDiskState(m) != continuity.Current {
 		s.Witnesses.DismissEarlierBoots()
 	}
 	s.RemoveReplica(groupID)
@@ -242,8 +242,8 @@ func (s *Set) IsRolledBack(groupID uint32) bool {
 
 // countsAsOld reports whether there is evidence that m has lost writes, or the operator assumes it.
 func (s *Set) countsAsOld(m *member) bool {
-	verdict := s.getVerdict(m)
-	return verdict.IsOld() || verdict == continuity.Unknown && m.isDoubted
+	diskState := s.getDiskState(m)
+	return diskState.IsOld() || diskState == continuity.Unknown && m.isDoubted
 }
 
 // ConfirmDisk records the operator's statement that this boot's disk is not an old copy, and fails if it is known to
@@ -251,7 +251,7 @@ func (s *Set) countsAsOld(m *member) bool {
 // so that a recovery can replace them. That includes those that know of no election, which a lost state may have held.
 // It returns the groups whose replicas were waiting.
 func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []uint32, _ *fairlogv1.Failure) {
-	isRolledBack := func(m *member) bool { return s.getVerdict(m).IsOld() }
+	isRolledBack := func(m *member) bool { return s.getDiskState(m).IsOld() }
 	if !acceptsDataLoss && slices.ContainsFunc(s.members, isRolledBack) {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
 			"the disk of node %d is an old copy: start the other nodes of its groups, or add --accept-data-loss", s.NodeID)
@@ -266,7 +266,7 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	for _, m := range s.members {
 		if kind, _ := s.describeWait(m); kind == KindUnconfirmed || kind == KindRolledBack {
 			groupIDs = append(groupIDs, m.groupID)
-			m.isDoubted = acceptsDataLoss && !s.isVouchedFor(m)
+			m.isDoubted = acceptsDataLoss && !s.isOperatorConfirmed(m)
 		}
 	}
 	slices.Sort(groupIDs)
@@ -276,13 +276,13 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	return groupIDs, nil
 }
 
-func (s *Set) getVerdict(m *member) continuity.Verdict {
+func (s *Set) getDiskState(m *member) continuity.DiskState {
 	if s.mayBeRecreated(m) {
 		return continuity.RolledBack
 	}
-	return s.Mark.GetVerdict(m.groupID, m.replica.GetID())
+	return s.Mark.GetDiskState(m.groupID, m.replica.GetID())
 }
 
-func (s *Set) setVerdict(m *member, verdict continuity.Verdict) {
-	s.Mark.SetVerdict(m.groupID, m.replica.GetID(), verdict)
+func (s *Set) setDiskState(m *member, diskState continuity.DiskState) {
+	s.Mark.SetDiskState(m.groupID, m.replica.GetID(), diskState)
 }

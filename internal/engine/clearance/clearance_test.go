@@ -13,7 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
@@ -33,7 +33,7 @@ type fixture struct {
 	cluster *metadatapb.Cluster
 	now     time.Duration
 
-	testimonies         map[uint32]witness.Testimony
+	observations        map[uint32]witness.PeerObservation
 	peerMetadataVersion uint64
 	durableWaiters      []func()
 	finishSync          func(*fairlogv1.Failure) // Of the last SyncMetadata.
@@ -44,7 +44,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, members ...uint64) *fixture {
-	f := &fixture{t: t, peerStates: map[uint64]*peerpb.ReplicaState{}, testimonies: map[uint32]witness.Testimony{}, cluster: &metadatapb.Cluster{
+	f := &fixture{t: t, peerStates: map[uint64]*peerpb.ReplicaState{}, observations: map[uint32]witness.PeerObservation{}, cluster: &metadatapb.Cluster{
 		Version: 1, FormatVersion: metadata.FormatVersion2, FoundingGroupCount: 1,
 		Groups: []*metadatapb.Group{{DesiredReplicas: members[:3], MemberReplicas: members}},
 	}}
@@ -76,8 +76,10 @@ func (f *fixture) DismissEarlierBoots()                                        {
 func (f *fixture) MayBeRecreated(uint32) bool                                  { return false }
 func (f *fixture) HandleStart(uint32)                                          {}
 func (f *fixture) GetOwnMark() witness.Mark                                    { return witness.Mark{BootID: ownBootID} }
-func (f *fixture) GetTestimony(nodeID uint32) witness.Testimony                { return f.testimonies[nodeID] }
-func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool                     { return bootID == 1 }
+func (f *fixture) GetObservation(nodeID uint32) witness.PeerObservation {
+	return f.observations[nodeID]
+}
+func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool { return bootID == 1 }
 
 // receiveAnswers answers the last question, and all later ones.
 func (f *fixture) receiveAnswers(states ...*peerpb.ReplicaState) {
@@ -88,9 +90,9 @@ func (f *fixture) receiveAnswers(states ...*peerpb.ReplicaState) {
 }
 
 func (f *fixture) receiveAnswerTo(questionNumber uint64, state *peerpb.ReplicaState) {
-	testimony := f.testimonies[uint32(state.ReplicaId)]
-	testimony.DiskID = 1
-	f.testimonies[uint32(state.ReplicaId)] = testimony
+	observation := f.observations[uint32(state.ReplicaId)]
+	observation.DiskID = 1
+	f.observations[uint32(state.ReplicaId)] = observation
 	f.set.HandleAnswer(f.now, &peerpb.ClearanceAnswer{BootId: ownBootID, QuestionNumber: questionNumber, Replicas: []*peerpb.ReplicaState{state}})
 }
 
@@ -147,7 +149,7 @@ func (f *fixture) expectProblem(text string) {
 func TestVoterBesideALostDiskWaitsForTheOperator(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
-	f.testimonies[3] = witness.Testimony{DiskID: 2}
+	f.observations[3] = witness.PeerObservation{DiskID: 2}
 	f.expectStarted(false)
 	f.expectProblem("an answer from node 3.")
 	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, DiskId: 2, FirstReplicaId: 1 << 16}
@@ -158,9 +160,9 @@ func TestVoterBesideALostDiskWaitsForTheOperator(t *testing.T) {
 }
 
 func TestLearnerBesideALostDiskIsClearedByAnswers(t *testing.T) {
-	for _, verdict := range []continuity.Verdict{continuity.Unknown, continuity.RolledBack} {
+	for _, diskState := range []continuity.DiskState{continuity.Unknown, continuity.RolledBack} {
 		f := newFixture(t, 1, 2, 4, 3)
-		f.set.Mark.SetVerdict(0, 1, verdict)
+		f.set.Mark.SetDiskState(0, 1, diskState)
 		f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
 		f.receiveAnswers(makeState(2, 10, 2, 3, 4), makeState(4, 10, 2, 3, 4))
 		f.expectStarted(true)
@@ -193,7 +195,7 @@ func TestUnregisteredReplacementIsExcusedOnceItReportsNoNewerMetadata(t *testing
 	f.cluster.Nodes[3] = &metadatapb.Node{Id: 4}
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
 	f.expectStarted(false)
-	f.testimonies[4], f.peerMetadataVersion = witness.Testimony{DiskID: 7}, 2
+	f.observations[4], f.peerMetadataVersion = witness.PeerObservation{DiskID: 7}, 2
 	f.expectStarted(false) // The newer metadata can hold its registration.
 	f.expectProblem("an answer from node 4.")
 	f.peerMetadataVersion = 1
@@ -285,7 +287,7 @@ func TestTwoOldDisksWaitForARecovery(t *testing.T) {
 	for witnessID, expected := range map[uint32]bool{2: false, 3: true} {
 		f, old := newFixture(t, 1, 2, 3), makeState(3, 10, 1, 2, 3)
 		old.IsRolledBack = true
-		f.testimonies[witnessID] = witness.Testimony{LostMark: witness.Mark{BootID: 15}}
+		f.observations[witnessID] = witness.PeerObservation{LostMark: witness.Mark{BootID: 15}}
 		f.receiveAnswers(makeState(2, 10, 1, 2, 3), old)
 		if _, failure := f.set.ConfirmDisk(0, false); failure.GetReason() != fairlogv1.Reason_FAILED_PRECONDITION {
 			t.Fatalf("failure of ConfirmDisk = %v, expected FAILED_PRECONDITION", failure)
@@ -322,7 +324,7 @@ func TestAcceptedDataLossPreventsALaterConfirmationOnlyWithARefutation(t *testin
 		f := newFixture(t, 1, 2, 3)
 		f.receiveAnswers(makeState(2, 10, 1, 2, 3))
 		if f.set.ConfirmDisk(0, true); isRefuted {
-			f.testimonies[2] = witness.Testimony{DiskID: 1, LostMark: witness.Mark{BootID: 15}}
+			f.observations[2] = witness.PeerObservation{DiskID: 1, LostMark: witness.Mark{BootID: 15}}
 		}
 		f.expectStarted(false)
 		if _, failure := f.set.ConfirmDisk(0, false); (failure != nil) != isRefuted || f.set.IsRolledBack(0) != isRefuted {
@@ -335,13 +337,13 @@ func TestAcceptedDataLossPreventsALaterConfirmationOnlyWithARefutation(t *testin
 func TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.cluster.FormatVersion = metadata.FormatVersion1
-	f.testimonies[2] = witness.Testimony{DiskID: 1}
+	f.observations[2] = witness.PeerObservation{DiskID: 1}
 	f.expectStarted(false) // The silent member can have been upgraded since this disk was copied.
-	f.testimonies[3] = witness.Testimony{DiskID: 1}
+	f.observations[3] = witness.PeerObservation{DiskID: 1}
 	f.expectStarted(false) // Both members can answer.
-	f.testimonies[3] = witness.Testimony{DiskID: 7, IsLegacy: true}
+	f.observations[3] = witness.PeerObservation{DiskID: 7, IsLegacy: true}
 	f.expectStarted(false) // An unregistered directory is no member.
-	f.testimonies[3], f.peerMetadataVersion = witness.Testimony{DiskID: 1, IsLegacy: true}, 2
+	f.observations[3], f.peerMetadataVersion = witness.PeerObservation{DiskID: 1, IsLegacy: true}, 2
 	f.expectStarted(false) // The newer metadata can have a newer format version.
 	f.peerMetadataVersion = 1
 	f.expectStarted(true)
@@ -350,7 +352,7 @@ func TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1(t *testing.T) {
 func TestMemberOfFormatVersion1DoesNotExcuseASilentMember(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.cluster.FormatVersion = metadata.FormatVersion1
-	f.testimonies[3] = witness.Testimony{DiskID: 1, IsLegacy: true}
+	f.observations[3] = witness.PeerObservation{DiskID: 1, IsLegacy: true}
 	f.expectStarted(false)
 	f.expectProblem("node 2")
 }
@@ -365,19 +367,19 @@ func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
 }
 
 func TestProblemNamesTheConfirmationThatReplacesAFounder(t *testing.T) {
-	for _, verdict := range []continuity.Verdict{continuity.Unknown, continuity.Current} {
+	for _, diskState := range []continuity.DiskState{continuity.Unknown, continuity.Current} {
 		f := newFixture(t, 1, 2, 3)
-		f.set.Mark.SetVerdict(0, 1, verdict)
+		f.set.Mark.SetDiskState(0, 1, diskState)
 		f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 3, Term: 1})
 		f.set.ConfirmDisk(0, false)
 		f.expectStarted(false)
 		if problems := f.set.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0].Message, "--accept-data-loss") {
-			t.Fatalf("problems with verdict %d = %v, expected one that names --accept-data-loss", verdict, problems)
+			t.Fatalf("problems with diskState %d = %v, expected one that names --accept-data-loss", diskState, problems)
 		}
 		f.set.ConfirmDisk(f.now, true)
-		needsRecovery := verdict != continuity.Current
+		needsRecovery := diskState != continuity.Current
 		if f.expectStarted(!needsRecovery); f.set.IsRolledBack(0) != needsRecovery {
-			t.Fatalf("IsRolledBack with verdict %d = %t, expected %t", verdict, !needsRecovery, needsRecovery)
+			t.Fatalf("IsRolledBack with diskState %d = %t, expected %t", diskState, !needsRecovery, needsRecovery)
 		}
 	}
 }
@@ -394,10 +396,10 @@ func TestUnusedDirectoriesDoNotFoundAnAddedGroup(t *testing.T) {
 func TestMemberThatTheDiskDoesNotKnowIsNoWitnessOfItsContinuity(t *testing.T) {
 	f := newFixture(t, 1, 2, 4)
 	f.replica.AbstainThrough(5)
-	f.set.Mark.SetVerdict(0, 1, continuity.Current)
-	f.testimonies[4] = witness.Testimony{DiskID: 1}
+	f.set.Mark.SetDiskState(0, 1, continuity.Current)
+	f.observations[4] = witness.PeerObservation{DiskID: 1}
 	f.expectStarted(false)
-	f.testimonies[2] = witness.Testimony{DiskID: 1}
+	f.observations[2] = witness.PeerObservation{DiskID: 1}
 	f.expectStarted(true)
 }
 
@@ -415,13 +417,13 @@ func TestAddedReplicaStartsBesideAMajorityOnlyAfterTheEarlierReplicas(t *testing
 	for _, isAllocatedInThisBoot := range []bool{false, true} {
 		f := newFixture(t, 1, 2, 3)
 		f.replica.AbstainThrough(5)
-		f.set.Mark.SetVerdict(0, 1, continuity.Current)
+		f.set.Mark.SetDiskState(0, 1, continuity.Current)
 		if f.set.Mark.CoverNewReplicas(1 << 16); isAllocatedInThisBoot {
 			f.set.setFirstNewReplica(1 << 16)
 		}
 		added := f.addGroup()
 		for _, nodeID := range []uint32{4, 3} {
-			f.testimonies[nodeID] = witness.Testimony{DiskID: 1}
+			f.observations[nodeID] = witness.PeerObservation{DiskID: 1}
 			f.expectStarted(nodeID == 3)
 			if f.runRound(); added.IsStarted() != f.replica.IsStarted() {
 				t.Fatalf("with isAllocatedInThisBoot=%t and the mark of node %d, IsStarted = %t", isAllocatedInThisBoot, nodeID, added.IsStarted())
@@ -459,8 +461,8 @@ func TestOnlyANewRefutationEndsTheCoverOfNewReplicas(t *testing.T) {
 		expected           bool
 	}{{1, 15, false}, {7, 15, true}, {7, 16, false}} {
 		f.set.setFirstNewReplica(1 << 16)
-		f.testimonies[2] = witness.Testimony{DiskID: step.diskID, LostMark: witness.Mark{BootID: step.lostBootID}}
-		if err := f.set.HandleTestimony(0, 2); err != nil || f.set.CoversNewReplicas() != step.expected {
+		f.observations[2] = witness.PeerObservation{DiskID: step.diskID, LostMark: witness.Mark{BootID: step.lostBootID}}
+		if err := f.set.HandleObservation(0, 2); err != nil || f.set.CoversNewReplicas() != step.expected {
 			t.Fatalf("after %+v: error = %v and CoversNewReplicas = %t", step, err, f.set.CoversNewReplicas())
 		}
 	}

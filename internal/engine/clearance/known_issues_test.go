@@ -29,10 +29,10 @@ func TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica(t *testing.T) {
 	f.receiveRefutation(2, witness.Mark{BootID: 15, Position: 100})
 	f.set.Tick(0)
 	f.finishSync(nil)
-	if actual := f.set.Mark.GetVerdict(1, newReplicaID); actual != continuity.Current {
-		t.Fatalf("verdict after the metadata sync = %v, expected Current", actual)
+	if actual := f.set.Mark.GetDiskState(1, newReplicaID); actual != continuity.Current {
+		t.Fatalf("diskState after the metadata sync = %v, expected Current", actual)
 	}
 	f.receiveRefutation(3, witness.Mark{BootID: 15, Position: 101})
-	actual := f.set.Mark.GetVerdict(1, newReplicaID)
-	knownissue.ExpectFailure(t, "new-group-doubted-after-two-restores", actual != continuity.Current, "verdict of the new replica = %v, expected Current", actual)
+	actual := f.set.Mark.GetDiskState(1, newReplicaID)
+	knownissue.ExpectFailure(t, "new-group-doubted-after-two-restores", actual != continuity.Current, "diskState of the new replica = %v, expected Current", actual)
 }

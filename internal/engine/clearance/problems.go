@@ -61,15 +61,15 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 	if !s.Host.IsMetadataCurrent() {
 		return KindUnconfirmed, "it waits for newer metadata from any other node"
 	}
-	verdict := s.getVerdict(m)
+	diskState := s.getDiskState(m)
 	silent := slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), s.hasReturnedMark)
-	lacksWitnesses := verdict == continuity.Current && m.quorumSince != 0 && !s.hasWitnesses(m)
-	if verdict == continuity.Current && !lacksWitnesses || s.isVouchedFor(m) {
+	lacksWitnesses := diskState == continuity.Current && m.quorumSince != 0 && !s.hasWitnesses(m)
+	if diskState == continuity.Current && !lacksWitnesses || s.isOperatorConfirmed(m) {
 		return KindUnconfirmed, fmt.Sprintf("it waits for a majority, and has not heard from %s. "+
 			"If their disks are lost for good, run 'fairlog node recover %d'",
 			formatNodes(silent), s.NodeID)
 	}
-	if founders := s.listMissingFounders(m); len(founders) > 0 && !verdict.IsOld() {
+	if founders := s.listMissingFounders(m); len(founders) > 0 && !diskState.IsOld() {
 		return KindUnconfirmed, fmt.Sprintf("a new cluster needs its first two zones, so it waits for an answer from %s. "+
 			"If that directory is destroyed, run 'fairlog node confirm-disk %d --accept-data-loss'", formatNodes(founders), s.NodeID)
 	}
@@ -78,7 +78,7 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		obstacle = "it has not heard from " + formatNodes(silent)
 	} else if missing := s.listMissingAnswers(m); len(missing) > 0 {
 		obstacle = "it waits for an answer from " + formatNodes(missing)
-	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && verdict == continuity.RolledBack {
+	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && diskState == continuity.RolledBack {
 		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)
 	} else if nodeID := s.findLostVoterNode(m); nodeID != 0 {
 		obstacle = fmt.Sprintf("the disk of node %d is lost, so no answer covers what the two have committed", nodeID)
@@ -87,7 +87,7 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 	} else if m.stage == waiting && m.isSoleVoter() {
 		obstacle = "it knows of no other voter"
 	}
-	if verdict.IsOld() {
+	if diskState.IsOld() {
 		return KindRolledBack, fmt.Sprintf("its disk is an old copy, and %s. "+
 			"If no current disk can return, power off the nodes that are down and run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
 	}

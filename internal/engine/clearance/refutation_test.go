@@ -12,8 +12,8 @@ const newReplicaID = 1 << 16
 
 func (f *fixture) receiveRefutation(nodeID uint32, lostMark witness.Mark) {
 	f.t.Helper()
-	f.testimonies[nodeID] = witness.Testimony{DiskID: 1, LostMark: lostMark}
-	if err := f.set.HandleTestimony(0, nodeID); err != nil {
+	f.observations[nodeID] = witness.PeerObservation{DiskID: 1, LostMark: lostMark}
+	if err := f.set.HandleObservation(0, nodeID); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -23,7 +23,7 @@ func TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync(t *test
 	for name, test := range map[string]struct {
 		isFirstDuringSync bool
 		late              witness.Mark
-		expected          continuity.Verdict
+		expected          continuity.DiskState
 	}{
 		"same position":         {late: first, expected: continuity.Current},
 		"earlier position":      {late: witness.Mark{BootID: 15, Position: 99}, expected: continuity.Current},
@@ -39,8 +39,8 @@ func TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync(t *test
 			f.set.Tick(0)
 			f.finishSync(nil)
 			f.receiveRefutation(3, test.late)
-			if actual := f.set.Mark.GetVerdict(1, newReplicaID); actual != test.expected {
-				t.Fatalf("verdict of the new replica = %v, expected %v", actual, test.expected)
+			if actual := f.set.Mark.GetDiskState(1, newReplicaID); actual != test.expected {
+				t.Fatalf("diskState of the new replica = %v, expected %v", actual, test.expected)
 			}
 		})
 	}

@@ -30,7 +30,7 @@ func (s *Set) AdvanceReplicas(now time.Duration) {
 
 func (s *Set) startIfCleared(now time.Duration, m *member) {
 	others := s.listOtherMembers(m)
-	s.weighTestimonies(m, others)
+	s.evaluateObservations(m, others)
 	if m.quorumSince == 0 && s.hasQuorum(m, s.hasReturnedMark) {
 		m.quorumSince = max(now, 1)
 	}
@@ -38,22 +38,22 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	hasWaited := hasMajority && now-m.quorumSince >= minorityTimeout
 	isSoleMember := len(others) == 0 && m.isSoleVoter() // Nobody can say whether the group has grown since.
 	hasAllMarks := hasMajority && len(slices.DeleteFunc(others, s.hasReturnedMark)) == 0
-	verdict := s.getVerdict(m)
+	diskState := s.getDiskState(m)
 	switch {
-	case verdict == continuity.Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
+	case diskState == continuity.Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
 		m.reliesOnMark = !s.isNew(m)
-	case (verdict != continuity.Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m), s.mayBeRecreated(m) && s.isKnownNonvoter(m):
+	case (diskState != continuity.Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m), s.mayBeRecreated(m) && s.isKnownNonvoter(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
 		m.replica.SetFloor(m.findFloor())
-	case hasWaited && s.isVouchedFor(m):
+	case hasWaited && s.isOperatorConfirmed(m):
 		m.replica.SkipTerms()
-	case !verdict.IsOld() && hasAllMarks && s.hasLegacyMember(m):
-	case !verdict.IsOld() && (hasAllMarks || hasWaited) && s.isFounding(m):
+	case !diskState.IsOld() && hasAllMarks && s.hasLegacyMember(m):
+	case !diskState.IsOld() && (hasAllMarks || hasWaited) && s.isFounding(m):
 	default:
 		return
 	}
-	if s.mayBeRecreated(m) { // The mark can still have the verdict of the deleted replica.
-		s.setVerdict(m, continuity.RolledBack)
+	if s.mayBeRecreated(m) { // The mark can still have the disk state of the deleted replica.
+		s.setDiskState(m, continuity.RolledBack)
 	}
 	m.stage = catchingUp
 	m.replica.Start()
@@ -76,30 +76,30 @@ func (s *Set) isKnownNonvoter(m *member) bool {
 	return hasAllAnswers && appliedIndex > 1 && m.findFloor().Index >= appliedIndex && !slices.Contains(m.listVoters(), m.replica.GetID())
 }
 
-// weighTestimonies changes the verdict of m if another member has witnessed writes that its disk lacks.
-func (s *Set) weighTestimonies(m *member, others []uint64) {
+// evaluateObservations changes the disk state of m if another member has witnessed writes that its disk lacks.
+func (s *Set) evaluateObservations(m *member, others []uint64) {
 	for _, replicaID := range others {
-		if !s.getTestimony(replicaID).ProvesRollback() {
+		if !s.getObservation(replicaID).ProvesRollback() {
 			continue
 		}
-		if s.getVerdict(m) == continuity.Unknown {
-			s.setVerdict(m, continuity.Disputed)
+		if s.getDiskState(m) == continuity.Unknown {
+			s.setDiskState(m, continuity.Disputed)
 		}
 		failedNodeID := s.findSecondFailedNode(m)
 		isWitnessSound := failedNodeID != 0 && failedNodeID != metadata.GetNodeID(replicaID) && !m.answers[replicaID].GetIsRolledBack()
-		if s.getVerdict(m) == continuity.Disputed && isWitnessSound {
-			s.setVerdict(m, continuity.RolledBack)
+		if s.getDiskState(m) == continuity.Disputed && isWitnessSound {
+			s.setDiskState(m, continuity.RolledBack)
 		}
 	}
 }
 
-// coverIfCaughtUp gives a replica that has reached its floor the verdict Current. The floor is not persisted:
+// coverIfCaughtUp gives a replica that has reached its floor the disk state Current. The floor is not persisted:
 // a node that restarts before that asks again.
 func (s *Set) coverIfCaughtUp(m *member) {
-	if s.getVerdict(m) == continuity.Disputed { // A second old disk must not lower the floor.
-		s.weighTestimonies(m, s.listOtherMembers(m))
+	if s.getDiskState(m) == continuity.Disputed { // A second old disk must not lower the floor.
+		s.evaluateObservations(m, s.listOtherMembers(m))
 	}
-	if s.isVouchedFor(m) {
+	if s.isOperatorConfirmed(m) {
 		m.replica.SetFloor(replica.Position{})
 	} else if floor := m.findFloor(); floor.IsBefore(m.replica.GetFloor()) && s.hasAllAnswers(m) {
 		m.replica.SetFloor(floor) // The earlier floor was uncommitted, and has been truncated or lost.
@@ -111,10 +111,10 @@ func (s *Set) coverIfCaughtUp(m *member) {
 	m.stage, m.answers = syncing, nil
 	cover := func() {
 		if m.stage = cleared; s.findMember(m.groupID) == m {
-			s.setVerdict(m, continuity.Current)
+			s.setDiskState(m, continuity.Current)
 		}
 	}
-	if s.getVerdict(m) == continuity.Current {
+	if s.getDiskState(m) == continuity.Current {
 		cover()
 	} else {
 		s.Witnesses.DismissEarlierBoots()
@@ -122,13 +122,13 @@ func (s *Set) coverIfCaughtUp(m *member) {
 	}
 }
 
-// isVouchedFor reports whether the operator's statement lets m start beside a majority. That never holds for an old
+// isOperatorConfirmed reports whether the operator's statement lets m start beside a majority. That never holds for an old
 // disk: its history would fork with the IDs, log epochs and metadata versions of the lost one.
-func (s *Set) isVouchedFor(m *member) bool {
-	switch verdict := s.getVerdict(m); {
-	case verdict.IsOld():
+func (s *Set) isOperatorConfirmed(m *member) bool {
+	switch diskState := s.getDiskState(m); {
+	case diskState.IsOld():
 		return false
-	case s.acceptsDataLoss && verdict == continuity.Current:
+	case s.acceptsDataLoss && diskState == continuity.Current:
 		return true
 	default:
 		return s.isDiskConfirmed && len(s.listMissingFounders(m)) == 0 && !s.mayHaveOriginal(m)
@@ -138,7 +138,7 @@ func (s *Set) isVouchedFor(m *member) bool {
 // mayHaveOriginal reports whether m must be answered by every voter, so that each can refute the mark of the
 // directory from which this one was copied.
 func (s *Set) mayHaveOriginal(m *member) bool {
-	return s.MarkLocation.IsMoved && m.stage == waiting && s.getVerdict(m) != continuity.Current && len(s.listOtherMembers(m)) > 0
+	return s.MarkLocation.IsMoved && m.stage == waiting && s.getDiskState(m) != continuity.Current && len(s.listOtherMembers(m)) > 0
 }
 
 // isNew reports whether the replica's ID was allocated during this boot, so that no copy of the disk can have used it.
@@ -187,7 +187,7 @@ func (s *Set) assessEarlierReplicas() {
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
 func (s *Set) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
-	haveTwoFailed := s.getVerdict(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
+	haveTwoFailed := s.getDiskState(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
 	hasSoleVoterFailed := s.countsAsOld(m) && m.isSoleVoter()
 	hasLostVoter := s.findLostVoterNode(m) != 0 || s.votesWithUnlistedReplica(m)
 	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && !hasLostVoter
@@ -241,8 +241,8 @@ func (s *Set) listMissingAnswers(m *member) []uint64 {
 		return silentIDs
 	}
 	// An old disk must know whether a second one is old.
-	isDecided := func(replicaID uint64) bool { return !m.answers[replicaID].GetAwaitsTestimony() }
-	if undecidedIDs := slices.DeleteFunc(slices.Clone(voters), isDecided); len(undecidedIDs) > 0 && s.getVerdict(m).IsOld() {
+	isDecided := func(replicaID uint64) bool { return !m.answers[replicaID].GetAwaitsObservation() }
+	if undecidedIDs := slices.DeleteFunc(slices.Clone(voters), isDecided); len(undecidedIDs) > 0 && s.getDiskState(m).IsOld() {
 		return undecidedIDs
 	}
 	return m.listStaleAnswers(voters)
@@ -270,7 +270,7 @@ func (s *Set) isLost(replicaID uint64) bool {
 func (s *Set) awaitsRegistration(replicaID uint64) bool {
 	nodeID := metadata.GetNodeID(replicaID)
 	diskID := s.Metadata.GetNode(nodeID).GetDiskId()
-	isUnregistered, isRunning := diskID == 0 || diskID == metadata.LostDiskID, s.getTestimony(replicaID).DiskID != 0
+	isUnregistered, isRunning := diskID == 0 || diskID == metadata.LostDiskID, s.getObservation(replicaID).DiskID != 0
 	return isUnregistered && isRunning && s.Host.GetPeerMetadataVersion(nodeID) <= s.Metadata.GetVersion()
 }
 
@@ -281,14 +281,14 @@ func (s *Set) listOtherMembers(m *member) []uint64 {
 	})
 }
 
-func (s *Set) getTestimony(replicaID uint64) witness.Testimony {
-	return s.Witnesses.GetTestimony(metadata.GetNodeID(replicaID))
+func (s *Set) getObservation(replicaID uint64) witness.PeerObservation {
+	return s.Witnesses.GetObservation(metadata.GetNodeID(replicaID))
 }
 
 // hasReturnedMark reports whether the disk that holds replicaID has returned its mark of this node. A node with
 // a new disk has forgotten what it witnessed.
 func (s *Set) hasReturnedMark(replicaID uint64) bool {
-	nodeID, diskID := metadata.GetNodeID(replicaID), s.getTestimony(replicaID).DiskID
+	nodeID, diskID := metadata.GetNodeID(replicaID), s.getObservation(replicaID).DiskID
 	owner := s.Metadata.GetNode(nodeID)
 	return nodeID == s.NodeID || diskID != 0 && diskID == owner.GetDiskId() && replicaID >= owner.GetFirstReplicaId()
 }
@@ -307,7 +307,9 @@ func (s *Set) hasLegacyMember(m *member) bool {
 	hasNewerMetadata := func(replicaID uint64) bool {
 		return s.Host.GetPeerMetadataVersion(metadata.GetNodeID(replicaID)) > s.Metadata.GetVersion()
 	}
-	isLegacy := func(replicaID uint64) bool { return s.getTestimony(replicaID).IsLegacy && s.hasReturnedMark(replicaID) }
+	isLegacy := func(replicaID uint64) bool {
+		return s.getObservation(replicaID).IsLegacy && s.hasReturnedMark(replicaID)
+	}
 	return !s.Metadata.HasFormatVersion(metadata.FormatVersion2) &&
 		!slices.ContainsFunc(others, hasNewerMetadata) && slices.ContainsFunc(others, isLegacy)
 }

@@ -90,7 +90,7 @@ func (f *File) IsInMemory() bool { return f.isVolatile }
 func (f *File) ResumeMark(diskID uint64, boots []storage.Boot) *Mark {
 	mark := Resume(unsafe.Slice((*uint64)(unsafe.Pointer(&f.memory[0])), WordCount), f.kernelBootID, diskID, boots)
 	if HasMemoryFilesystem && !f.isVolatile && boots[len(boots)-1].Number > 1 {
-		mark.replaceCurrentVerdicts(Unknown)
+		mark.replaceCurrentDiskStates(Unknown)
 	}
 	return mark
 }

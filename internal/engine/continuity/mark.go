@@ -11,7 +11,7 @@
 //	4      durable WAL position that covers every acknowledgment and vote of that boot
 //	5      lowest replica ID that no earlier state of the disk can have held; 0 if unknown
 //	6      1 if the mark has existed since the data directory's first boot
-//	7 + G  for group G: replica ID << 2 | Verdict
+//	7 + G  for group G: replica ID << 2 | DiskState
 //
 // A second mark of the same layout follows. It keeps that of a disk while the node runs on another one, as when its
 // volume is not mounted.
@@ -38,24 +38,24 @@ const (
 	// WordCount is the length of the memory of both marks.
 	WordCount = 2 * markWordCount
 
-	magic       = 1<<32 | 'F' | 'L'<<8 | 'C'<<16 | 'M'<<24
-	verdictBits = 2
-	verdictMask = 1<<verdictBits - 1
+	magic         = 1<<32 | 'F' | 'L'<<8 | 'C'<<16 | 'M'<<24
+	diskStateBits = 2
+	diskStateMask = 1<<diskStateBits - 1
 )
 
-// Verdict is what a mark knows about a replica's state on disk.
-type Verdict int
+// DiskState is what a mark knows about a replica's state on disk.
+type DiskState int
 
-// The verdicts.
+// The disk states.
 const (
-	Unknown    Verdict = iota
-	Current            // The disk has all that the replica has promised.
-	RolledBack         // The disk has lost writes of the replica.
-	Disputed           // A peer has witnessed writes that the disk lacks, but that peer's own disk may be the old one.
+	Unknown    DiskState = iota
+	Current              // The disk has all that the replica has promised.
+	RolledBack           // The disk has lost writes of the replica.
+	Disputed             // A peer has witnessed writes that the disk lacks, but that peer's own disk may be the old one.
 )
 
 // IsOld reports whether there is evidence that the disk has lost writes.
-func (v Verdict) IsOld() bool { return v == RolledBack || v == Disputed }
+func (v DiskState) IsOld() bool { return v == RolledBack || v == Disputed }
 
 // Mark is a node's continuity mark. It is not safe for concurrent use.
 type Mark struct{ words []uint64 }
@@ -69,7 +69,7 @@ func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *
 	case m.belongsTo(kernelBootID, diskID):
 	case spare.belongsTo(kernelBootID, diskID):
 		m.copyFrom(spare)
-	case m.belongsTo(kernelBootID, words[diskIndex]) && m.hasVerdicts():
+	case m.belongsTo(kernelBootID, words[diskIndex]) && m.hasDiskStates():
 		spare.copyFrom(m)
 	}
 	if spare.belongsTo(kernelBootID, diskID) {
@@ -86,10 +86,10 @@ func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *
 			words[firstBootIndex] = 1
 		}
 	case index < 0 || words[positionIndex] > boots[index].EndPosition:
-		m.replaceCurrentVerdicts(RolledBack)
+		m.replaceCurrentDiskStates(RolledBack)
 	case slices.ContainsFunc(boots[index+1:len(boots)-1], func(boot storage.Boot) bool { return !boot.IsEmpty }):
 		// The disk has been used without this mark since. A start that ended before it resumed the mark has promised nothing.
-		m.replaceCurrentVerdicts(Unknown)
+		m.replaceCurrentDiskStates(Unknown)
 	}
 	words[bootIndex] = current.ID
 	words[positionIndex] = 0
@@ -101,8 +101,8 @@ func (m *Mark) belongsTo(kernelBootID, diskID uint64) bool {
 	return m.words[magicIndex] == magic && m.words[kernelBootIndex] == kernelBootID && m.words[diskIndex] == diskID
 }
 
-func (m *Mark) hasVerdicts() bool {
-	return slices.ContainsFunc(m.words[firstGroupIndex:], func(word uint64) bool { return Verdict(word&verdictMask) != Unknown })
+func (m *Mark) hasDiskStates() bool {
+	return slices.ContainsFunc(m.words[firstGroupIndex:], func(word uint64) bool { return DiskState(word&diskStateMask) != Unknown })
 }
 
 func (m *Mark) copyFrom(source *Mark) {
@@ -111,11 +111,11 @@ func (m *Mark) copyFrom(source *Mark) {
 	m.words[magicIndex] = magic
 }
 
-func (m *Mark) replaceCurrentVerdicts(verdict Verdict) {
+func (m *Mark) replaceCurrentDiskStates(diskState DiskState) {
 	m.ForgetOrigin()
 	for groupID, word := range m.words[firstGroupIndex:] {
-		if Verdict(word&verdictMask) == Current {
-			m.SetVerdict(uint32(groupID), word>>verdictBits, verdict)
+		if DiskState(word&diskStateMask) == Current {
+			m.SetDiskState(uint32(groupID), word>>diskStateBits, diskState)
 		}
 	}
 }
@@ -123,11 +123,11 @@ func (m *Mark) replaceCurrentVerdicts(verdict Verdict) {
 // Advance records a durable WAL position. It must precede every message and commit that relies on that position.
 func (m *Mark) Advance(position uint64) { m.words[positionIndex] = position }
 
-// GetVerdict returns what is known about a replica.
-func (m *Mark) GetVerdict(groupID uint32, replicaID uint64) Verdict {
+// GetDiskState returns what is known about a replica.
+func (m *Mark) GetDiskState(groupID uint32, replicaID uint64) DiskState {
 	switch word := m.words[firstGroupIndex+groupID]; {
-	case word>>verdictBits == replicaID:
-		return Verdict(word & verdictMask)
+	case word>>diskStateBits == replicaID:
+		return DiskState(word & diskStateMask)
 	case m.CoversNewReplicas() && replicaID >= m.words[firstNewReplicaIndex]:
 		return Current
 	default:
@@ -135,15 +135,15 @@ func (m *Mark) GetVerdict(groupID uint32, replicaID uint64) Verdict {
 	}
 }
 
-// SetVerdict records what is known about a replica.
-func (m *Mark) SetVerdict(groupID uint32, replicaID uint64, verdict Verdict) {
-	m.words[firstGroupIndex+groupID] = replicaID<<verdictBits | uint64(verdict)
+// SetDiskState records what is known about a replica.
+func (m *Mark) SetDiskState(groupID uint32, replicaID uint64, diskState DiskState) {
+	m.words[firstGroupIndex+groupID] = replicaID<<diskStateBits | uint64(diskState)
 }
 
 // CoversNewReplicas reports whether CoverNewReplicas is in effect.
 func (m *Mark) CoversNewReplicas() bool { return m.words[firstNewReplicaIndex] != 0 }
 
-// CoverNewReplicas makes Current the verdict of the replicas from firstReplicaID on, which must all be
+// CoverNewReplicas makes Current the disk state of the replicas from firstReplicaID on, which must all be
 // allocated after the start of this boot.
 func (m *Mark) CoverNewReplicas(firstReplicaID uint64) {
 	m.words[firstNewReplicaIndex] = firstReplicaID

@@ -32,11 +32,11 @@ func makeMemoryDirectory(t *testing.T) string {
 	return directory
 }
 
-func TestVerdictAfterARestart(t *testing.T) {
+func TestDiskStateAfterARestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		kernelBootID, diskID uint64
 		boots                []storage.Boot
-		expected             Verdict
+		expected             DiskState
 	}{
 		"crash":                     {1, 1, makeBoots(100, 10, 20, 30), Current},
 		"copy from the same boot":   {1, 1, makeBoots(99, 10, 20, 30), RolledBack},
@@ -50,35 +50,35 @@ func TestVerdictAfterARestart(t *testing.T) {
 	} {
 		words := make([]uint64, WordCount)
 		mark := Resume(words, 1, 1, makeBoots(0, 10, 20))
-		mark.SetVerdict(1, 500, Current)
+		mark.SetDiskState(1, 500, Current)
 		mark.CoverNewReplicas(700)
 		mark.Advance(100)
 		mark = Resume(words, test.kernelBootID, test.diskID, test.boots)
-		if actual := mark.GetVerdict(1, 500); actual != test.expected {
-			t.Errorf("%s: verdict of a cleared replica = %d, expected %d", name, actual, test.expected)
+		if actual := mark.GetDiskState(1, 500); actual != test.expected {
+			t.Errorf("%s: diskState of a cleared replica = %d, expected %d", name, actual, test.expected)
 		}
-		if actual := mark.GetVerdict(2, 600); actual != Unknown {
-			t.Errorf("%s: verdict of a replica that was waiting = %d, expected Unknown", name, actual)
+		if actual := mark.GetDiskState(2, 600); actual != Unknown {
+			t.Errorf("%s: diskState of a replica that was waiting = %d, expected Unknown", name, actual)
 		}
-		if actual := mark.GetVerdict(3, 700); (actual == Current) != (test.expected == Current) {
-			t.Errorf("%s: verdict of a new replica = %d, expected Current only after a crash", name, actual)
+		if actual := mark.GetDiskState(3, 700); (actual == Current) != (test.expected == Current) {
+			t.Errorf("%s: diskState of a new replica = %d, expected Current only after a crash", name, actual)
 		}
 	}
 }
 
 func TestMarkOutlivesStartsOnEmptyDirectories(t *testing.T) {
-	for endPosition, expected := range map[uint64]Verdict{100: Current, 99: RolledBack} {
+	for endPosition, expected := range map[uint64]DiskState{100: Current, 99: RolledBack} {
 		words := make([]uint64, WordCount)
 		mark := Resume(words, 1, 1, makeBoots(0, 10))
-		mark.SetVerdict(1, 500, Current)
+		mark.SetDiskState(1, 500, Current)
 		mark.Advance(100)
 		for _, diskID := range []uint64{7, 8} {
-			if actual := Resume(words, 1, diskID, makeBoots(0, 50)).GetVerdict(1, 500); actual != Unknown {
-				t.Errorf("verdict on disk %d = %d, expected Unknown", diskID, actual)
+			if actual := Resume(words, 1, diskID, makeBoots(0, 50)).GetDiskState(1, 500); actual != Unknown {
+				t.Errorf("diskState on disk %d = %d, expected Unknown", diskID, actual)
 			}
 		}
-		if actual := Resume(words, 1, 1, makeBoots(endPosition, 10, 20)).GetVerdict(1, 500); actual != expected {
-			t.Errorf("verdict at WAL position %d = %d, expected %d", endPosition, actual, expected)
+		if actual := Resume(words, 1, 1, makeBoots(endPosition, 10, 20)).GetDiskState(1, 500); actual != expected {
+			t.Errorf("diskState at WAL position %d = %d, expected %d", endPosition, actual, expected)
 		}
 	}
 }
@@ -86,14 +86,14 @@ func TestMarkOutlivesStartsOnEmptyDirectories(t *testing.T) {
 func TestFileKeepsTheMarkAndExcludesASecondProcess(t *testing.T) {
 	directory := makeMemoryDirectory(t) + "/runtime"
 	first := disktest.Must(OpenFile(directory, [16]byte{1}, 2))
-	first.ResumeMark(1, makeBoots(0, 10)).SetVerdict(4096, 500, Current)
+	first.ResumeMark(1, makeBoots(0, 10)).SetDiskState(4096, 500, Current)
 	if _, err := OpenFile(directory, [16]byte{1}, 2); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("error of a second OpenFile = %v, expected ErrLocked", err)
 	}
 	disktest.Check(first.Close())
 	second := disktest.Must(OpenFile(directory, [16]byte{1}, 2))
-	if actual := second.ResumeMark(1, makeBoots(0, 10, 20)).GetVerdict(4096, 500); actual != Current {
-		t.Errorf("verdict after reopening = %d, expected Current", actual)
+	if actual := second.ResumeMark(1, makeBoots(0, 10, 20)).GetDiskState(4096, 500); actual != Current {
+		t.Errorf("diskState after reopening = %d, expected Current", actual)
 	}
 	disktest.Check(second.Close())
 }
@@ -102,12 +102,12 @@ func TestMarkOnADiskProvesNoContinuity(t *testing.T) {
 	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
 	file.isVolatile = false
 	if mark := file.ResumeMark(1, makeBoots(0, 10)); mark.IsFromFirstBoot() {
-		mark.SetVerdict(1, 500, Current)
+		mark.SetDiskState(1, 500, Current)
 	} else {
 		t.Error("IsFromFirstBoot at the first boot = false, expected true")
 	}
-	if actual := file.ResumeMark(1, makeBoots(0, 10, 20)).GetVerdict(1, 500); (actual == Unknown) != HasMemoryFilesystem {
-		t.Errorf("verdict = %d, expected Unknown if HasMemoryFilesystem", actual)
+	if actual := file.ResumeMark(1, makeBoots(0, 10, 20)).GetDiskState(1, 500); (actual == Unknown) != HasMemoryFilesystem {
+		t.Errorf("diskState = %d, expected Unknown if HasMemoryFilesystem", actual)
 	}
 	disktest.Check(file.Close())
 }

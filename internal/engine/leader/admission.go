@@ -14,14 +14,14 @@ const (
 
 // admittable is the Owner of an admission.Item.
 type admittable interface {
-	getTerm() *Term
-	// addToBatch reports whether it added commands to its Term's next entry.
+	getLeadership() *Leadership
+	// addToBatch reports whether it added commands to its Leadership's next entry.
 	addToBatch() bool
 }
 
-func (op *operation) getTerm() *Term    { return op.tenant.term }
-func (c *chunk) getTerm() *Term         { return c.op.getTerm() }
-func (step *importStep) getTerm() *Term { return step.target.term }
+func (op *operation) getLeadership() *Leadership    { return op.tenant.leadership }
+func (c *chunk) getLeadership() *Leadership         { return c.op.getLeadership() }
+func (step *importStep) getLeadership() *Leadership { return step.target.leadership }
 
 func (s *Set) proposeAdmitted(now time.Duration) {
 	if s.scheduler.HasQueuedItems() {
@@ -30,8 +30,8 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 			return
 		}
 		s.rounds.startedAt = now
-		for _, term := range s.terms {
-			term.prefetchAdmissions()
+		for _, leadership := range s.leaderships {
+			leadership.prefetchAdmissions()
 		}
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
@@ -40,8 +40,8 @@ func (s *Set) proposeAdmitted(now time.Duration) {
 		s.startUploads(now)
 	}
 	hasProposed := false
-	for _, term := range s.terms {
-		hasProposed = term.ProposeEntry() || hasProposed
+	for _, leadership := range s.leaderships {
+		hasProposed = leadership.ProposeEntry() || hasProposed
 	}
 	if hasProposed {
 		s.rounds.recordRound(now, s.metadata.GetLatencyTarget())
@@ -69,10 +69,10 @@ func (s *Set) admitItems() (hasSpentBudget bool) {
 			return false
 		}
 		owner := item.Owner.(admittable)
-		if term := owner.getTerm(); owner.addToBatch() {
-			term.credits.RecordAdmission(item)
-			if term.next.draft.GetSizeBytes() >= targetEntryBytes {
-				term.ProposeEntry()
+		if leadership := owner.getLeadership(); owner.addToBatch() {
+			leadership.credits.RecordAdmission(item)
+			if leadership.next.draft.GetSizeBytes() >= targetEntryBytes {
+				leadership.ProposeEntry()
 			}
 		}
 	}

@@ -40,7 +40,7 @@ func (m *ageModel) importCommit(age time.Duration) {
 	record.TargetLogId = uint64(1000 + len(m.commits))
 	source := &groupstate.Log{FirstTime: 1, LastTime: 1}
 	source.AssumeCommitTimes(1)
-	m.Term.OpenImport(record).Activate(source, source.EncodeAges(nil, 1+int64(age)), func(bool) {})
+	m.Leadership.OpenImport(record).Activate(source, source.EncodeAges(nil, 1+int64(age)), func(bool) {})
 	m.commitPending()
 	m.commits = append(m.commits, modelCommit{record.TargetLogId, 1, m.getUptime() - age})
 }
@@ -52,10 +52,10 @@ func (m *ageModel) commitPending() {
 
 // restartLeader starts a term whose clock omits the time since the last reading.
 func (m *ageModel) restartLeader(downtime time.Duration) {
-	m.Term.End(0)
+	m.Leadership.End(0)
 	m.Loop.Advance(downtime)
 	m.downtime += downtime
-	m.Term = m.Set.StartTerm(leadertest.GroupID, m.Fixture, m.Fixture, m.State)
+	m.Leadership = m.Set.StartLeadership(leadertest.GroupID, m.Fixture, m.Fixture, m.State)
 }
 
 func (m *ageModel) observeClock() groupstate.ClockObservation {
@@ -63,13 +63,13 @@ func (m *ageModel) observeClock() groupstate.ClockObservation {
 }
 
 func (m *ageModel) reportObservation(observation groupstate.ClockObservation) {
-	m.Term.CorrectAges(observation.Elapsed, observation.ExtrapolateElapsed(m.getUptime()), func(*fairlogv1.Failure) {})
+	m.Leadership.CorrectAges(observation.Elapsed, observation.ExtrapolateElapsed(m.getUptime()), func(*fairlogv1.Failure) {})
 	m.commitPending()
 }
 
 // measureAgeError is positive if the leader overstates the age of commit.
 func (m *ageModel) measureAgeError(commit modelCommit) time.Duration {
-	age := m.Term.GetElapsed() - m.State.Logs[commit.logID].Timeline.FindElapsed(commit.commitTime)
+	age := m.Leadership.GetElapsed() - m.State.Logs[commit.logID].Timeline.FindElapsed(commit.commitTime)
 	return (time.Duration(age) - (m.getUptime() - commit.committedAt)).Round(time.Microsecond)
 }
 

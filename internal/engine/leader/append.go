@@ -13,21 +13,22 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/wire/importkey"
 )
 
-// screenTable has the Screens of recently routed tenants, by the low bits of the tenant ID. The key index ignores
-// the verdict of another log's Screen.
-type screenTable [1 << 14]atomic.Pointer[keyindex.Screen]
+// filterSnapshotTable has the FilterSnapshots of recently routed tenants, by the low bits of the tenant ID. The key index ignores
+// the verdict of another log's FilterSnapshot.
+type filterSnapshotTable [1 << 14]atomic.Pointer[keyindex.FilterSnapshot]
 
-func (t *screenTable) getSlot(tenantID uint64) *atomic.Pointer[keyindex.Screen] {
+func (t *filterSnapshotTable) getSlot(tenantID uint64) *atomic.Pointer[keyindex.FilterSnapshot] {
 	return &t[tenantID%uint64(len(t))]
 }
 
 // PrepareAppend implements nodeapi.Engine.
 func (s *Set) PrepareAppend(request *nodeapi.Append) {
 	request.PreparedKey = s.hasher.MakeKey(request.TenantID, request.Key)
-	if screen := s.screens.getSlot(request.TenantID).Load(); screen != nil {
-		screen.MarkIfAbsent(&request.PreparedKey)
+	if filterSnapshot := s.filterSnapshots.getSlot(request.TenantID).Load(); filterSnapshot != nil {
+		filterSnapshot.MarkIfAbsent(&request.PreparedKey)
 	}
 }
 
@@ -123,7 +124,7 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 		op.refuseConfirmed(refuseAsFenced())
 	default:
 		op.replacesFence = found && value.IsFence()
-		if marker := nodeapi.DeriveProbedAppendMarker(request); marker != nil {
+		if marker := importkey.DeriveProbedAppendMarker(request.Key, request.HasExpectedOffset, request.ExpectedOffset); marker != nil {
 			op.loadKey(op.tenant.makeKey(marker), op.checkAppendMarker)
 		} else {
 			op.acceptWithinLimits()
@@ -157,9 +158,9 @@ func (op *operation) addToBatch() bool {
 	if !op.checkConditions() {
 		return false
 	}
-	t, term := op.tenant, op.tenant.term
+	t, leadership := op.tenant, op.tenant.leadership
 	envelope := op.assignOffsets()
-	term.next.draft.AppendRecords(t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
+	leadership.next.draft.AppendRecords(t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
 	op.finishProposal()
 	return true
 }
@@ -187,7 +188,7 @@ func (op *operation) checkConditions() bool {
 		op.refuseConfirmed(metadata.RefuseAmbiguousOffset(t.record, request.ExpectedOffset))
 		return false
 	}
-	if nodeapi.IsAppendMarker(request.Key) { // After expected_offset, with which an import probes the key for a fence.
+	if importkey.IsAppendMarker(request.Key) { // After expected_offset, with which an import probes the key for a fence.
 		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "idempotency_key %q is reserved for the marker of an import", request.Key))
 		return false
 	}
@@ -239,9 +240,9 @@ func (op *operation) finishProposal() {
 
 // renewAppendMarker follows op's append in its entry. No append can store the marker, so it needs no lock or lookup.
 func (op *operation) renewAppendMarker() {
-	t, marker := op.tenant, nodeapi.DeriveAppendMarker(op.request.Key)
+	t, marker := op.tenant, importkey.DeriveAppendMarker(op.request.Key)
 	if marker != nil && t.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
-		draft := t.term.next.draft
+		draft := t.leadership.next.draft
 		draft.Commands = draft.Commands.Fence(t.logID, marker, t.assignCommitTime())
 	}
 }

@@ -10,9 +10,10 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/wire/importkey"
 )
 
-const appendMarkerKey = "import/test/" + nodeapi.AppendMarkerSuffix
+const appendMarkerKey = "import/test/" + importkey.AppendMarkerSuffix
 
 func TestAppendMarkerExpiresWithTheLastKeyOfItsImport(t *testing.T) {
 	for _, isBulk := range []bool{false, true} {
@@ -32,8 +33,8 @@ func TestAppendMarkerExpiresWithTheLastKeyOfItsImport(t *testing.T) {
 		}
 		logID := f.Metadata.GetTenantByName("a").LogId
 		for horizonOffset, expected := range []string{"KEY_FENCED", "OFFSET_MISMATCH"} {
-			f.Term.AddCommands(groupstate.Batch{}.SetHorizon(logID, f.State.Logs[logID].LastTime+int64(horizonOffset)), nil)
-			f.Term.ProposeEntry()
+			f.Leadership.AddCommands(groupstate.Batch{}.SetHorizon(logID, f.State.Logs[logID].LastTime+int64(horizonOffset)), nil)
+			f.Leadership.ProposeEntry()
 			f.Commit()
 			probe := submitAppend(f, "a", appendMarkerKey, func(request *nodeapi.Append) { request.HasExpectedOffset = true })
 			f.Commit()
@@ -65,8 +66,8 @@ func TestProbeOfTheClientMarkerFindsTheAppendMarker(t *testing.T) {
 	expectAppendOutcome("stored", "import/expired/0/1")
 	expectAppendOutcome("stored", "import/test/0/1")
 	logID := f.Metadata.GetTenantByName("a").LogId
-	f.Term.AddCommands(groupstate.Batch{}.SetHorizon(logID, f.State.Logs[logID].LastTime), nil)
-	f.Term.ProposeEntry()
+	f.Leadership.AddCommands(groupstate.Batch{}.SetHorizon(logID, f.State.Logs[logID].LastTime), nil)
+	f.Leadership.ProposeEntry()
 	f.Commit()
 	expectAppendOutcome("KEY_FENCED", "import/test/marker", makeProbe)
 	expectAppendOutcome("OFFSET_MISMATCH", "import/expired/marker", makeProbe)

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -22,18 +22,18 @@ type Archive interface {
 }
 
 // GetElapsed returns the group's elapsed clock.
-func (term *Term) GetElapsed() int64 { return term.getElapsed() }
+func (leadership *Leadership) GetElapsed() int64 { return leadership.getElapsed() }
 
 // IsArchivable reports whether a log is the one that serves its tenant, and nothing that ends it has been proposed.
-func (term *Term) IsArchivable(logID uint64) bool {
-	record := term.set.metadata.GetTenantByLog(logID)
-	if metadata.GetServingLogID(record) != logID || term.state.Logs[logID] == nil {
+func (leadership *Leadership) IsArchivable(logID uint64) bool {
+	record := leadership.set.metadata.GetTenantByLog(logID)
+	if metadata.GetServingLogID(record) != logID || leadership.state.Logs[logID] == nil {
 		return false
 	}
 	if metadata.IsRestoring(record) { // Once it is active, its next epoch is about to start.
-		return term.getTenant(record, logID).phase == groupstate.Importing
+		return leadership.getTenant(record, logID).phase == groupstate.Importing
 	}
-	return term.getTenant(record, logID).isServing()
+	return leadership.getTenant(record, logID).isServing()
 }
 
 // endsInArchive reports whether the first retained append that limit does not select may be only in the archive.

@@ -12,16 +12,16 @@ type Audit struct {
 // Audit walks the Set. Its cost grows with the number of tenants.
 func (s *Set) Audit() Audit {
 	audit := Audit{
-		TermCount: len(s.terms), QueuedBytes: s.countQueuedBytes(),
+		TermCount: len(s.leaderships), QueuedBytes: s.countQueuedBytes(),
 		RequestCount: len(s.uploads.byRequest) + len(s.uploads.active) + len(s.resumed),
 	}
 	for _, requests := range s.routes.deferred {
 		audit.RequestCount += len(requests)
 	}
-	for _, term := range s.terms {
-		audit.BatchBytes += term.next.draft.GetSizeBytes()
-		audit.RequestCount += term.countBarriers() + len(term.proposals) + term.locks.count + len(term.pending.list())
-		for _, t := range term.tenants {
+	for _, leadership := range s.leaderships {
+		audit.BatchBytes += leadership.next.draft.GetSizeBytes()
+		audit.RequestCount += leadership.countBarriers() + len(leadership.proposals) + leadership.locks.count + len(leadership.pending.list())
+		for _, t := range leadership.tenants {
 			audit.RequestCount += t.queryCount + t.share.CountUploads()
 			audit.WatcherCount += t.watchers.Len()
 		}

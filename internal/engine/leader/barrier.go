@@ -27,46 +27,48 @@ func (q *barrierQueue) release(failure *fairlogv1.Failure, isDue func(*barrier) 
 }
 
 // ConfirmReads calls done once the applied state is known to include every write that was acknowledged before this call.
-func (term *Term) ConfirmReads(done func(*fairlogv1.Failure)) {
-	term.readBarriers = append(term.readBarriers, term.makeBarrier(0, done))
+func (leadership *Leadership) ConfirmReads(done func(*fairlogv1.Failure)) {
+	leadership.readBarriers = append(leadership.readBarriers, leadership.makeBarrier(0, done))
 }
 
 // ConfirmProposals is ConfirmReads, but also waits for all that has been proposed so far. An answer
 // that was derived from the leader's state before this call is then true.
-func (term *Term) ConfirmProposals(done func(*fairlogv1.Failure)) {
-	index := term.log.GetLastIndex() + uint64(min(term.next.draft.GetSizeBytes(), 1))
-	term.proposalBarriers = append(term.proposalBarriers, term.makeBarrier(index, done))
+func (leadership *Leadership) ConfirmProposals(done func(*fairlogv1.Failure)) {
+	index := leadership.log.GetLastIndex() + uint64(min(leadership.next.draft.GetSizeBytes(), 1))
+	leadership.proposalBarriers = append(leadership.proposalBarriers, leadership.makeBarrier(index, done))
 }
 
-func (term *Term) makeBarrier(index uint64, done func(*fairlogv1.Failure)) barrier {
-	return barrier{round: term.log.RequestReadRound(), index: index, deadline: term.set.loop.Now() + commitTimeout, done: done}
+func (leadership *Leadership) makeBarrier(index uint64, done func(*fairlogv1.Failure)) barrier {
+	return barrier{round: leadership.log.RequestReadRound(), index: index, deadline: leadership.set.loop.Now() + commitTimeout, done: done}
 }
 
-func (term *Term) countBarriers() int { return len(term.readBarriers) + len(term.proposalBarriers) }
+func (leadership *Leadership) countBarriers() int {
+	return len(leadership.readBarriers) + len(leadership.proposalBarriers)
+}
 
-func (term *Term) advanceBarriers() {
+func (leadership *Leadership) advanceBarriers() {
 	// The callbacks can add barriers, whose round must start in this batch too.
-	for hasReleased := true; hasReleased && term.countBarriers() > 0; {
-		term.log.StartReadRound()
-		confirmedRound, appliedIndex := term.log.GetConfirmedReadRound(), term.log.GetAppliedIndex()
-		hasReleased = term.releaseBarriers(nil, func(waiting *barrier) bool {
+	for hasReleased := true; hasReleased && leadership.countBarriers() > 0; {
+		leadership.log.StartReadRound()
+		confirmedRound, appliedIndex := leadership.log.GetConfirmedReadRound(), leadership.log.GetAppliedIndex()
+		hasReleased = leadership.releaseBarriers(nil, func(waiting *barrier) bool {
 			return waiting.round <= confirmedRound && waiting.index <= appliedIndex
 		})
 	}
 }
 
-func (term *Term) expireBarriers(now time.Duration) {
+func (leadership *Leadership) expireBarriers(now time.Duration) {
 	isExpired := func(waiting *barrier) bool { return now >= waiting.deadline }
-	if term.readBarriers.hasDue(isExpired) || term.proposalBarriers.hasDue(isExpired) {
+	if leadership.readBarriers.hasDue(isExpired) || leadership.proposalBarriers.hasDue(isExpired) {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
-			"group %d could not confirm its state within %v", term.groupID, commitTimeout)
-		term.releaseBarriers(failure.WithRetryAfter(time.Second), isExpired)
+			"group %d could not confirm its state within %v", leadership.groupID, commitTimeout)
+		leadership.releaseBarriers(failure.WithRetryAfter(time.Second), isExpired)
 	}
 }
 
 // releaseBarriers ends the barriers that satisfy isDue, and reports whether there were any.
-func (term *Term) releaseBarriers(failure *fairlogv1.Failure, isDue func(*barrier) bool) bool {
-	hasReleasedReads := term.readBarriers.release(failure, isDue)
-	hasReleasedProposals := term.proposalBarriers.release(failure, isDue)
+func (leadership *Leadership) releaseBarriers(failure *fairlogv1.Failure, isDue func(*barrier) bool) bool {
+	hasReleasedReads := leadership.readBarriers.release(failure, isDue)
+	hasReleasedProposals := leadership.proposalBarriers.release(failure, isDue)
 	return hasReleasedReads || hasReleasedProposals
 }

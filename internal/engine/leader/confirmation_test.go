@@ -29,7 +29,7 @@ func TestReplacedLeaderGivesNoFinalAnswerFromItsOwnState(t *testing.T) {
 			return submitAppend(f, "a", "new")
 		},
 		"DISK_FULL": func(f *leadertest.Fixture) *attempt {
-			f.Term.SetSpaceLevel(storage.SpaceFull)
+			f.Leadership.SetSpaceLevel(storage.SpaceFull)
 			return submitAppend(f, "a", "new")
 		},
 	}
@@ -43,7 +43,7 @@ func TestReplacedLeaderGivesNoFinalAnswerFromItsOwnState(t *testing.T) {
 			expectOutcome(t, confirmedOutcome, confirmed)
 			unconfirmed := submit(f)
 			f.Loop.RunUntilIdle()
-			f.Term.End(0)
+			f.Leadership.End(0)
 			expectOutcome(t, "NOT_LEADER", unconfirmed)
 		})
 	}
@@ -57,7 +57,7 @@ func TestReplacedLeaderDoesNotResolveAKeyAsStored(t *testing.T) {
 	query := nodeapi.KeyQuery{TenantID: f.Metadata.GetTenantByName("a").Id, Key: []byte("stored"), Resolve: true}
 	f.Set.QueryKey(query, func(_ *fairlogv1.KeyResponse, failure *fairlogv1.Failure) { actual = failure })
 	f.Loop.RunUntilIdle()
-	f.Term.End(0)
+	f.Leadership.End(0)
 	if actual.GetReason() != fairlogv1.Reason_NOT_LEADER {
 		t.Fatalf("failure = %v, expected NOT_LEADER", actual)
 	}

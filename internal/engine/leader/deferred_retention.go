@@ -2,9 +2,9 @@ package leader
 
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
@@ -26,7 +26,7 @@ func (t *tenant) defersRetention() bool {
 // needsSpace reports whether space is low, and the restored log has grown since its restore.
 func (t *tenant) needsSpace(log *groupstate.Log) bool {
 	restored := metadata.GetRestoredLog(t.record)
-	return t.term.spaceLevel != storage.SpaceAvailable && restored != nil && log.EndOffset > restored.EndOffset
+	return t.leadership.spaceLevel != storage.SpaceAvailable && restored != nil && log.EndOffset > restored.EndOffset
 }
 
 // findExpiredRecords is applyRetention without the trim. Only the quota needs its result.

@@ -33,7 +33,7 @@ func acceptEarlierTokens(f *leadertest.Fixture) {
 
 // runRetention returns the restored tenant's start offset after one pass.
 func runRetention(f *leadertest.Fixture) uint64 {
-	f.Term.MaintainLogs(math.MaxUint64)
+	f.Leadership.MaintainLogs(math.MaxUint64)
 	f.Commit()
 	return f.State.Logs[f.Metadata.GetTenantByName(restoredName).LogId].Start.Offset
 }
@@ -88,7 +88,7 @@ func TestRetentionOfARestoredTenantWaitsWhileSpaceIsLow(t *testing.T) {
 	f := leadertest.New(t)
 	restoreEmptyTenant(f)
 	appendBeyondQuota(t, f)
-	f.Term.SetSpaceLevel(storage.SpaceLow)
+	f.Leadership.SetSpaceLevel(storage.SpaceLow)
 	startOffset := runRetention(f)
 	knownissue.ExpectFailure(t, "restore-under-new-key-applies-stale-retention", startOffset > 0, "start offset = %d, expected 0", startOffset)
 }

@@ -2,7 +2,7 @@ package leader
 
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -32,8 +32,8 @@ func (s *Set) CheckDeletion(
 }
 
 // FindEndOffset implements metasync.GroupLeader.
-func (term *Term) FindEndOffset(tenantID uint64) (endOffset uint64) {
-	for _, log := range term.state.Logs {
+func (leadership *Leadership) FindEndOffset(tenantID uint64) (endOffset uint64) {
+	for _, log := range leadership.state.Logs {
 		if log.TenantID == tenantID {
 			endOffset = max(endOffset, log.EndOffset)
 		}
@@ -42,6 +42,6 @@ func (term *Term) FindEndOffset(tenantID uint64) (endOffset uint64) {
 }
 
 // HasOutlastedEarlierTails implements metasync.GroupLeader.
-func (term *Term) HasOutlastedEarlierTails() bool {
-	return term.set.loop.Now() >= term.startedAt+maxUnconfirmedTailTime
+func (leadership *Leadership) HasOutlastedEarlierTails() bool {
+	return leadership.set.loop.Now() >= leadership.startedAt+maxUnconfirmedTailTime
 }

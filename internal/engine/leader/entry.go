@@ -61,14 +61,14 @@ func (s *Set) recycleProposal(applied proposal) {
 	applied.buffer.Fill()
 	applied.buffer.Release()
 	bufferpool.ReleaseAll(applied.chunkBuffers)
-	if len(s.idleProposals) < 8*len(s.terms) && cap(applied.draft.Commands) <= maxIdleCommandBytes {
+	if len(s.idleProposals) < 8*len(s.leaderships) && cap(applied.draft.Commands) <= maxIdleCommandBytes {
 		applied.draft.Reset()
 		clear(applied.operations)
 		s.idleProposals = append(s.idleProposals, proposal{draft: applied.draft, operations: applied.operations[:0]})
 	}
 }
 
-// entryBuilder is a Term's next entry, and the counters that its entries draw from.
+// entryBuilder is a Leadership's next entry, and the counters that its entries draw from.
 type entryBuilder struct {
 	proposal
 	lastUploadID uint64
@@ -80,75 +80,75 @@ func (b *entryBuilder) allocateUploadID() uint64 {
 }
 
 // AddCommands adds commands to the next entry. It calls done, unless that is nil, once they have been applied.
-func (term *Term) AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure)) {
-	term.next.draft.Commands = append(term.next.draft.Commands, commands...)
+func (leadership *Leadership) AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure)) {
+	leadership.next.draft.Commands = append(leadership.next.draft.Commands, commands...)
 	if done != nil {
-		term.next.callbacks = append(term.next.callbacks, done)
+		leadership.next.callbacks = append(leadership.next.callbacks, done)
 	}
 }
 
 // ProposeEntry proposes the next entry now, and reports whether it had any command.
-func (term *Term) ProposeEntry() bool {
-	next := &term.next
-	if next.draft.GetSizeBytes() == 0 || term.isHeld {
+func (leadership *Leadership) ProposeEntry() bool {
+	next := &leadership.next
+	if next.draft.GetSizeBytes() == 0 || leadership.isHeld {
 		return false
 	}
 	next.buffer = bufferpool.AllocateUnfilled(next.draft.GetSizeBytes(), next.draft)
-	term.log.Propose(next.buffer.Data, next.buffer, &next.draft.Scan)
-	next.round = term.set.rounds.startedCount + 1
-	next.index, next.proposedAt = term.log.GetLastIndex(), term.set.loop.Now()
-	term.credits.RecordProposal(next.proposedAt, next.index)
-	term.proposals = append(term.proposals, next.proposal)
-	next.proposal = term.set.allocateProposal()
-	term.clock.isCurrent = false
+	leadership.log.Propose(next.buffer.Data, next.buffer, &next.draft.Scan)
+	next.round = leadership.set.rounds.startedCount + 1
+	next.index, next.proposedAt = leadership.log.GetLastIndex(), leadership.set.loop.Now()
+	leadership.credits.RecordProposal(next.proposedAt, next.index)
+	leadership.proposals = append(leadership.proposals, next.proposal)
+	next.proposal = leadership.set.allocateProposal()
+	leadership.clock.isCurrent = false
 	return true
 }
 
 // HasProposals reports whether an entry of ProposeEntry is unapplied.
-func (term *Term) HasProposals() bool { return len(term.proposals) > 0 }
+func (leadership *Leadership) HasProposals() bool { return len(leadership.proposals) > 0 }
 
-// HandleApplied answers the requests of this Term's entry at index, which has just been applied.
-func (term *Term) HandleApplied(index uint64) {
-	now := term.set.loop.Now()
-	term.credits.RecordCommit(now, index)
-	if len(term.proposals) == 0 || term.proposals[0].index != index {
+// HandleApplied answers the requests of this Leadership's entry at index, which has just been applied.
+func (leadership *Leadership) HandleApplied(index uint64) {
+	now := leadership.set.loop.Now()
+	leadership.credits.RecordCommit(now, index)
+	if len(leadership.proposals) == 0 || leadership.proposals[0].index != index {
 		return
 	}
-	applied := fifo.PopFirst(&term.proposals)
-	term.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
-	term.set.rounds.recordCommit(applied.round)
+	applied := fifo.PopFirst(&leadership.proposals)
+	leadership.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
+	leadership.set.rounds.recordCommit(applied.round)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
 			op.completeApplied(now)
-			term.set.recycleOperation(op)
+			leadership.set.recycleOperation(op)
 		}
 	}
 	for _, done := range applied.callbacks {
 		done(nil)
 	}
-	term.set.recycleProposal(applied)
+	leadership.set.recycleProposal(applied)
 }
 
-func (term *Term) hasStoppedCommitting() bool {
-	return len(term.proposals) > 0 && term.set.loop.Now()-term.proposals[0].proposedAt >= commitTimeout
+func (leadership *Leadership) hasStoppedCommitting() bool {
+	return len(leadership.proposals) > 0 && leadership.set.loop.Now()-leadership.proposals[0].proposedAt >= commitTimeout
 }
 
 // CheckCommitting refuses new work while the group has stopped committing, which bounds its uncommitted log.
-func (term *Term) CheckCommitting() *fairlogv1.Failure {
-	if !term.hasStoppedCommitting() {
+func (leadership *Leadership) CheckCommitting() *fairlogv1.Failure {
+	if !leadership.hasStoppedCommitting() {
 		return nil
 	}
-	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d has not committed for %v", term.groupID, commitTimeout).
-		WithRetryAfter(term.set.addJitter(time.Second))
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "group %d has not committed for %v", leadership.groupID, commitTimeout).
+		WithRetryAfter(leadership.set.addJitter(time.Second))
 }
 
-func (term *Term) expireProposals(now time.Duration) {
-	if !term.hasStoppedCommitting() {
+func (leadership *Leadership) expireProposals(now time.Duration) {
+	if !leadership.hasStoppedCommitting() {
 		return
 	}
-	timeout := fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "group %d did not commit within %v", term.groupID, commitTimeout)
-	for index := 0; index < len(term.proposals) && now-term.proposals[index].proposedAt >= commitTimeout; index++ {
-		term.proposals[index].abandon(timeout)
+	timeout := fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "group %d did not commit within %v", leadership.groupID, commitTimeout)
+	for index := 0; index < len(leadership.proposals) && now-leadership.proposals[index].proposedAt >= commitTimeout; index++ {
+		leadership.proposals[index].abandon(timeout)
 	}
 }

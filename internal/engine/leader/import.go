@@ -13,19 +13,19 @@ import (
 )
 
 // Import fills the target log of a move, or the log of a restore, as bulk work of that tenant. Each method that takes done
-// calls it once its commands are applied, or with false if they may not be. If the Term ends or the move is
+// calls it once its commands are applied, or with false if they may not be. If the Leadership ends or the move is
 // canceled first, it may never call done.
 type Import struct {
 	target *tenant
 }
 
 // OpenImport creates the target log of record's move, unless it exists.
-func (term *Term) OpenImport(record *metadatapb.Tenant) Import {
-	return term.openImport(record, record.TargetLogId)
+func (leadership *Leadership) OpenImport(record *metadatapb.Tenant) Import {
+	return leadership.openImport(record, record.TargetLogId)
 }
 
-func (term *Term) openImport(record *metadatapb.Tenant, logID uint64) Import {
-	t := term.getTenant(record, logID)
+func (leadership *Leadership) openImport(record *metadatapb.Tenant, logID uint64) Import {
+	t := leadership.getTenant(record, logID)
 	if !t.exists {
 		t.phase = groupstate.Importing
 		t.ensureLog()
@@ -33,7 +33,7 @@ func (term *Term) openImport(record *metadatapb.Tenant, logID uint64) Import {
 	return Import{target: t}
 }
 
-// IsOpen reports whether the Term lasts and the metadata still names the log as the target.
+// IsOpen reports whether the Leadership lasts and the metadata still names the log as the target.
 func (i Import) IsOpen() bool {
 	t := i.target
 	record := t.set.metadata.GetTenant(t.record.Id)
@@ -65,15 +65,15 @@ func newImportStep(cost int, add func(*groupstate.Draft)) *importStep {
 
 // addToBatch implements admittable.
 func (step *importStep) addToBatch() bool {
-	term := step.target.term
+	leadership := step.target.leadership
 	if step.target.closed != nil {
 		if step.publishedUploadID != 0 { // Its staged chunks would pin the WAL until the term ends.
-			term.next.draft.Commands = term.next.draft.Commands.AbortUpload(step.publishedUploadID)
+			leadership.next.draft.Commands = leadership.next.draft.Commands.AbortUpload(step.publishedUploadID)
 		}
 		return false
 	}
-	step.add(term.next.draft)
-	term.AddCommands(nil, step.done)
+	step.add(leadership.next.draft)
+	leadership.AddCommands(nil, step.done)
 	return true
 }
 
@@ -122,7 +122,7 @@ func (i Import) StoreAppends(appends []record.Append, done func(ok bool)) {
 		}
 		stored := &appends[0]
 		appends = appends[1:]
-		uploadID := t.term.next.allocateUploadID()
+		uploadID := t.leadership.next.allocateUploadID()
 		for data := range slices.Chunk(stored.Body, fairlogv1.MaxChunkBytes) {
 			steps = append(steps, newImportStep(len(data), func(draft *groupstate.Draft) {
 				draft.StageChunk(uploadID, data)
@@ -153,16 +153,16 @@ func takeSmallAppends(appends []record.Append) (small []record.Append, cost int)
 
 // Activate ends the import from the sealed log source. ages is its leader's result of EncodeAges.
 func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)) {
-	t, term := i.target, i.target.term
+	t, leadership := i.target, i.target.leadership
 	i.enqueueSteps(done, newImportStep(0, func(draft *groupstate.Draft) {
-		term.takeReading()
-		term.clock.minCorrectableElapsed = term.clock.elapsed
-		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: term.clock.elapsed}
+		leadership.takeReading()
+		leadership.clock.minCorrectableElapsed = leadership.clock.elapsed
+		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: leadership.clock.elapsed}
 		batch := draft.Commands.Trim(t.logID, source.Start).Activate(t.logID, source)
 		if source.Archive != nil {
 			batch = batch.AdoptArchive(t.logID, source)
 		}
-		if len(ages) > 0 && term.clock.origin != 0 { // Otherwise the ages count from the import.
+		if len(ages) > 0 && leadership.clock.origin != 0 { // Otherwise the ages count from the import.
 			batch = batch.SetAges(t.logID, ages)
 		}
 		draft.Commands = batch
@@ -172,24 +172,24 @@ func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)
 // PrepareExport calls done with the confirmed state of record's log, which is nil if the log has been dropped.
 // With seal it first ends the log, and refuses the tenant's requests from then on. survivingVersion is that of the
 // tenant at the caller: a request from before a recovery says nothing about its target, which may be active since.
-func (term *Term) PrepareExport(record *metadatapb.Tenant, seal bool, survivingVersion uint64, done func(*groupstate.Log, *fairlogv1.Failure)) {
-	if failure := term.CheckCommitting(); failure != nil {
+func (leadership *Leadership) PrepareExport(record *metadatapb.Tenant, seal bool, survivingVersion uint64, done func(*groupstate.Log, *fairlogv1.Failure)) {
+	if failure := leadership.CheckCommitting(); failure != nil {
 		done(nil, failure)
 		return
 	}
 	if record.SurvivingVersion != 0 {
 		if survivingVersion == record.SurvivingVersion {
-			term.inactiveTargets[record.TargetLogId] = survivingVersion
+			leadership.inactiveTargets[record.TargetLogId] = survivingVersion
 		}
 		done(nil, refuseAsUnverified(record.Id))
 		return
 	}
-	t := term.getTenant(record, record.LogId)
+	t := leadership.getTenant(record, record.LogId)
 	t.ensureLog()
 	if seal && t.phase == groupstate.Active {
 		t.close(t.refuseAsMoving())
 		t.phase = groupstate.Sealed
-		term.next.draft.Commands = term.next.draft.Commands.Seal(t.logID)
+		leadership.next.draft.Commands = leadership.next.draft.Commands.Seal(t.logID)
 	}
-	term.ConfirmProposals(func(failure *fairlogv1.Failure) { done(term.state.Logs[t.logID], failure) })
+	leadership.ConfirmProposals(func(failure *fairlogv1.Failure) { done(leadership.state.Logs[t.logID], failure) })
 }

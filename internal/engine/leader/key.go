@@ -74,7 +74,7 @@ func (t *tenant) describeKey(value keyindex.Value, found bool, firstSentTime int
 
 // resolveKey answers from the key's applied state, or proposes a fence.
 func (op *operation) resolveKey(value keyindex.Value, found bool) {
-	t, term := op.tenant, op.tenant.term
+	t, leadership := op.tenant, op.tenant.leadership
 	response := t.describeKey(value, found, op.resolve.query.FirstSentTime)
 	answer := func() { op.reportResolution(response, nil) }
 	if response.State == fairlogv1.KeyResponse_STORED {
@@ -85,12 +85,12 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 		op.endConfirmed(answer)
 		return
 	}
-	if failure := term.CheckCommitting(); failure != nil {
+	if failure := leadership.CheckCommitting(); failure != nil {
 		op.refuse(failure)
 		return
 	}
 	rate := float64(fenceRate)
-	if term.spaceLevel == storage.SpaceFull {
+	if leadership.spaceLevel == storage.SpaceFull {
 		rate /= 100 // Fences then come out of the disks' reserve.
 	}
 	if delay := t.fenceLimit.Take(op.set.loop.Now(), 1, rate, fenceBurst); delay > 0 {
@@ -99,9 +99,9 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 	}
 	t.ensureLog()
 	commitTime := t.assignCommitTime()
-	term.clock.isCurrent = false // A transfer can hold the batch. An append that joins it later must not get this older time.
+	leadership.clock.isCurrent = false // A transfer can hold the batch. An append that joins it later must not get this older time.
 	op.resolve.fenceToken = uint64(commitTime)
-	term.next.draft.Commands = term.next.draft.Commands.Fence(t.logID, op.resolve.query.Key, commitTime)
+	leadership.next.draft.Commands = leadership.next.draft.Commands.Fence(t.logID, op.resolve.query.Key, commitTime)
 	op.markProposed()
 }
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -47,15 +47,15 @@ func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
 func (t *tenant) startHorizonSearch(log *groupstate.Log) (hasStarted bool) {
 	state, startOffset, trimmedTime := &t.trimmedKeys, log.Start.Offset, log.Start.PreviousCommitTime
 	if t.record.MaxKeyAgeNs != 0 || startOffset == state.startOffset || startOffset == log.EndOffset || log.KeyHorizon > trimmedTime ||
-		t.term.getElapsed() < state.nextSearchAt || t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)) <= trimmedTime {
+		t.leadership.getElapsed() < state.nextSearchAt || t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)) <= trimmedTime {
 		return false
 	}
-	state.nextSearchAt = t.term.getElapsed() + int64(horizonStep)
+	state.nextSearchAt = t.leadership.getElapsed() + int64(horizonStep)
 	limit := logstore.BoundaryLimit{Offset: startOffset, CommitTime: trimmedTime + 1}
 	t.findBoundary(limit, func(found logstore.Boundary, _ archive.NextBoundaries, failure *fairlogv1.Failure) {
 		switch {
 		case failure != nil:
-			state.nextSearchAt = t.term.getElapsed() + int64(horizonSearchRetryDelay)
+			state.nextSearchAt = t.leadership.getElapsed() + int64(horizonSearchRetryDelay)
 		case found.Offset == startOffset:
 			state.startOffset, state.horizon = startOffset, trimmedTime+1
 		default:
@@ -83,7 +83,7 @@ func (t *tenant) expireKeys(log *groupstate.Log) {
 }
 
 func (t *tenant) isHorizonMisdated(log *groupstate.Log) bool {
-	if log.KeyHorizon == 0 || t.term.clock.origin == 0 {
+	if log.KeyHorizon == 0 || t.leadership.clock.origin == 0 {
 		return false
 	}
 	excess := t.measureHorizonExcess(log)
@@ -100,12 +100,12 @@ func (t *tenant) proposeKeyHorizon(horizon int64) {
 	log, date := t.getApplied(), t.estimateDate(horizon)
 	// The commit times and the earlier date can each be from clocks that were behind, so date must precede neither.
 	// The elapsed clock replaces an earlier date that does not exist.
-	earlierStep := t.term.measureTimeLag()
+	earlierStep := t.leadership.measureTimeLag()
 	if log.KeyHorizon != 0 {
 		earlierStep = t.measureHorizonExcess(log)
 	}
 	backwardStep := max(time.Duration(log.Timeline.Cuts.FindDate(horizon)-date), earlierStep)
-	if !t.term.isTimeReliable(backwardStep) { // With too early a date, a forgotten key could be stored again.
+	if !t.leadership.isTimeReliable(backwardStep) { // With too early a date, a forgotten key could be stored again.
 		return
 	}
 	t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {
@@ -113,16 +113,16 @@ func (t *tenant) proposeKeyHorizon(horizon int64) {
 			return
 		}
 		commands := t.newDeletionBatch().SetHorizon(t.logID, horizon)
-		if t.term.clock.origin != 0 {
+		if t.leadership.clock.origin != 0 {
 			commands = commands.DateHorizon(t.logID, horizon, date)
 		}
-		t.term.AddCommands(commands, nil)
+		t.leadership.AddCommands(commands, nil)
 	})
 }
 
 // estimateDate returns the current time minus the age of the newest key below horizon.
 func (t *tenant) estimateDate(horizon int64) int64 {
-	return t.set.clock.GetTrustedTime() - (t.term.getElapsed() - t.getApplied().Timeline.FindElapsed(horizon-1))
+	return t.set.clock.GetTrustedTime() - (t.leadership.getElapsed() - t.getApplied().Timeline.FindElapsed(horizon-1))
 }
 
 // isKeyExpired reports whether a key that was first sent at firstSentTime may have been forgotten.

@@ -16,22 +16,22 @@ type LogLoad struct {
 
 // ListLoads describes the active logs. A flood takes whatever capacity is left on any node, so a throttled tenant
 // counts only up to its guaranteed rate or the group's median rate. For the same reason bulk appends do not count.
-func (term *Term) ListLoads(now time.Duration) (loads []LogLoad) {
+func (leadership *Leadership) ListLoads(now time.Duration) (loads []LogLoad) {
 	var rates []uint64
-	for _, logID := range term.state.ListLogIDs() {
-		log := term.state.Logs[logID]
+	for _, logID := range leadership.state.ListLogIDs() {
+		log := leadership.state.Logs[logID]
 		if log.Phase != groupstate.Active {
 			continue
 		}
 		load := LogLoad{LogID: logID, StoredBytes: log.GetLocalBytes()}
-		if t := term.tenantsByLog[logID]; t != nil {
+		if t := leadership.tenantsByLog[logID]; t != nil {
 			load.Rate = uint64(t.usage.pointRate.Get(now))
 		}
 		loads, rates = append(loads, load), append(rates, load.Rate)
 	}
 	slices.Sort(rates)
 	for index, load := range loads {
-		t, medianRate := term.tenantsByLog[load.LogID], rates[(len(rates)-1)/2]
+		t, medianRate := leadership.tenantsByLog[load.LogID], rates[(len(rates)-1)/2]
 		if load.Rate > medianRate && t.usage.meter.FindConditions().Throttled {
 			loads[index].Rate = min(load.Rate, max(t.usage.meter.GuaranteedRate, medianRate))
 		}

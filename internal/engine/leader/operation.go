@@ -111,7 +111,7 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 	}
 	op.routePipeline(t.logID)
 	op.tenant, op.stage = t, stageChecking
-	t.term.pending.add(op)
+	t.leadership.pending.add(op)
 	t.pendingBytes += op.getPendingBytes()
 	t.set.queuedBytes += op.getPendingBytes()
 	op.lockKey()
@@ -126,7 +126,7 @@ func (op *operation) markAccepted() {
 // leavePending moves op, which is not yet proposed, to next.
 func (op *operation) leavePending(next stage) {
 	if t := op.tenant; t != nil {
-		t.term.pending.remove(op)
+		t.leadership.pending.remove(op)
 		t.pendingBytes -= op.getPendingBytes()
 		t.set.queuedBytes -= op.getPendingBytes()
 	}
@@ -143,13 +143,13 @@ func (op *operation) leavePending(next stage) {
 // lockKey makes op the holder of its key and checks the key, or else queues op behind the holder.
 func (op *operation) lockKey() {
 	t := op.tenant
-	holder := t.term.locks.findHolder(t, op.key.Hash)
+	holder := t.leadership.locks.findHolder(t, op.key.Hash)
 	switch {
 	case op.stage != stageChecking:
 	case t.closed != nil:
 		op.refuse(t.closed)
 	case holder == nil:
-		t.term.locks.addHolder(op)
+		t.leadership.locks.addHolder(op)
 		op.holdsLock = true
 		if value, found, final := t.set.keys.Get(t.logID, op.key); final {
 			op.handleKeyState(value, found)
@@ -216,7 +216,7 @@ func (op *operation) unlockKey() {
 		return
 	}
 	op.holdsLock = false
-	op.tenant.term.locks.removeHolder(op)
+	op.tenant.leadership.locks.removeHolder(op)
 	waiters := op.waiters
 	op.waiters = nil
 	for _, waiter := range waiters {
@@ -249,13 +249,13 @@ func (op *operation) refuse(failure *fairlogv1.Failure) {
 // endConfirmed is endUnproposed for an answer that rests on the leader's state, which may be
 // uncommitted or stale. It first waits for that state to be confirmed.
 func (op *operation) endConfirmed(answer func()) {
-	op.endAfterBarrier(op.tenant.term.ConfirmProposals, answer)
+	op.endAfterBarrier(op.tenant.leadership.ConfirmProposals, answer)
 }
 
 // endIfLeading is endConfirmed for an answer that rests on applied state alone, so it waits for no commit. Even a stored
 // key is not permanent: a successor may have deleted the tenant, or a recovery may have discarded the append.
 func (op *operation) endIfLeading(answer func()) {
-	op.endAfterBarrier(op.tenant.term.ConfirmReads, answer)
+	op.endAfterBarrier(op.tenant.leadership.ConfirmReads, answer)
 }
 
 func (op *operation) endAfterBarrier(confirm func(done func(*fairlogv1.Failure)), answer func()) {
@@ -297,7 +297,7 @@ func (op *operation) reportFailure(failure *fairlogv1.Failure) {
 // markProposed records that op's command is in the batch.
 func (op *operation) markProposed() {
 	op.leavePending(stageProposed)
-	next := &op.tenant.term.next
+	next := &op.tenant.leadership.next
 	next.operations = append(next.operations, op)
 }
 
@@ -321,9 +321,9 @@ func (op *operation) refuseAsExpired(now time.Duration) {
 	t := op.tenant
 	switch {
 	case op.stage >= stageProposed:
-	case t.term.IsBlocked() || op.upload == nil && !t.share.IsBacklogged():
+	case t.leadership.IsBlocked() || op.upload == nil && !t.share.IsBacklogged():
 		op.refuse(t.refuseAsUnavailable(t.set.addJitter(100*time.Millisecond),
-			"group %d could not take the request within %v", t.term.groupID, (now - op.arrivedAt).Round(time.Millisecond)))
+			"group %d could not take the request within %v", t.leadership.groupID, (now - op.arrivedAt).Round(time.Millisecond)))
 	default:
 		op.refuse(t.refuseAsThrottled(t.share.EstimateRetryDelay(now, t.pendingBytes), "the tenant is over its share, and the append waited too long"))
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// pendingSet holds a Term's operations that are not yet proposed, and finds the expired ones without a scan.
+// pendingSet holds a Leadership's operations that are not yet proposed, and finds the expired ones without a scan.
 // Most operations leave before the next search, so only those that outlast one are sorted by deadline.
 type pendingSet struct {
 	recent     operationHeap // Added since the last popExpired, in no order.

@@ -20,7 +20,7 @@ func (op *operation) checkPredecessor() {
 		return
 	}
 	key := t.makeKey(op.request.AfterKey)
-	if predecessor := t.term.locks.findHolder(t, key.Hash); predecessor != nil && predecessor != op {
+	if predecessor := t.leadership.locks.findHolder(t, key.Hash); predecessor != nil && predecessor != op {
 		switch {
 		case op.request.AfterRequestID != 0 && !op.namesAttempt(predecessor.request):
 			// That attempt can be a later one of op's own pipeline, which waits for op.

@@ -33,7 +33,7 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 		if t := tenants[index]; t != nil {
 			cpucache.PrefetchValue(t.share)
 			cpucache.PrefetchValue(t.applied)
-			cpucache.PrefetchValue(t.term.locks.getBucket(request.PreparedKey.Hash))
+			cpucache.PrefetchValue(t.leadership.locks.getBucket(request.PreparedKey.Hash))
 			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
 		}
 	}
@@ -43,8 +43,8 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 const prefetchPayloadBytes = 1024
 
 // prefetchAdmissions prefetches the newest pending appends, which a round usually admits.
-func (term *Term) prefetchAdmissions() {
-	operations := term.pending.recent[max(len(term.pending.recent)-cpucache.BatchSize, 0):]
+func (leadership *Leadership) prefetchAdmissions() {
+	operations := leadership.pending.recent[max(len(leadership.pending.recent)-cpucache.BatchSize, 0):]
 	prefetchOperations(operations)
 	for _, op := range operations {
 		cpucache.PrefetchValue(op.tenant.share)

@@ -50,8 +50,8 @@ func (s *Set) RankTenants(done func()) {
 		return
 	}
 	scan := &tenantScan{waiters: []func(){done}}
-	for _, term := range s.terms {
-		scan.unvisited = append(scan.unvisited, term.tenants...)
+	for _, leadership := range s.leaderships {
+		scan.unvisited = append(scan.unvisited, leadership.tenants...)
 	}
 	s.statistics.scan = scan
 	s.continueScan()

@@ -42,7 +42,7 @@ func runQuery[Result any](s *Set, tenantID uint64, done func(Result, *fairlogv1.
 // confirmReads is the leadership's barrier. It also fails if the tenant has left meanwhile, since
 // another group may then have acknowledged newer writes.
 func (t *tenant) confirmReads(done func(*fairlogv1.Failure)) {
-	t.term.ConfirmReads(func(failure *fairlogv1.Failure) {
+	t.leadership.ConfirmReads(func(failure *fairlogv1.Failure) {
 		if failure == nil {
 			failure = t.closed
 		}
@@ -85,7 +85,7 @@ const maxUnconfirmedTailTime = 100 * time.Millisecond
 // Read implements nodeapi.Engine.
 func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	runQuery(s, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-		hasLedRecently := s.loop.Now() < t.term.unconfirmedTailDeadline
+		hasLedRecently := s.loop.Now() < t.leadership.unconfirmedTailDeadline
 		if request.Tailing && hasLedRecently && request.Offset < t.getApplied().EndOffset {
 			t.readApplied(request, done)
 			return
@@ -147,8 +147,8 @@ func (t *tenant) readLog(log *groupstate.Log, request nodeapi.ReadRequest, done 
 		if failure == nil {
 			result.Appends = appends
 		}
-		if done(result, failure); request.Payer != nil {
-			s.logs.PauseReads(t.logID, request.Payer.GetDelay())
+		if done(result, failure); request.ReadAccount != nil {
+			s.logs.PauseReads(t.logID, request.ReadAccount.GetDelay())
 		}
 	})
 }

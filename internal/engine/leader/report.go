@@ -45,9 +45,9 @@ func (s *Set) GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv
 		return nil, refuseAsUnknownTenant(tenantID)
 	}
 	groupID := metadata.GetServingGroupID(record)
-	term := s.findTerm(groupID)
-	if term == nil {
+	leadership := s.findLeadership(groupID)
+	if leadership == nil {
 		return nil, s.RefuseAsNotLeader(groupID)
 	}
-	return term.getTenant(record, metadata.GetServingLogID(record)).describeUsage(s.loop.Now()), nil
+	return leadership.getTenant(record, metadata.GetServingLogID(record)).describeUsage(s.loop.Now()), nil
 }

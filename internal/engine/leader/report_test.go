@@ -82,7 +82,7 @@ func TestAppendIsProposedDuringASharedTenantScan(t *testing.T) {
 func TestTenantScanListsNoTenantOfAnEndedTerm(t *testing.T) {
 	f := startLateTenants(t, 100)
 	f.Set.RankTenants(func() {})
-	f.Term.End(2)
+	f.Leadership.End(2)
 	if actual := buildReport(f).Tenants; len(actual) != 0 {
 		t.Fatalf("tenants = %v, expected none", actual)
 	}

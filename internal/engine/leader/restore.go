@@ -50,7 +50,7 @@ func (s *Set) RestoreLog(step nodeapi.RestoreStep, done func(nodeapi.RestoreResu
 			}, cmp.Or(t.closed, failure))
 		}
 	}
-	// An Import does not report the end of its Term.
+	// An Import does not report the end of its Leadership.
 	watcher := t.watchers.PushBack(func() { answer(nil) })
 	finish := func(failure *fairlogv1.Failure) {
 		t.watchers.Remove(watcher)
@@ -65,16 +65,16 @@ func (s *Set) openRestore(tenantID uint64) (Import, *fairlogv1.Failure) {
 	if record == nil {
 		return Import{}, refuseAsUnknownTenant(tenantID)
 	}
-	switch term := s.findTerm(record.GroupId); {
-	case term == nil:
+	switch leadership := s.findLeadership(record.GroupId); {
+	case leadership == nil:
 		return Import{}, s.RefuseAsNotLeader(record.GroupId)
-	case !metadata.IsRestoring(record) || term.getTenant(record, record.LogId).isRestoring:
+	case !metadata.IsRestoring(record) || leadership.getTenant(record, record.LogId).isRestoring:
 		return Import{}, newRestoreConflict("another call is restoring tenant %q", record.Name)
-	case term.spaceLevel != storage.SpaceAvailable:
+	case leadership.spaceLevel != storage.SpaceAvailable:
 		return Import{}, fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are too full for a restore",
-			term.groupID)
+			leadership.groupID)
 	default:
-		return term.openImport(record, record.LogId), term.CheckCommitting()
+		return leadership.openImport(record, record.LogId), leadership.CheckCommitting()
 	}
 }
 
@@ -89,7 +89,7 @@ func (i Import) runRestoreStep(step nodeapi.RestoreStep, done func(*fairlogv1.Fa
 			if isCommitted {
 				next()
 			} else {
-				done(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "group %d has not committed a step of the restore", t.term.groupID))
+				done(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "group %d has not committed a step of the restore", t.leadership.groupID))
 			}
 		}
 	}
@@ -104,7 +104,7 @@ func (i Import) runRestoreStep(step nodeapi.RestoreStep, done func(*fairlogv1.Fa
 	}
 	switch {
 	case i.IsActivated() || len(step.Appends)+len(step.KeyPage) == 0 && step.Log == nil:
-		t.term.ConfirmProposals(done)
+		t.leadership.ConfirmProposals(done)
 	case start.Offset > end.Offset && start.Byte > end.Byte:
 		i.SkipTo(start, continueWith(func() { i.runRestoreStep(step, done) }))
 	case len(step.KeyPage) > 0:

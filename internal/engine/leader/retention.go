@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
@@ -41,14 +41,14 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 			t.retention.settings, t.retention.start, t.retention.next = settings, start, next
 		}
 		proposeTrim := func(failure *fairlogv1.Failure) {
-			term, record := t.term, t.set.metadata.GetTenant(t.record.Id)
+			leadership, record := t.leadership, t.set.metadata.GetTenant(t.record.Id)
 			// A hold is confirmed only after CommitMetadata, so every trim either precedes that entry or sees the hold here.
-			failure = cmp.Or(failure, term.CheckCommitting(), metadata.CheckHold(record), metadata.CheckNotRedirected(record))
+			failure = cmp.Or(failure, leadership.CheckCommitting(), metadata.CheckHold(record), metadata.CheckNotRedirected(record))
 			if failure != nil || start.Offset <= t.getApplied().Start.Offset {
 				done(failure)
 				return
 			}
-			term.AddCommands(t.newDeletionBatch().Trim(t.logID, start), done)
+			leadership.AddCommands(t.newDeletionBatch().Trim(t.logID, start), done)
 		}
 		if failure == nil && settings != nil && start.Offset > t.getApplied().Start.Offset {
 			t.confirmSettings(settings, proposeTrim)
@@ -61,8 +61,8 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 // newDeletionBatch returns the commands that precede a trim or a key horizon. They show a recovery that its proposer
 // knew the tenant's settings.
 func (t *tenant) newDeletionBatch() groupstate.Batch {
-	if version := t.set.metadata.GetTenant(t.record.Id).GetRetentionVersion(); version > t.term.state.MetadataVersion {
-		return t.term.enableDropRecords(nil).RequireMetadata(version)
+	if version := t.set.metadata.GetTenant(t.record.Id).GetRetentionVersion(); version > t.leadership.state.MetadataVersion {
+		return t.leadership.enableDropRecords(nil).RequireMetadata(version)
 	}
 	return nil
 }
@@ -80,26 +80,26 @@ func (t *tenant) confirmSettings(settings *metadatapb.Tenant, done func(*fairlog
 
 // MaintainLogs drops the logs that the metadata no longer names, and applies each tenant's retention.
 // A log of at least largeLogBytes is among the first to be refused when space is low.
-func (term *Term) MaintainLogs(largeLogBytes uint64) {
-	term.dropUnlistedLogs()
-	if term.spaceLevel != storage.SpaceFull {
-		term.recordIdleTime()
-		if term.state.MetadataVersion < term.set.metadata.GetPendingDeletionVersion() { // Erasures wait for this entry.
-			term.next.draft.Commands = term.enableDropRecords(term.next.draft.Commands).RequireMetadata(term.set.metadata.GetVersion())
+func (leadership *Leadership) MaintainLogs(largeLogBytes uint64) {
+	leadership.dropUnlistedLogs()
+	if leadership.spaceLevel != storage.SpaceFull {
+		leadership.recordIdleTime()
+		if leadership.state.MetadataVersion < leadership.set.metadata.GetPendingDeletionVersion() { // Erasures wait for this entry.
+			leadership.next.draft.Commands = leadership.enableDropRecords(leadership.next.draft.Commands).RequireMetadata(leadership.set.metadata.GetVersion())
 		}
 	}
-	for _, logID := range term.state.ListLogIDs() {
-		log, record := term.state.Logs[logID], term.set.metadata.GetTenantByLog(logID)
+	for _, logID := range leadership.state.ListLogIDs() {
+		log, record := leadership.state.Logs[logID], leadership.set.metadata.GetTenantByLog(logID)
 		if record == nil || log.Phase != groupstate.Active {
 			continue
 		}
-		if t := term.getTenant(record, logID); t.closed == nil {
+		if t := leadership.getTenant(record, logID); t.closed == nil {
 			t.isLargest = log.GetLocalBytes() >= largeLogBytes
 			t.cutFutureTimes(log)
 			// Until a move is complete, a change of the settings waits only for the source's group. While tokens are
 			// suspended, the operator may not have repeated a hold or a higher limit that the metadata has lost.
 			switch {
-			case logID != record.LogId || term.set.metadata.HasSuspendedTokens():
+			case logID != record.LogId || leadership.set.metadata.HasSuspendedTokens():
 			case t.defersRetention() && !t.needsSpace(log):
 				t.findExpiredRecords()
 			default:
@@ -111,59 +111,59 @@ func (term *Term) MaintainLogs(largeLogBytes uint64) {
 }
 
 // CommitMetadata calls done with nil once no leader of the group can act on metadata older than this node's.
-func (term *Term) CommitMetadata(done func(*fairlogv1.Failure)) {
-	if failure := term.CheckCommitting(); failure != nil {
+func (leadership *Leadership) CommitMetadata(done func(*fairlogv1.Failure)) {
+	if failure := leadership.CheckCommitting(); failure != nil {
 		done(failure)
 		return
 	}
-	term.dropUnlistedLogs()
-	state, batch := term.set.metadata, term.enableDropRecords(nil)
+	leadership.dropUnlistedLogs()
+	state, batch := leadership.set.metadata, leadership.enableDropRecords(nil)
 	if state.HasFormatVersion(metadata.FormatVersion3) { // Their names can be reused after this entry.
-		for _, tenantID := range state.ListUnconfirmedDeletions(term.groupID) {
+		for _, tenantID := range state.ListUnconfirmedDeletions(leadership.groupID) {
 			batch = batch.RecordDeletion(tenantID)
 		}
 	}
-	term.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
+	leadership.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
 }
 
 // enableDropRecords extends batch so that, from format version 3, the group records the drops that follow.
-func (term *Term) enableDropRecords(batch groupstate.Batch) groupstate.Batch {
-	if term.state.RecordsDrops() || !term.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+func (leadership *Leadership) enableDropRecords(batch groupstate.Batch) groupstate.Batch {
+	if leadership.state.RecordsDrops() || !leadership.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
 		return batch
 	}
 	return batch.RecordDeletion(0) // No tenant has this ID.
 }
 
-func (term *Term) dropUnlistedLogs() {
-	s := term.set
-	for _, t := range slices.Clone(term.tenants) {
-		if s.metadata.GetTenantByLog(t.logID) == nil && term.state.Logs[t.logID] == nil {
-			term.dropLog(t.logID, t.record.Id)
+func (leadership *Leadership) dropUnlistedLogs() {
+	s := leadership.set
+	for _, t := range slices.Clone(leadership.tenants) {
+		if s.metadata.GetTenantByLog(t.logID) == nil && leadership.state.Logs[t.logID] == nil {
+			leadership.dropLog(t.logID, t.record.Id)
 		}
 	}
-	for _, logID := range term.state.ListLogIDs() {
+	for _, logID := range leadership.state.ListLogIDs() {
 		// Metadata that a recovery has lost can have allocated IDs beyond the counter.
-		tenantID := term.state.Logs[logID].TenantID
+		tenantID := leadership.state.Logs[logID].TenantID
 		if s.metadata.GetTenantByLog(logID) == nil && (logID < s.metadata.GetNextID() || s.metadata.IsErasurePending(tenantID)) {
-			term.dropLog(logID, tenantID)
+			leadership.dropLog(logID, tenantID)
 		}
 	}
 }
 
 // dropLog deletes the log of a tenant that has been deleted or has moved away.
-func (term *Term) dropLog(logID, tenantID uint64) {
-	s := term.set
-	if t := term.tenantsByLog[logID]; t != nil {
+func (leadership *Leadership) dropLog(logID, tenantID uint64) {
+	s := leadership.set
+	if t := leadership.tenantsByLog[logID]; t != nil {
 		failure := refuseAsUnknownTenant(tenantID)
 		if record := s.metadata.GetTenant(tenantID); record != nil {
 			failure = s.RefuseAsNotLeader(metadata.GetServingGroupID(record))
 		}
-		term.removeTenant(t, failure)
+		leadership.removeTenant(t, failure)
 	}
-	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(term.groupID), tenantID)
-	mayBeSoleCopy := s.metadata.GetGroup(term.groupID) == nil && !s.metadata.IsErasurePending(tenantID) // A recovery has lost the group.
-	if term.state.Logs[logID] != nil && !awaitsEndOffset && !mayBeSoleCopy && !term.mayBeCurrentLog(logID) && !term.isLogOfLostTenant(logID) {
-		term.next.draft.Commands = term.enableDropRecords(term.next.draft.Commands).DropLog(logID).RequireMetadata(s.metadata.GetVersion())
+	awaitsEndOffset := slices.Contains(s.metadata.ListUnconfirmedDeletions(leadership.groupID), tenantID)
+	mayBeSoleCopy := s.metadata.GetGroup(leadership.groupID) == nil && !s.metadata.IsErasurePending(tenantID) // A recovery has lost the group.
+	if leadership.state.Logs[logID] != nil && !awaitsEndOffset && !mayBeSoleCopy && !leadership.mayBeCurrentLog(logID) && !leadership.isLogOfLostTenant(logID) {
+		leadership.next.draft.Commands = leadership.enableDropRecords(leadership.next.draft.Commands).DropLog(logID).RequireMetadata(s.metadata.GetVersion())
 	}
 }
 

@@ -23,13 +23,13 @@ func TestMoveTargetAppliesRetentionOnlyAfterTheCompletion(t *testing.T) {
 	move := &fairlogv1.MoveTenantRequest{Name: "moved", GroupId: leadertest.GroupID}
 	f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: move}})
 	moved := f.Metadata.GetTenantByName("moved")
-	target := f.Term.OpenImport(moved)
+	target := f.Leadership.OpenImport(moved)
 	f.Set.Read(nodeapi.ReadRequest{TenantID: source.Id, MaxBytes: 1 << 20}, func(page nodeapi.ReadResult, _ *fairlogv1.Failure) {
 		target.StoreAppends(page.Appends, func(bool) { target.Activate(f.State.Logs[source.LogId], nil, func(bool) {}) })
 	})
 	f.Commit()
 
-	f.Term.MaintainLogs(math.MaxUint64)
+	f.Leadership.MaintainLogs(math.MaxUint64)
 	f.Commit()
 	log := f.State.Logs[moved.TargetLogId]
 	if !target.IsActivated() || log.Start.Offset != 0 {
@@ -37,7 +37,7 @@ func TestMoveTargetAppliesRetentionOnlyAfterTheCompletion(t *testing.T) {
 	}
 	completion := &metadatapb.CompleteMove{TenantId: moved.Id, TargetLogId: moved.TargetLogId}
 	f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteMove{CompleteMove: completion}})
-	f.Term.MaintainLogs(math.MaxUint64)
+	f.Leadership.MaintainLogs(math.MaxUint64)
 	f.Commit()
 	if log.Start.Offset == 0 {
 		t.Fatal("start offset = 0 after the completion, expected a trim")

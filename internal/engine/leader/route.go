@@ -52,28 +52,28 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 		return
 	}
 	groupID := metadata.GetServingGroupID(record)
-	term, deferred := s.findTerm(groupID), s.routes.deferred[groupID]
+	leadership, deferred := s.findLeadership(groupID), s.routes.deferred[groupID]
 	switch {
 	case s.host.IsBecomingLeader(groupID) && len(deferred) < maxDeferredRequests:
 		s.routes.deferred[groupID] = append(deferred, deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
-	case term == nil:
+	case leadership == nil:
 		serve(nil, s.RefuseAsNotLeader(groupID))
 	case metadata.IsRestoring(record):
 		serve(nil, refuseAsRestoring(record))
-	case term.mayHaveEnded(record):
+	case leadership.mayHaveEnded(record):
 		failure := refuseAsUnverified(record.Id)
-		if !term.IsBlocked() {
+		if !leadership.IsBlocked() {
 			failure.LeaderNodeId = s.nodeID // So that a client keeps the route, which the group's other tenants share.
 		}
 		serve(nil, failure)
 	default:
-		t := term.getTenant(record, metadata.GetServingLogID(record))
+		t := leadership.getTenant(record, metadata.GetServingLogID(record))
 		if !t.isServing() {
 			serve(nil, t.refuseAsMoving())
 			return
 		}
 		s.routes.tenants.Set(tenantID, t)
-		s.screens.getSlot(tenantID).Store(s.keys.GetScreen(t.logID))
+		s.filterSnapshots.getSlot(tenantID).Store(s.keys.GetFilterSnapshot(t.logID))
 		serve(t, nil)
 	}
 }

@@ -1,6 +1,6 @@
 // Package leader serves the requests of the groups that one node leads: appends, key queries, reads and trims.
 //
-// A Set routes each request to the Term of its tenant's group. A Term holds all that a leader knows beyond the
+// A Set routes each request to the Leadership of its tenant's group. A Leadership holds all that a leader knows beyond the
 // applied state, and is dropped when its Raft term ends. operation.go lists the stages of an append.
 // The package runs on the node's event loop, and reaches Raft and the node only through Log, Group and Host.
 package leader
@@ -30,7 +30,7 @@ const (
 type Host interface {
 	// GetLeader returns the node that leads a group, or 0 if it is unknown.
 	GetLeader(groupID uint32) uint32
-	// IsBecomingLeader reports whether this node campaigns in a group, or has won and has no Term yet.
+	// IsBecomingLeader reports whether this node campaigns in a group, or has won and has no Leadership yet.
 	IsBecomingLeader(groupID uint32) bool
 	// CheckStorageError stops the node if err reports damage, and returns err.
 	CheckStorageError(err error) error
@@ -68,9 +68,9 @@ type Set struct {
 	random    *rand.Rand
 	isStopped bool
 
-	terms   []*Term // Sorted by group ID.
-	routes  routeTable
-	screens screenTable
+	leaderships     []*Leadership // Sorted by group ID.
+	routes          routeTable
+	filterSnapshots filterSnapshotTable
 
 	resumed        []*operation // Must check their predecessor again.
 	rounds         roundClock
@@ -101,13 +101,13 @@ func (s *Set) RefuseRequests() {
 }
 
 func (s *Set) searchTerms(groupID uint32) (index int, found bool) {
-	return slices.BinarySearchFunc(s.terms, groupID, func(term *Term, id uint32) int { return cmp.Compare(term.groupID, id) })
+	return slices.BinarySearchFunc(s.leaderships, groupID, func(leadership *Leadership, id uint32) int { return cmp.Compare(leadership.groupID, id) })
 }
 
-// findTerm returns the Term of a group, or nil.
-func (s *Set) findTerm(groupID uint32) *Term {
+// findLeadership returns the Leadership of a group, or nil.
+func (s *Set) findLeadership(groupID uint32) *Leadership {
 	if index, found := s.searchTerms(groupID); found && !s.isStopped {
-		return s.terms[index]
+		return s.leaderships[index]
 	}
 	return nil
 }
@@ -118,8 +118,8 @@ func (s *Set) RunRound(now time.Duration) {
 	s.statistics.recorder.Tick(s.clock.UnixNano(), s.metadata.GetLatencyTarget())
 	s.checkResumed()
 	s.proposeAdmitted(now)
-	for _, term := range s.terms {
-		term.advanceBarriers()
+	for _, leadership := range s.leaderships {
+		leadership.advanceBarriers()
 	}
 	if len(s.resumed) > 0 {
 		s.loop.Post(func() {}) // The next round continues.

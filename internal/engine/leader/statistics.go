@@ -63,6 +63,6 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 	t.usage.meter.RecordArrival(cost, op.arrivedAt)
 	t.usage.pointRate.Add(now, cost)
 	if isInShare {
-		t.term.pointRate.Add(now, cost)
+		t.leadership.pointRate.Add(now, cost)
 	}
 }

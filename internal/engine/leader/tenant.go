@@ -17,12 +17,12 @@ import (
 
 // tenant is a leader's state of one log, including its unapplied entries.
 type tenant struct {
-	set    *Set
-	term   *Term
-	logID  uint64
-	record *metadatapb.Tenant
-	share  *admission.Tenant
-	closed *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
+	set        *Set
+	leadership *Leadership
+	logID      uint64
+	record     *metadatapb.Tenant
+	share      *admission.Tenant
+	closed     *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
 
 	applied      *groupstate.Log        // Cache of getApplied.
 	storageQuota uint64                 // A copy from record, which is seldom in the CPU cache.
@@ -53,22 +53,22 @@ type tenant struct {
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
-func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
-	t := term.tenantsByLog[logID]
+func (leadership *Leadership) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
+	t := leadership.tenantsByLog[logID]
 	share := admission.Share{
-		TenantID: record.Id, Weight: record.Weight, GuaranteedRate: term.set.metadata.GetGuaranteedRate(record),
-		LimitRate: metadata.GetLimitRate(record), PointCapacity: term.set.metadata.GetPointCapacity(),
+		TenantID: record.Id, Weight: record.Weight, GuaranteedRate: leadership.set.metadata.GetGuaranteedRate(record),
+		LimitRate: metadata.GetLimitRate(record), PointCapacity: leadership.set.metadata.GetPointCapacity(),
 	}
 	if t == nil {
-		t = &tenant{set: term.set, term: term, logID: logID, share: term.credits.AddTenant(share), keyHasher: metadata.NewKeyHasher(record)}
-		t.usage.meter = term.set.statistics.recorder.NewMeter(record.Id)
-		if log := term.state.Logs[logID]; log != nil {
+		t = &tenant{set: leadership.set, leadership: leadership, logID: logID, share: leadership.credits.AddTenant(share), keyHasher: metadata.NewKeyHasher(record)}
+		t.usage.meter = leadership.set.statistics.recorder.NewMeter(record.Id)
+		if log := leadership.state.Logs[logID]; log != nil {
 			t.exists, t.phase, t.endOffset, t.endByte = true, log.Phase, log.EndOffset, log.EndByte
 			t.resumeClock(log)
 		} else if logID == record.TargetLogId {
 			t.phase = groupstate.Importing
 		}
-		term.tenants, term.tenantsByLog[logID] = append(term.tenants, t), t
+		leadership.tenants, leadership.tenantsByLog[logID] = append(leadership.tenants, t), t
 	} else {
 		t.share.SetShare(share)
 	}
@@ -80,7 +80,7 @@ func (term *Term) getTenant(record *metadatapb.Tenant, logID uint64) *tenant {
 // isServing reports whether the log of metadata.GetServingLogID can take requests.
 func (t *tenant) isServing() bool {
 	if metadata.IsRedirected(t.record) { // Reads need the applied activation.
-		log := t.term.state.Logs[t.logID]
+		log := t.leadership.state.Logs[t.logID]
 		return t.phase == groupstate.Active && log != nil && log.Phase == groupstate.Active
 	}
 	return t.phase == groupstate.Active
@@ -89,7 +89,7 @@ func (t *tenant) isServing() bool {
 // getApplied returns the log's applied state, which the caller must not modify.
 func (t *tenant) getApplied() *groupstate.Log {
 	if t.applied == nil {
-		t.applied = t.term.state.Logs[t.logID]
+		t.applied = t.leadership.state.Logs[t.logID]
 	}
 	if t.applied != nil {
 		return t.applied
@@ -101,15 +101,15 @@ func (t *tenant) getApplied() *groupstate.Log {
 func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
-		t.term.next.draft.Commands = t.term.next.draft.Commands.CreateLog(t.logID, t.record.Id, t.phase)
+		t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.CreateLog(t.logID, t.record.Id, t.phase)
 		if alias := t.record.FirstEpochAlias; alias != 0 { // It implies format version 3.
-			t.term.next.draft.Commands = t.term.next.draft.Commands.SetEpochAlias(t.logID, alias)
+			t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.SetEpochAlias(t.logID, alias)
 		}
 		if t.keyHasher != nil {
-			t.term.next.draft.Commands = t.term.next.draft.Commands.SetKeyHasher(t.logID, t.keyHasher)
+			t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.SetKeyHasher(t.logID, t.keyHasher)
 		}
 		if t.phase == groupstate.Active && t.set.metadata.GetArchiveID() != "" { // The log then tracks its fences.
-			t.term.next.draft.Commands = t.term.next.draft.Commands.AddPack(t.logID, groupstate.Progress{})
+			t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.AddPack(t.logID, groupstate.Progress{})
 		}
 	}
 }
@@ -125,7 +125,7 @@ func (t *tenant) close(failure *fairlogv1.Failure) {
 	if t.pendingBytes == 0 {
 		return
 	}
-	for _, op := range t.term.pending.list() {
+	for _, op := range t.leadership.pending.list() {
 		if op.tenant == t {
 			op.refuse(failure)
 		}
@@ -136,17 +136,17 @@ func (t *tenant) close(failure *fairlogv1.Failure) {
 func (t *tenant) markClosed(failure *fairlogv1.Failure) {
 	t.usage.meter.Close()
 	t.closed = failure
-	t.set.screens.getSlot(t.record.Id).Store(nil)
+	t.set.filterSnapshots.getSlot(t.record.Id).Store(nil)
 	if routed := &t.set.routes.tenants; routed.Get(t.record.Id) == t {
 		routed.Delete(t.record.Id)
 	}
 	t.notifyWatchers()
 }
 
-func (term *Term) removeTenant(t *tenant, failure *fairlogv1.Failure) {
+func (leadership *Leadership) removeTenant(t *tenant, failure *fairlogv1.Failure) {
 	t.close(failure)
-	delete(term.tenantsByLog, t.logID)
-	term.tenants = slices.DeleteFunc(term.tenants, func(other *tenant) bool { return other == t })
+	delete(leadership.tenantsByLog, t.logID)
+	leadership.tenants = slices.DeleteFunc(leadership.tenants, func(other *tenant) bool { return other == t })
 }
 
 func (t *tenant) refuseAsMoving() *fairlogv1.Failure {
@@ -158,7 +158,7 @@ func (t *tenant) refuseAsMoving() *fairlogv1.Failure {
 // this node as the leader, so that a client which other tenants share does not look for another.
 func (t *tenant) refuseAsUnavailable(delay time.Duration, format string, arguments ...any) *fairlogv1.Failure {
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, format, arguments...)
-	if !t.term.IsBlocked() {
+	if !t.leadership.IsBlocked() {
 		failure.LeaderNodeId = t.set.nodeID
 	}
 	return failure.WithRetryAfter(delay)
@@ -172,9 +172,9 @@ func (t *tenant) refuseAsThrottled(delay time.Duration, message string) *fairlog
 
 // checkSpace refuses op if it does not fit the tenant's quota or the group's disks.
 func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
-	term := t.term
-	if term.spaceLevel == storage.SpaceFull || term.spaceLevel == storage.SpaceLow && (op.upload != nil || t.isLargest) {
-		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", term.groupID).
+	leadership := t.leadership
+	if leadership.spaceLevel == storage.SpaceFull || leadership.spaceLevel == storage.SpaceLow && (op.upload != nil || t.isLargest) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", leadership.groupID).
 			WithRetryAfter(t.set.addJitter(time.Second))
 	}
 	if quota := t.storageQuota; quota > 0 {

@@ -44,63 +44,63 @@ type logClock struct {
 	hasAppend           bool // An append of this reading has commitTime.
 }
 
-func (term *Term) startClock() {
-	if now := term.set.loop.Now(); term.state.Elapsed != 0 {
+func (leadership *Leadership) startClock() {
+	if now := leadership.set.loop.Now(); leadership.state.Elapsed != 0 {
 		// Replicas recognize this term's first reading only if it differs from the last one.
-		term.clock.origin = max(term.state.TrackElapsed(now), term.state.Elapsed+1) - int64(now)
-		term.clock.elapsed, term.clock.minCorrectableElapsed = term.state.Elapsed, term.state.GetMinCorrectableElapsed()
+		leadership.clock.origin = max(leadership.state.TrackElapsed(now), leadership.state.Elapsed+1) - int64(now)
+		leadership.clock.elapsed, leadership.clock.minCorrectableElapsed = leadership.state.Elapsed, leadership.state.GetMinCorrectableElapsed()
 	}
 }
 
 // getElapsed returns the group's elapsed clock.
-func (term *Term) getElapsed() int64 {
-	if term.clock.origin == 0 {
-		return term.set.clock.UnixNano()
+func (leadership *Leadership) getElapsed() int64 {
+	if leadership.clock.origin == 0 {
+		return leadership.set.clock.UnixNano()
 	}
-	return term.clock.origin + int64(term.set.loop.Now())
+	return leadership.clock.origin + int64(leadership.set.loop.Now())
 }
 
 // measureTimeLag returns by how much the cluster's time is behind the elapsed clock. That clock started at the cluster's
 // time and is never fast, so a positive result shows a wrong time unless the group began with clocks that were ahead.
-func (term *Term) measureTimeLag() time.Duration {
-	return time.Duration(term.getElapsed() - term.set.clock.GetTrustedTime())
+func (leadership *Leadership) measureTimeLag() time.Duration {
+	return time.Duration(leadership.getElapsed() - leadership.set.clock.GetTrustedTime())
 }
 
 // isTimeReliable reports whether the cluster's time may replace a date that is backwardStep ahead of it. The elapsed
 // clock omits every outage, so clocks that are behind can still be ahead of it, and only its agreement is evidence.
-func (term *Term) isTimeReliable(backwardStep time.Duration) bool {
+func (leadership *Leadership) isTimeReliable(backwardStep time.Duration) bool {
 	settleTime := clock.SettleTime
-	if min(backwardStep, term.measureTimeLag().Abs()) > clock.SettleTime {
+	if min(backwardStep, leadership.measureTimeLag().Abs()) > clock.SettleTime {
 		settleTime = rewindSettleTime
 	}
-	return term.set.clock.GetConfirmedDuration() >= settleTime
+	return leadership.set.clock.GetConfirmedDuration() >= settleTime
 }
 
 // takeReading reads the clocks for the commands that follow, and adds the reading to the next entry.
-func (term *Term) takeReading() {
-	s, c := term.set, &term.clock
+func (leadership *Leadership) takeReading() {
+	s, c := leadership.set, &leadership.clock
 	c.isCurrent, c.isDue, c.readingCount, c.clusterTime = true, false, c.readingCount+1, s.clock.UnixNano()
 	if c.origin == 0 && s.metadata.HasFormatVersion(metadata.FormatVersion2) {
 		c.origin = c.clusterTime - int64(s.loop.Now())
 	}
-	if c.elapsed = term.getElapsed(); c.origin != 0 {
-		term.next.draft.Commands = term.next.draft.Commands.SetElapsed(c.elapsed)
+	if c.elapsed = leadership.getElapsed(); c.origin != 0 {
+		leadership.next.draft.Commands = leadership.next.draft.Commands.SetElapsed(c.elapsed)
 	}
 }
 
 // RequestClockEntry commits the elapsed clock soon. A restarted replica has lost the time since the last such entry.
 // With full disks a term commits only its first reading, which the replicas compare with their own.
-func (term *Term) RequestClockEntry() {
-	if term.clock.isDue = true; term.spaceLevel == storage.SpaceFull && term.clock.readingCount == 0 {
-		term.recordIdleTime()
+func (leadership *Leadership) RequestClockEntry() {
+	if leadership.clock.isDue = true; leadership.spaceLevel == storage.SpaceFull && leadership.clock.readingCount == 0 {
+		leadership.recordIdleTime()
 	}
 }
 
 // recordIdleTime commits the elapsed clock if no append has done so for idleClockInterval.
-func (term *Term) recordIdleTime() {
-	if len(term.state.Logs) > 0 && (term.clock.isDue || term.getElapsed()-term.clock.elapsed >= int64(idleClockInterval)) {
-		term.takeReading()
-		term.clock.isCurrent = false
+func (leadership *Leadership) recordIdleTime() {
+	if len(leadership.state.Logs) > 0 && (leadership.clock.isDue || leadership.getElapsed()-leadership.clock.elapsed >= int64(idleClockInterval)) {
+		leadership.takeReading()
+		leadership.clock.isCurrent = false
 	}
 }
 
@@ -112,9 +112,9 @@ func (t *tenant) resumeClock(log *groupstate.Log) {
 // assignCommitTime returns the commit time of the tenant's next command, which is above those of earlier entries.
 // Its date is the cluster's time, unless the log is ahead of that. One log's commit times never affect another's.
 func (t *tenant) assignCommitTime() int64 {
-	reading := &t.term.clock
+	reading := &t.leadership.clock
 	if !reading.isCurrent {
-		t.term.takeReading()
+		t.leadership.takeReading()
 	}
 	if t.clock.readingCount != reading.readingCount {
 		commitTime := t.getApplied().Timeline.Cuts.FindCommitTime(reading.clusterTime)
@@ -150,23 +150,23 @@ func (t *tenant) cutFutureTimes(log *groupstate.Log) {
 		return
 	}
 	startTime := log.Timeline.Cuts.FindCommitTime(t.set.clock.GetTrustedTime())
-	excess := time.Duration(t.clock.continueTo(t.term.getElapsed()) - startTime)
-	if excess <= maxSlewedTime || !t.term.isTimeReliable(excess) {
+	excess := time.Duration(t.clock.continueTo(t.leadership.getElapsed()) - startTime)
+	if excess <= maxSlewedTime || !t.leadership.isTimeReliable(excess) {
 		return
 	}
 	endTime := t.assignCommitTime()
-	t.term.clock.isCurrent = false
-	t.term.AddCommands(groupstate.Batch{}.CutTime(t.logID, startTime, endTime), nil)
+	t.leadership.clock.isCurrent = false
+	t.leadership.AddCommands(groupstate.Batch{}.CutTime(t.logID, startTime, endTime), nil)
 }
 
 // findCommitTimeOfAge returns a commit time below which the applied appends and fences are at least ageNs old.
 func (t *tenant) findCommitTimeOfAge(ageNs int64) int64 {
-	return t.getApplied().Timeline.FindCommitTime(t.term.getElapsed() - ageNs)
+	return t.getApplied().Timeline.FindCommitTime(t.leadership.getElapsed() - ageNs)
 }
 
 // EncodeAges returns the current ages of log's appends and fences, for Import.Activate in another group.
-func (term *Term) EncodeAges(log *groupstate.Log) []byte {
-	exported, elapsed := *log, term.getElapsed()
+func (leadership *Leadership) EncodeAges(log *groupstate.Log) []byte {
+	exported, elapsed := *log, leadership.getElapsed()
 	if log.Timeline.IsEmpty() {
 		exported.AssumeCommitTimes(elapsed)
 	}

@@ -16,9 +16,9 @@ func TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes(t *testing.T) 
 	f.Commit()
 	f.Loop.Advance(30 * time.Second)
 	log := *f.State.Logs[f.Metadata.GetTenantByName("a").LogId]
-	expected := f.Term.EncodeAges(&log)
+	expected := f.Leadership.EncodeAges(&log)
 	log.Timeline = groupstate.Timeline{} // As format version 1 leaves it.
-	if actual := f.Term.EncodeAges(&log); len(expected) == 0 || !bytes.Equal(actual, expected) {
+	if actual := f.Leadership.EncodeAges(&log); len(expected) == 0 || !bytes.Equal(actual, expected) {
 		t.Fatalf("ages = %x, expected %x", actual, expected)
 	}
 }
@@ -42,7 +42,7 @@ func TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade(t *testing.T) {
 	}
 	target, imported := groupstate.New(), new(groupstate.Log)
 	target.Elapsed = int64(time.Hour)
-	target.AdoptAges(imported, new(source.WithAges(f.Term.EncodeAges(source))))
+	target.AdoptAges(imported, new(source.WithAges(f.Leadership.EncodeAges(source))))
 	if age := time.Duration(target.Elapsed - imported.Timeline.FindElapsed(source.LastTime)); age.Round(time.Millisecond) != expectedAge {
 		t.Fatalf("age at the target = %v, expected %v", age, expectedAge)
 	}

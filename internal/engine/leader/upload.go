@@ -57,7 +57,7 @@ type chunk struct {
 func (s *Set) startUploads(now time.Duration) {
 	for slot := s.scheduler.StartUpload(); slot != nil; slot = s.scheduler.StartUpload() {
 		op := slot.Owner.(*operation)
-		op.upload.id = op.tenant.term.next.allocateUploadID()
+		op.upload.id = op.tenant.leadership.next.allocateUploadID()
 		s.uploads.active = append(s.uploads.active, op)
 		op.recordUploadProgress(now)
 	}
@@ -67,7 +67,7 @@ func (s *Set) startUploads(now time.Duration) {
 func (op *operation) recordUploadProgress(now time.Duration) {
 	u := op.upload
 	u.advancedAt = now
-	op.tenant.term.pending.setDeadline(op, op.limitDeadline(now+maxUploadQueueTime))
+	op.tenant.leadership.pending.setDeadline(op, op.limitDeadline(now+maxUploadQueueTime))
 	// A grant is a whole number of chunks, and rises by a quarter of its lead at a time.
 	leadBytes := uint32(op.set.scheduler.GetGrantBytes())
 	grant := min((u.stagedBytes+leadBytes)/fairlogv1.MaxChunkBytes*fairlogv1.MaxChunkBytes, op.request.BodyBytes)
@@ -119,21 +119,21 @@ func (s *Set) CancelAppend(request *nodeapi.Append) {
 // addToBatch implements admittable.
 func (c *chunk) addToBatch() bool {
 	op, u := c.op, c.op.upload
-	t, term := op.tenant, op.tenant.term
+	t, leadership := op.tenant, op.tenant.leadership
 	u.chunks[0], u.chunks = nil, u.chunks[1:]
 	isLast := u.stagedBytes+uint32(len(c.data)) == op.request.BodyBytes
 	if isLast && !op.checkConditions() {
 		return false
 	}
 	u.stagedBytes += uint32(len(c.data))
-	term.next.draft.StageChunk(u.id, c.data)
-	term.next.chunkBuffers = append(term.next.chunkBuffers, c.buffer)
+	leadership.next.draft.StageChunk(u.id, c.data)
+	leadership.next.chunkBuffers = append(leadership.next.chunkBuffers, c.buffer)
 	if !isLast {
 		op.recordUploadProgress(op.set.loop.Now())
 		return true
 	}
 	envelope := op.assignOffsets()
-	term.next.draft.Commands = term.next.draft.Commands.Publish(t.logID, u.id, &envelope)
+	leadership.next.draft.Commands = leadership.next.draft.Commands.Publish(t.logID, u.id, &envelope)
 	op.finishProposal()
 	return true
 }
@@ -148,8 +148,8 @@ func (op *operation) releaseUpload() {
 	u.chunks, u.partial = nil, nil
 	set.active = slices.DeleteFunc(set.active, func(other *operation) bool { return other == op })
 	if op.stage != stageProposed && u.stagedBytes > 0 {
-		term := op.tenant.term
-		term.next.draft.Commands = term.next.draft.Commands.AbortUpload(u.id)
+		leadership := op.tenant.leadership
+		leadership.next.draft.Commands = leadership.next.draft.Commands.AbortUpload(u.id)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
 
 // A group's leader deletes records and keys by its own copy of the metadata, and its proposal can commit much later.

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/logcopy"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
 )
 
 func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {

@@ -7,9 +7,9 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -128,16 +128,16 @@ func (n *Node) handleWitnessChange(nodeID uint32, change witness.Change) {
 			}
 		}
 	}
-	if !change.HasNewTestimony {
+	if !change.HasNewObservation {
 		return
 	}
 	// A peer of format version 1 cannot answer an old disk, which must therefore be replaced.
-	if testimony := n.marks.GetTestimony(nodeID); testimony.ProvesRollback() && testimony.IsLegacy && !n.clearance.HasAnyStarted() {
+	if observation := n.marks.GetObservation(nodeID); observation.ProvesRollback() && observation.IsLegacy && !n.clearance.HasAnyStarted() {
 		n.stop(fmt.Errorf("%w: the data directory is an old copy or has lost synced writes: node %d witnessed position %d of boot %d",
-			vfs.ErrCorrupt, nodeID, testimony.LostMark.Position, testimony.LostMark.BootNumber))
+			vfs.ErrCorrupt, nodeID, observation.LostMark.Position, observation.LostMark.BootNumber))
 		return
 	}
-	if err := n.clearance.HandleTestimony(n.loop.Now(), nodeID); err != nil {
+	if err := n.clearance.HandleObservation(n.loop.Now(), nodeID); err != nil {
 		n.stop(err)
 	}
 }

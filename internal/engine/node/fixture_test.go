@@ -11,11 +11,11 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/daemon"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/serving/clusterkey"
-	"github.com/hollowmere/fairlog/internal/serving/daemon"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 

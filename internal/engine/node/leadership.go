@@ -4,17 +4,17 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
-	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/move"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
+	"github.com/hollowmere/fairlog/internal/lifecycle/move"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-// leadership is a leader.Term with the node's other work for that term: transfer, membership, moves and archiving.
+// leadership is a leader.Leadership with the node's other work for that term: transfer, membership, moves and archiving.
 // It is the Term's leader.Group.
 type leadership struct {
-	*leader.Term
+	*leader.Leadership
 	node      *Node
 	group     *group
 	term      uint64
@@ -40,10 +40,10 @@ type leadership struct {
 func (g *group) startLeadership() {
 	n := g.node
 	l := &leadership{node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now()}
-	l.Term = n.StartTerm(g.id, g.replica, l, g.state)
+	l.Leadership = n.StartLeadership(g.id, g.replica, l, g.state)
 	l.SetSpaceLevel(g.findSpaceLevel())
-	l.moves = move.NewSet(g.id, l.Term, n.loop, n.metadata, n)
-	l.archiver = n.archiver.StartGroup(g.id, l.term, l.Term, g.state)
+	l.moves = move.NewSet(g.id, l.Leadership, n.loop, n.metadata, n)
+	l.archiver = n.archiver.StartGroup(g.id, l.term, l.Leadership, g.state)
 	if g.id == metadata.GroupID {
 		l.balancer = &move.Balancer{Loop: n.loop, Metadata: n.metadata, Caller: n.peers, Host: n, Logger: n.logger}
 	}
@@ -116,7 +116,7 @@ func (l *leadership) tick(now time.Duration) {
 	if l.balancer != nil {
 		l.balancer.Tick(now)
 	}
-	n.metadataCache.ConfirmDeletions(l.group.id, l.Term)
+	n.metadataCache.ConfirmDeletions(l.group.id, l.Leadership)
 	l.verifyLogs()
 	l.trackLiveFollowers()
 	l.archiver.Tick(now)

@@ -11,12 +11,12 @@ import (
 
 // The entries of all groups are interleaved in the WAL. A replay of one group takes a disk read for nearly each entry,
 // which can be slower than new entries arrive. The replays for one peer therefore share one pass over the WAL.
-// See journal/bug-catch-up-never-ends-with-few-iops.md.
+// See journal/bugs/catch-up-never-ends-with-few-iops.md.
 
 const (
 	// replayRangeBytes is the part of the WAL whose entries are loaded for one peer at a time.
 	replayRangeBytes = 4 << 20
-	// replayJobCount jobs divide a range. The pacer always admits four if their reads are small.
+	// replayJobCount jobs divide a range. The I/O scheduler always admits four if their reads are small.
 	replayJobCount = 4
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -105,7 +105,7 @@ func (n *Node) sendEntries() {
 // detectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this
 // node's congested disk.
 func (n *Node) detectStarvedCatchUp(now time.Duration) bool {
-	if budget := n.store.GetPacer(); budget.IsCongested() && budget.HasJobs(pacer.CatchUp) {
+	if budget := n.store.GetIOScheduler(); budget.IsCongested() && budget.HasJobs(ioscheduler.CatchUp) {
 		n.forEachFollower(func(_ *group, follower *replica.Follower, p *peers.Peer) {
 			isReading := follower.IsFedFromDisk() || follower.IsAwaitingSnapshot()
 			if isReading && follower.IsReachable() && !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull {

@@ -9,7 +9,7 @@ import (
 
 // A leader that exchanges heartbeats can still be unable to commit, and to transfer its role. It cannot tell whether
 // the other voters would do better, so it does not step down: it lists the group in its status, and they elect a
-// successor if they are a quorum with working disks. See journal/bug-stalled-leader-with-cut-link.md.
+// successor if they are a quorum with working disks. See journal/bugs/stalled-leader-with-cut-link.md.
 const (
 	// stallTimeoutTicks is how long a leader makes no progress before it lists its group.
 	stallTimeoutTicks = 2 * ticksPerSecond

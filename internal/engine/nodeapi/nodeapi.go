@@ -186,14 +186,14 @@ type ReadRequest struct {
 	Tailing bool
 	// SkipsArchive makes a read that needs the archive fail at once with ArchiveSkipped.
 	SkipsArchive bool
-	Payer        Payer // May be nil.
+	ReadAccount  ReadAccount // May be nil.
 }
 
 // ArchiveSkipped is the refusal for ReadRequest.SkipsArchive. It is compared by identity, and never modified.
 var ArchiveSkipped = fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the offset is only in the archive")
 
-// Payer is charged for a read by the callback, because only the result shows its size.
-type Payer interface {
+// ReadAccount is charged for a read by the callback, because only the result shows its size.
+type ReadAccount interface {
 	// GetDelay returns how long the tenant's queued reads must then wait.
 	GetDelay() time.Duration
 }

@@ -3,7 +3,7 @@ package peers
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
 
 func TestEnvelopeFrameDecodesAndReferencesResponseData(t *testing.T) {

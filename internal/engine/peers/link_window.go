@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
 
 // journal/link-priority.md has the measurements of these numbers.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
 
 const (
@@ -45,7 +45,7 @@ func (s *Set) handleStatus(p *Peer, status *peerpb.Status) {
 	}
 }
 
-func (s *Set) hasReturnedMark(p *Peer) bool { return s.config.Marks.GetTestimony(p.ID).DiskID != 0 }
+func (s *Set) hasReturnedMark(p *Peer) bool { return s.config.Marks.GetObservation(p.ID).DiskID != 0 }
 
 // AnnounceStatus sends a status at once to the nodes that share a group or, if isMetadataNew, to all contacts.
 func (s *Set) AnnounceStatus(now time.Duration, isMetadataNew bool) {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -12,8 +12,8 @@ import (
 // ErrSuperseded means that a peer has admitted another boot of this node after this one.
 var ErrSuperseded = errors.New("another process has started on a copy of this node's data directory")
 
-// Testimony is what a peer has said about this node's disk during this boot.
-type Testimony struct {
+// PeerObservation is what a peer has said about this node's disk during this boot.
+type PeerObservation struct {
 	// DiskID is the peer's disk when it last returned its mark. Until it is set, no Raft message is exchanged.
 	DiskID uint64
 	// LostMark is the last mark outside this disk's history that the peer has returned.
@@ -26,21 +26,21 @@ type Testimony struct {
 }
 
 // ProvesRollback reports whether the peer has witnessed writes that this disk lacks.
-func (t Testimony) ProvesRollback() bool { return t.LostMark != Mark{} }
+func (t PeerObservation) ProvesRollback() bool { return t.LostMark != Mark{} }
 
 // Change describes the effect of a status.
 type Change struct {
-	HasAdmittedBoot bool // The sender has restarted, or this is the first contact of this boot.
-	HasNewTestimony bool // Its DiskID or LostMark has changed.
-	NeedsReply      bool
+	HasAdmittedBoot   bool // The sender has restarted, or this is the first contact of this boot.
+	HasNewObservation bool // Its DiskID or LostMark has changed.
+	NeedsReply        bool
 }
 
 // Exchange is a node's side of the protocol: it witnesses its peers, and compares its own disk with their marks.
 type Exchange struct {
 	*Registry
-	boots       []storage.Boot
-	own         Mark
-	testimonies map[uint32]Testimony
+	boots        []storage.Boot
+	own          Mark
+	observations map[uint32]PeerObservation
 	// clearedBootNumber is that of the last earlier boot that called DismissEarlierBoots.
 	clearedBootNumber uint64
 }
@@ -75,7 +75,7 @@ func (e *Exchange) raiseBootNumberAbove(earlier Mark) {
 func NewExchange(diskID uint64, boots []storage.Boot) *Exchange {
 	boot := boots[len(boots)-1]
 	return &Exchange{
-		Registry: NewRegistry(), boots: boots, testimonies: map[uint32]Testimony{},
+		Registry: NewRegistry(), boots: boots, observations: map[uint32]PeerObservation{},
 		own: Mark{DiskID: diskID, BootID: boot.ID, BootNumber: boot.Number},
 	}
 }
@@ -86,21 +86,21 @@ func (e *Exchange) GetOwnMark() Mark { return e.own }
 // AdvanceOwnMark sets the durable position of this node's mark.
 func (e *Exchange) AdvanceOwnMark(position uint64) { e.own.Position = position }
 
-// GetTestimony returns what a peer has said so far.
-func (e *Exchange) GetTestimony(nodeID uint32) Testimony { return e.testimonies[nodeID] }
+// GetObservation returns what a peer has said so far.
+func (e *Exchange) GetObservation(nodeID uint32) PeerObservation { return e.observations[nodeID] }
 
 // GetAdmittedBootID returns the boot of the peer's present disk whose Raft frames AcceptFrame accepts.
 func (e *Exchange) GetAdmittedBootID(nodeID uint32) uint64 {
-	return e.GetMark(nodeID, e.testimonies[nodeID].DiskID).BootID
+	return e.GetMark(nodeID, e.observations[nodeID].DiskID).BootID
 }
 
 // FillStatus sets the protocol's fields of a status for nodeID, whose own last status is received.
 func (e *Exchange) FillStatus(status *peerpb.Status, nodeID uint32, received *peerpb.Status) {
 	status.DiskId, status.BootId = e.own.DiskID, e.own.BootID
 	status.WitnessedBootId, status.WitnessedMark = received.BootId, e.GetMark(nodeID, received.DiskId).Encode(nil)
-	if testimony := e.testimonies[nodeID]; testimony.DiskID != 0 {
-		status.Mark, status.VerifiedMark = e.own.Encode(nil), testimony.verifiedMark.Encode(nil)
-	} else if !testimony.ProvesRollback() {
+	if observation := e.observations[nodeID]; observation.DiskID != 0 {
+		status.Mark, status.VerifiedMark = e.own.Encode(nil), observation.verifiedMark.Encode(nil)
+	} else if !observation.ProvesRollback() {
 		status.NeedsReply = true
 	}
 }
@@ -111,27 +111,27 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	if status.WitnessedBootId != e.own.BootID {
 		return change, nil // It can be older than this boot.
 	}
-	previous := e.testimonies[nodeID]
-	testimony, witnessed := previous, decodeField(status.WitnessedMark)
-	testimony.DiskID, testimony.verifiedMark = status.DiskId, witnessed
-	testimony.IsLegacy = status.MaxFormatVersion == 0
+	previous := e.observations[nodeID]
+	observation, witnessed := previous, decodeField(status.WitnessedMark)
+	observation.DiskID, observation.verifiedMark = status.DiskId, witnessed
+	observation.IsLegacy = status.MaxFormatVersion == 0
 	switch {
 	case witnessed.BootID == e.own.BootID:
-		testimony.hasAdmitted = true
+		observation.hasAdmitted = true
 	case witnessed.IsWithin(e.boots):
-	case testimony.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
-		testimony.LostMark, testimony.DiskID = witnessed, 0
-	case testimony.hasAdmitted && witnessed.BootNumber < e.own.BootNumber: // The peer's own disk has gone back.
+	case observation.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
+		observation.LostMark, observation.DiskID = witnessed, 0
+	case observation.hasAdmitted && witnessed.BootNumber < e.own.BootNumber: // The peer's own disk has gone back.
 	case witnessed.BootNumber < e.clearedBootNumber:
-	case testimony.hasAdmitted:
+	case observation.hasAdmitted:
 		return change, fmt.Errorf("%w: node %d has admitted its boot %d", ErrSuperseded, nodeID, witnessed.BootNumber)
 	default:
-		testimony.LostMark = witnessed
+		observation.LostMark = witnessed
 	}
 	e.raiseBootNumberAbove(witnessed)
-	e.testimonies[nodeID] = testimony
-	change.HasNewTestimony = testimony.DiskID != previous.DiskID || testimony.LostMark != previous.LostMark
-	change.NeedsReply = change.HasNewTestimony || witnessed != previous.verifiedMark && witnessed.BootID != e.own.BootID
+	e.observations[nodeID] = observation
+	change.HasNewObservation = observation.DiskID != previous.DiskID || observation.LostMark != previous.LostMark
+	change.NeedsReply = change.HasNewObservation || witnessed != previous.verifiedMark && witnessed.BootID != e.own.BootID
 	change.HasAdmittedBoot = e.admitBoot(nodeID, decodeField(status.Mark), decodeField(status.VerifiedMark))
 	return change, nil
 }
@@ -141,7 +141,7 @@ func decodeField(field []byte) Mark { return DecodeMark(new(codec.NewReader(fiel
 // admitBoot records the mark of a boot that has compared its disk with verified, and reports whether it admits that boot.
 func (e *Exchange) admitBoot(nodeID uint32, mark, verified Mark) bool {
 	held, wasAdmitted := e.GetMark(nodeID, mark.DiskID), e.IsAdmitted(nodeID, mark.BootID)
-	isSuccessor := verified == held || e.testimonies[nodeID].IsLegacy && mark.BootNumber > held.BootNumber
+	isSuccessor := verified == held || e.observations[nodeID].IsLegacy && mark.BootNumber > held.BootNumber
 	if mark == (Mark{}) || mark.BootID != held.BootID && !isSuccessor {
 		return false
 	}
@@ -155,5 +155,5 @@ func (e *Exchange) AcceptFrame(nodeID uint32, mark Mark) bool {
 		return false
 	}
 	e.putMark(nodeID, heldMark{Mark: mark, isAdmitted: true})
-	return e.testimonies[nodeID].DiskID != 0
+	return e.observations[nodeID].DiskID != 0
 }

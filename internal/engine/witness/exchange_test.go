@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -66,7 +66,7 @@ func TestNextBootLearnsWhetherItHasLostWritesAndFencesThePreviousOne(t *testing.
 		delayed := first.makeStatus(witness)
 		second := startNode(2, 21, storage.Boot{ID: 20, Number: 1, EndPosition: endPosition})
 		sendStatuses(t, second, witness, 4)
-		if actual := second.GetTestimony(1).ProvesRollback(); actual != expected {
+		if actual := second.GetObservation(1).ProvesRollback(); actual != expected {
 			t.Errorf("ProvesRollback at end position %d = %t, expected %t", endPosition, actual, expected)
 		}
 		if err := witness.receiveStatus(2, delayed); err != nil || witness.acceptsFrameOf(first) || !witness.acceptsFrameOf(second) {
@@ -84,8 +84,8 @@ func TestFrameThatArrivesDuringTheHandshakeIsReportedBeforeTheAdmission(t *testi
 	if sendStatuses(t, second, witness, 1); witness.IsAdmitted(2, 21) {
 		t.Fatal("a boot was admitted that has not seen the last mark")
 	}
-	if sendStatuses(t, witness, second, 2); !witness.IsAdmitted(2, 21) || !second.GetTestimony(1).ProvesRollback() {
-		t.Fatalf("testimony = %+v, expected an admitted boot that knows of its rollback", second.GetTestimony(1))
+	if sendStatuses(t, witness, second, 2); !witness.IsAdmitted(2, 21) || !second.GetObservation(1).ProvesRollback() {
+		t.Fatalf("observation = %+v, expected an admitted boot that knows of its rollback", second.GetObservation(1))
 	}
 }
 
@@ -119,7 +119,7 @@ func TestOldDiskExchangesNoMessageWithAWitnessOfFormatVersion1(t *testing.T) {
 	witness.formatVersion = 0
 	second := startNode(2, 21, storage.Boot{ID: 20, Number: 1, EndPosition: 99})
 	if sendStatuses(t, second, witness, 4); second.acceptsFrameOf(witness) || second.makeStatus(witness).Mark != nil {
-		t.Fatalf("testimony = %+v, expected one that permits no message", second.GetTestimony(1))
+		t.Fatalf("observation = %+v, expected one that permits no message", second.GetObservation(1))
 	}
 }
 
@@ -136,7 +136,7 @@ func TestRolledBackWitnessDoesNotReportAnEarlierRollbackAgain(t *testing.T) {
 		restored.Merge(new(codec.NewReader(backup)))
 		sendStatuses(t, restored, node, 5)
 	}
-	if third.GetTestimony(1).ProvesRollback() {
+	if third.GetObservation(1).ProvesRollback() {
 		t.Fatal("ProvesRollback = true for a rollback that an earlier boot has handled")
 	}
 }

@@ -13,7 +13,7 @@ func TestMarkOfAForgottenBootIsComparedByPosition(t *testing.T) {
 		restarted := startNode(first.id, 31)
 		restarted.Exchange = NewExchange(uint64(first.id), []storage.Boot{{ID: 30, Number: 50, EndPosition: endPosition}, {ID: 31, Number: 51}})
 		sendStatuses(t, restarted, witness, 4)
-		if actual := restarted.GetTestimony(witness.id).ProvesRollback(); actual != expected {
+		if actual := restarted.GetObservation(witness.id).ProvesRollback(); actual != expected {
 			t.Errorf("ProvesRollback = %v with endPosition=%d, expected %v", actual, endPosition, expected)
 		}
 	}

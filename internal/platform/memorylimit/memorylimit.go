@@ -21,7 +21,7 @@ const (
 	maxClientScaleBytes = 8 << 30
 
 	// tenantBytes is the state of a tenant that appends, on each of its replicas, and nonTenantBytes the least memory
-	// for all else. See journal/bug-many-tenants-exceed-memory-limit.md.
+	// for all else. See journal/bugs/many-tenants-exceed-memory-limit.md.
 	tenantBytes    = 8 << 10
 	nonTenantBytes = MinBytes / 2
 )

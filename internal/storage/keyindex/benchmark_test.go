@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -19,7 +19,7 @@ func BenchmarkFlushAndMerge(b *testing.B) {
 	var flushTime, mergeTime time.Duration
 	for b.Loop() {
 		loop := eventloop.NewManual()
-		index, err := Open(loop, pacer.New(loop), vfs.NewOS(), b.TempDir(), nil, Options{})
+		index, err := Open(loop, ioscheduler.New(loop), vfs.NewOS(), b.TempDir(), nil, Options{})
 		f := &fixture{Index: index, t: b, manual: loop}
 		for number := 1; number <= flushKeys*flushCount && err == nil; number++ {
 			f.Put(zipf.Uint64(), Key{Hash: Hash{random.Uint64(), random.Uint64()}}, makeTestValue(number))

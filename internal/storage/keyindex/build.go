@@ -4,17 +4,17 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 // build is a flush or merge that is writing a run.
 type build struct {
 	writer    runWriter
-	priority  pacer.Priority
+	priority  ioscheduler.Priority
 	costBytes int // Disk bytes per step.
 	// mergedKeyCount is the number of live keys in a merge's inputs at its start. It is 0 for a flush.
 	mergedKeyCount uint64
-	// scheduleStep, if set, decides when the next step is submitted to the pacer.
+	// scheduleStep, if set, decides when the next step is submitted to the I/O scheduler.
 	scheduleStep func(step func())
 	// done receives the durable run, or nil if there were no entries or an error.
 	done               func(output *run, err error)
@@ -45,7 +45,7 @@ func (x *Index) scheduleBuildStep(b *build) {
 func (x *Index) submitBuildStep(b *build) {
 	var finished bool
 	var err, removalErr error
-	x.pacer.Go(b.priority, b.costBytes, func() {
+	x.ioScheduler.Go(b.priority, b.costBytes, func() {
 		if finished, err = b.writer.writeStep(); err != nil {
 			if file := b.writer.run.file; file != nil {
 				_ = file.Close() // The content is no longer needed.
@@ -125,7 +125,7 @@ func (x *Index) releaseRun(r *run) {
 
 // removeRunFile removes a file that removalCount includes.
 func (x *Index) removeRunFile(path string) {
-	x.pacer.RemoveFile(x.filesystem, path, func(err error) {
+	x.ioScheduler.RemoveFile(x.filesystem, path, func(err error) {
 		if x.removalCount--; err != nil && !x.closed {
 			x.options.OnFatal(fmt.Errorf("remove key index run: %w", err))
 		}

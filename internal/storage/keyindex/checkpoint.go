@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -26,9 +26,9 @@ type checkpointState struct {
 // Open opens the index in directory, which it creates if needed. manifest is the durable result of a
 // Flush, or nil for a new index. Open deletes the files that manifest does not list, and verifies the
 // metadata of the others. It blocks, but the filters load in the background.
-func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, filesystem vfs.FS, directory string, manifest []byte, options Options) (*Index, error) {
+func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, filesystem vfs.FS, directory string, manifest []byte, options Options) (*Index, error) {
 	x := &Index{
-		loop: loop, pacer: diskPacer, filesystem: filesystem, directory: directory, options: options.applyDefaults(),
+		loop: loop, ioScheduler: ioScheduler, filesystem: filesystem, directory: directory, options: options.applyDefaults(),
 		horizons: map[uint64]int64{}, runsVersion: 1, nextRunID: 1,
 		filterState: filterState{demands: map[uint64]demand{}},
 	}
@@ -130,7 +130,7 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 		manifest = appendManifestRun(manifest, r)
 	}
 	x.pinRuns(runs)
-	b := &build{priority: pacer.Checkpoint, costBytes: min(stepBytes, x.flushingKeyCount*maxEntryBytes)}
+	b := &build{priority: ioscheduler.Checkpoint, costBytes: min(stepBytes, x.flushingKeyCount*maxEntryBytes)}
 	b.done = func(output *run, err error) {
 		x.flushing, x.flushingKeyCount = false, 0
 		if err != nil {

@@ -41,7 +41,7 @@ func (x *Index) planErasure() {
 	}
 }
 
-// delaysErasure reports whether a running erasure waits for the merge of inputs, which only the pacer then limits.
+// delaysErasure reports whether a running erasure waits for the merge of inputs, which only the I/O scheduler then limits.
 func (x *Index) delaysErasure(inputs []*run) bool {
 	return x.isErased != nil && slices.ContainsFunc(inputs, x.needsErasure)
 }

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -64,7 +64,7 @@ func (x *Index) exportPage(
 	candidates := x.acquireCandidates(selected)
 	var page, nextCursor []byte
 	var err error
-	x.pacer.Go(pacer.Read, maxBytes+len(candidates)*searchBlocks*blockBytes, func() {
+	x.ioScheduler.Go(ioscheduler.Read, maxBytes+len(candidates)*searchBlocks*blockBytes, func() {
 		page, nextCursor, err = readPage(candidates, sinceTime, startHash, maxBytes)
 		if findsLimit && nextCursor != nil {
 			limit, err = findHashLimit(candidates)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -60,7 +60,7 @@ func (x *Index) getFilterBytes() (sizeBytes int) {
 
 // keepBuiltFilters puts the filters of a build's last step into its run, as far as they are needed and fit.
 func (x *Index) keepBuiltFilters(b *build) {
-	w, r, isMerge := &b.writer, b.writer.run, b.priority != pacer.Checkpoint
+	w, r, isMerge := &b.writer, b.writer.run, b.priority != ioscheduler.Checkpoint
 	for index, built := range w.builtFilters {
 		partitionIndex := len(r.partitions) - len(w.builtFilters) + index
 		if isMerge && weighPartition(r, partitionIndex, nil, x.demands, x.loop.Now()) == 0 {
@@ -168,9 +168,9 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 // runFilterStep calls done unless the step finds damage. After a failed read, the next plan repeats the changes.
 func (x *Index) runFilterStep(step *filterStep, done func()) {
 	var err error
-	startJob := func(work, done func()) { x.pacer.Go(pacer.Read, step.readBytes, work, done) }
+	startJob := func(work, done func()) { x.ioScheduler.Go(ioscheduler.Read, step.readBytes, work, done) }
 	if x.queuedCount > 0 {
-		startJob = x.loop.Go // Lookups saturate the disk, which slows the pacer, and only the filters end that.
+		startJob = x.loop.Go // Lookups saturate the disk, which slows the I/O scheduler, and only the filters end that.
 	}
 	startJob(func() { err = step.makeFilters() }, func() {
 		for index, c := range step.changes {

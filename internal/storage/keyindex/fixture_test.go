@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -43,7 +43,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 
 func (f *fixture) openIndex(options Options) (err error) {
 	f.manual = eventloop.NewManual()
-	f.Index, err = Open(f.manual, pacer.New(f.manual), f.disk, testDirectory, f.manifest, options)
+	f.Index, err = Open(f.manual, ioscheduler.New(f.manual), f.disk, testDirectory, f.manifest, options)
 	return err
 }
 

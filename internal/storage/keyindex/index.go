@@ -23,7 +23,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -82,7 +82,7 @@ type logState struct {
 	memtablePrefixes prefixRange // A copy of that memtableLog's, which few random keys extend.
 	horizon          int64
 	lookupCount      uint64 // Calls of Get since the log's last flush.
-	screen           Screen
+	filterSnapshot   FilterSnapshot
 	runSearchCount   uint64 // Since withdrawSummaries.
 	// probes lists the log's live sections, oldest first, as of Index.runsVersion == probesVersion.
 	probesVersion uint64
@@ -95,12 +95,12 @@ type logState struct {
 // Index is the key index of one node. Its methods must be called on the loop, where it also calls
 // every callback, never before the method has returned.
 type Index struct {
-	loop       eventloop.Loop
-	pacer      *pacer.Pacer
-	filesystem vfs.FS
-	directory  string
-	options    Options
-	closed     bool
+	loop        eventloop.Loop
+	ioScheduler *ioscheduler.Scheduler
+	filesystem  vfs.FS
+	directory   string
+	options     Options
+	closed      bool
 
 	logs     idmap.Map[logState]
 	horizons map[uint64]int64 // Kept apart from logs so that a merge can copy it quickly.

@@ -137,7 +137,7 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 	}
 
 	x.matchedProbes = x.matchedProbes[:0]
-	if key.absentFrom != nil && key.absentFrom == log.screen.summary.Load() {
+	if key.absentFrom != nil && key.absentFrom == log.filterSnapshot.summary.Load() {
 		return value, found
 	}
 	probes := x.getProbes(logID, log)

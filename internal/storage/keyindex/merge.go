@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -127,14 +127,14 @@ func (x *Index) startMerge(inputs []*run) {
 		source.deadSections = append(source.deadSections, slices.Clone(r.deadSections))
 	}
 	x.mergeCount++
-	b := &build{priority: pacer.Maintenance, costBytes: 2 * stepBytes, mergedKeyCount: countLiveKeys(inputs)}
+	b := &build{priority: ioscheduler.Maintenance, costBytes: 2 * stepBytes, mergedKeyCount: countLiveKeys(inputs)}
 	lastTime, lastPutCount, allowedKeyCount := x.loop.Now(), x.putCount, 0.0
 	b.scheduleStep = func(step func()) {
 		now, urgency := x.loop.Now(), max(1, float64(len(x.runs))/relaxedRunCount)
 		allowedKeyCount += urgency * urgency * max(mergeKeysPerPut*float64(x.putCount-lastPutCount), minMergeKeysPerSecond*(now-lastTime).Seconds())
 		lastTime, lastPutCount = now, x.putCount
-		if b.priority = pacer.Maintenance; len(x.runs) > overdueRunCount {
-			b.priority = pacer.OverdueMerge
+		if b.priority = ioscheduler.Maintenance; len(x.runs) > overdueRunCount {
+			b.priority = ioscheduler.OverdueMerge
 		}
 		isDue := float64(b.writer.readKeyCount) <= allowedKeyCount || x.delaysErasure(inputs)
 		if isPaused := x.options.IsSpaceReserved != nil && x.options.IsSpaceReserved(); isDue && !isPaused || x.closed {

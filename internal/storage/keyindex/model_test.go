@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -99,7 +99,7 @@ func (m *modelRun) crashAndRecover() {
 	m.checkpoints, m.model, m.flushing = []modelCheckpoint{recovered}, recovered.model.clone(), false
 	m.loop = &shuffledLoop{Manual: eventloop.NewManual(), random: m.random}
 	var err error
-	if m.index, err = Open(m.loop, pacer.New(m.loop), m.disk, testDirectory, recovered.manifest, m.options); err != nil {
+	if m.index, err = Open(m.loop, ioscheduler.New(m.loop), m.disk, testDirectory, recovered.manifest, m.options); err != nil {
 		m.t.Fatal(err)
 	}
 	for _, logID := range slices.Sorted(maps.Keys(m.model.horizons)) {

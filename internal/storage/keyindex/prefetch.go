@@ -2,7 +2,7 @@ package keyindex
 
 import "github.com/hollowmere/fairlog/internal/platform/cpucache"
 
-// PrefetchGet prefetches what Get reads for a key that a Screen has marked.
+// PrefetchGet prefetches what Get reads for a key that a FilterSnapshot has marked.
 func (x *Index) PrefetchGet(logID uint64, hash Hash) {
 	x.PrefetchLog(logID)
 	for _, table := range x.memtables {

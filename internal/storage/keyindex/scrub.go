@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 // scrubCursor is the next block that the scrub reads.
@@ -27,7 +27,7 @@ func (x *Index) ScrubNext(random *rand.Rand, done func(sizeBytes int, err error)
 	x.scrub.blockIndex += blockCount
 	source.referenceCount++
 	var err error
-	x.pacer.Go(pacer.Maintenance, blockCount*blockBytes, func() {
+	x.ioScheduler.Go(ioscheduler.Maintenance, blockCount*blockBytes, func() {
 		err = newRunReader(source, blockCount).fillBuffer(firstBlock, blockCount)
 	}, func() {
 		x.releaseRun(source)

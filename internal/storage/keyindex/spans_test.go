@@ -5,7 +5,7 @@ import "testing"
 // countFilterMatches returns how many runs 10,000 new keys of a log would read in all.
 func (f *fixture) countFilterMatches(logID uint64) (matchCount int) {
 	for number := 1 << 30; number < 1<<30+10_000; number++ {
-		key := screenKey(f, logID, number)
+		key := markKey(f, logID, number)
 		f.Get(logID, key)
 		matchCount += len(f.matchedProbes)
 	}
@@ -37,7 +37,7 @@ func TestFiltersOfCopiedKeysRejectNewKeys(t *testing.T) {
 				t.Fatalf("fanout %d: 10,000 new keys match %d filters of %d runs, expected at most %d", fanout, actual, len(target.runs), maxMatchCount)
 			}
 			for number := 0; number < keyCount+liveCount; number += 7 {
-				if screenKey(target, 1, number).absentFrom != nil {
+				if markKey(target, 1, number).absentFrom != nil {
 					t.Fatalf("fanout %d: stored key %d is marked as absent", fanout, number)
 				}
 				target.checkKeys(1, number, number+1, true)

@@ -16,7 +16,7 @@ const (
 )
 
 // AddSyntheticKeys adds keyCounts[logID] random hashes to each log, as the keys of trimmed appends, so that a benchmark
-// need not write them first. It bypasses the pacer. The next Flush makes them durable.
+// need not write them first. It bypasses the I/O scheduler. The next Flush makes them durable.
 func (x *Index) AddSyntheticKeys(keyCounts map[uint64]uint64) {
 	var addedCount uint64
 	for _, keyCount := range keyCounts {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -21,20 +21,20 @@ const benchmarkLogCount = 750
 
 // benchmarkNode is a Store on the real disk, in the directory that TMPDIR selects.
 type benchmarkNode struct {
-	loop      eventloop.Loop
-	pacer     *pacer.Pacer
-	directory string
-	options   Options
-	store     *Store
-	manifest  []byte
-	ends      [benchmarkLogCount]Boundary
+	loop        eventloop.Loop
+	ioScheduler *ioscheduler.Scheduler
+	directory   string
+	options     Options
+	store       *Store
+	manifest    []byte
+	ends        [benchmarkLogCount]Boundary
 }
 
 func newBenchmarkNode(b *testing.B, loop eventloop.Loop, compactionAge time.Duration) *benchmarkNode {
-	node := &benchmarkNode{loop: loop, pacer: pacer.New(loop), directory: b.TempDir()}
+	node := &benchmarkNode{loop: loop, ioScheduler: ioscheduler.New(loop), directory: b.TempDir()}
 	walDirectory := filepath.Join(node.directory, "wal")
 	node.requireNoError(vfs.NewOS().MakeDirectory(walDirectory))
-	log, err := wal.Open(wal.Options{Loop: loop, Pacer: node.pacer, FS: vfs.NewOS(), Directory: walDirectory, OnFatal: node.requireNoError})
+	log, err := wal.Open(wal.Options{Loop: loop, IOScheduler: node.ioScheduler, FS: vfs.NewOS(), Directory: walDirectory, OnFatal: node.requireNoError})
 	node.requireNoError(err)
 	node.options = Options{WAL: log, Random: rand.New(rand.NewPCG(1, 1)), OnFatal: node.requireNoError, CompactionAge: compactionAge}
 	node.openStore()
@@ -49,7 +49,7 @@ func (n *benchmarkNode) requireNoError(err error) {
 
 func (n *benchmarkNode) openStore() {
 	var err error
-	n.store, err = Open(n.loop, n.pacer, vfs.NewOS(), filepath.Join(n.directory, indexDirectory), n.manifest, n.options)
+	n.store, err = Open(n.loop, n.ioScheduler, vfs.NewOS(), filepath.Join(n.directory, indexDirectory), n.manifest, n.options)
 	n.requireNoError(err)
 }
 
@@ -224,7 +224,7 @@ func BenchmarkSort(b *testing.B) {
 	var sortTime time.Duration
 	for b.Loop() {
 		node.writeAppends(appendCount)
-		node.waitUntil(node.pacer.IsIdle)
+		node.waitUntil(node.ioScheduler.IsIdle)
 		start := time.Now()
 		runner.Post(node.store.closeRun)
 		node.waitUntil(func() bool { return node.store.sorting.runningCount == 0 })

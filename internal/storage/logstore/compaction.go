@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -102,7 +102,7 @@ func (s *Store) newCompaction(sources []*table, inputs []tableInput) *compaction
 }
 
 // runCompaction runs task, installs its output and releases its sources.
-func (s *Store) runCompaction(priority pacer.Priority, task *compaction, done func(error)) {
+func (s *Store) runCompaction(priority ioscheduler.Priority, task *compaction, done func(error)) {
 	s.runSteps(priority, task, func(err error) {
 		task.releaseWALReader()
 		s.options.WAL.ReleaseView(&task.view)
@@ -116,7 +116,7 @@ func (s *Store) runCompaction(priority pacer.Priority, task *compaction, done fu
 	})
 }
 
-func (c *compaction) prepareStep(s *Store) pacer.Cost {
+func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 	s.recordDamages(c.damages, c.window.hasUnreadable)
 	c.damages = nil
 	delaysMerge := !c.isRun && len(s.tables.current) > maxTableCount
@@ -129,14 +129,14 @@ func (c *compaction) prepareStep(s *Store) pacer.Cost {
 		c.walReader = s.options.WAL.NewReader()
 		return c.window.batches[0].cost
 	case c.hasUnwritten():
-		c.jobBytes = s.pacer.GetJobBytes()
-		return pacer.GetSequentialCost(c.jobBytes)
+		c.jobBytes = s.ioScheduler.GetJobBytes()
+		return ioscheduler.GetSequentialCost(c.jobBytes)
 	case !c.isOpened || c.hasNextWindow():
-		return pacer.Cost{}
+		return ioscheduler.Cost{}
 	default:
 		c.window.parts, c.unwritten = nil, nil
 		s.options.WAL.ReleaseView(&c.view)
-		return pacer.GetSequentialCost(stepBytes)
+		return ioscheduler.GetSequentialCost(stepBytes)
 	}
 }
 

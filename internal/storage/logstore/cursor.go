@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// fencesPerPage fences are read at once.
-	fencesPerPage = vfs.BlockBytes / fenceBytes
+	// blockHandlesPerPage block handles are read at once.
+	blockHandlesPerPage = vfs.BlockBytes / blockHandleBytes
 	// blockReadBytes is the most that a cursor reads ahead in a section.
 	blockReadBytes = 4 * vfs.BlockBytes
 )
@@ -30,10 +30,10 @@ type cursor struct {
 	blockIndex  int
 	blockCount  int
 
-	fencePage      []byte
-	fencePageIndex int
-	blocks         []byte // Bytes of the index file from blocksPosition on.
-	blocksPosition uint64
+	blockHandlePage      []byte
+	blockHandlePageIndex int
+	blocks               []byte // Bytes of the index file from blocksPosition on.
+	blocksPosition       uint64
 }
 
 // seekOffset moves to the entry that contains offset, or to the first entry above it. It returns
@@ -60,7 +60,7 @@ func (c *cursor) seekBlock(isPassed func(Boundary) bool) (bool, error) {
 	low, high := 0, c.blockCount-1
 	for low < high {
 		middle := (low + high + 1) / 2
-		found, err := c.readFence(middle)
+		found, err := c.readBlockHandle(middle)
 		if err != nil {
 			return false, err
 		}
@@ -78,13 +78,13 @@ func (c *cursor) seekBlock(isPassed func(Boundary) bool) (bool, error) {
 
 // selectSource moves to the first remaining source whose end is not passed.
 func (c *cursor) selectSource(isPassed func(Boundary) bool) bool {
-	c.fencePage, c.blocks, c.slots = c.fencePage[:0], c.blocks[:0], c.slots[:0]
+	c.blockHandlePage, c.blocks, c.slots = c.blockHandlePage[:0], c.blocks[:0], c.slots[:0]
 	for len(c.tables) > 0 {
 		candidate := c.tables[0]
 		c.tables = c.tables[1:]
 		if found := candidate.findSection(c.incarnation); found != nil && !isPassed(found.end) {
 			c.section, c.memtable = *found, candidate.memtable
-			c.tableNumber, c.blockCount = candidate.number, int(found.fenceCount)
+			c.tableNumber, c.blockCount = candidate.number, int(found.blockHandleCount)
 			return true
 		}
 	}
@@ -144,30 +144,30 @@ func (c *cursor) advance() (bool, error) {
 	return err == nil, err
 }
 
-func (c *cursor) readFence(index int) (fence, error) {
-	if pageIndex := index / fencesPerPage; len(c.fencePage) == 0 || pageIndex != c.fencePageIndex {
-		first := pageIndex * fencesPerPage
-		c.fencePage, c.fencePageIndex = resizeBuffer(c.fencePage, min(fencesPerPage, c.blockCount-first)*fenceBytes), pageIndex
-		if err := c.files.readIndex(c.tableNumber, c.section.fencePosition+uint64(first*fenceBytes), c.fencePage); err != nil {
-			return fence{}, err
+func (c *cursor) readBlockHandle(index int) (blockHandle, error) {
+	if pageIndex := index / blockHandlesPerPage; len(c.blockHandlePage) == 0 || pageIndex != c.blockHandlePageIndex {
+		first := pageIndex * blockHandlesPerPage
+		c.blockHandlePage, c.blockHandlePageIndex = resizeBuffer(c.blockHandlePage, min(blockHandlesPerPage, c.blockCount-first)*blockHandleBytes), pageIndex
+		if err := c.files.readIndex(c.tableNumber, c.section.blockHandlePosition+uint64(first*blockHandleBytes), c.blockHandlePage); err != nil {
+			return blockHandle{}, err
 		}
 	}
-	found, isValid := decodeFence(c.fencePage[index%fencesPerPage*fenceBytes:])
-	if !isValid || found.blockPosition > c.section.fencePosition || uint64(found.blockBytes) > c.section.fencePosition-found.blockPosition {
-		return fence{}, fmt.Errorf("%w: fence %d at position %d of index file %d fails verification",
-			vfs.ErrCorrupt, index, c.section.fencePosition, c.tableNumber)
+	found, isValid := decodeBlockHandle(c.blockHandlePage[index%blockHandlesPerPage*blockHandleBytes:])
+	if !isValid || found.blockPosition > c.section.blockHandlePosition || uint64(found.blockBytes) > c.section.blockHandlePosition-found.blockPosition {
+		return blockHandle{}, fmt.Errorf("%w: block handle %d at position %d of index file %d fails verification",
+			vfs.ErrCorrupt, index, c.section.blockHandlePosition, c.tableNumber)
 	}
 	return found, nil
 }
 
 func (c *cursor) loadBlock(index int) error {
 	c.blockIndex = index
-	found, err := c.readFence(index)
+	found, err := c.readBlockHandle(index)
 	if err != nil {
 		return err
 	}
 	if found.blockPosition < c.blocksPosition || found.blockPosition+uint64(found.blockBytes) > c.blocksPosition+uint64(len(c.blocks)) {
-		readBytes := max(uint64(found.blockBytes), min(blockReadBytes, c.section.fencePosition-found.blockPosition))
+		readBytes := max(uint64(found.blockBytes), min(blockReadBytes, c.section.blockHandlePosition-found.blockPosition))
 		c.blocks, c.blocksPosition = resizeBuffer(c.blocks, int(readBytes)), found.blockPosition
 		if err := c.files.readIndex(c.tableNumber, c.blocksPosition, c.blocks); err != nil {
 			return err

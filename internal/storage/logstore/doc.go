@@ -12,12 +12,12 @@
 //
 // The manifest has format version 2, and the files 1. docs/formats/offset-index.md specifies each field.
 //
-//	index file  "FLIX", version, sections (blocks, then fences), directory, zero padding
+//	index file  "FLIX", version, sections (blocks, then block handles), directory, zero padding
 //	data file   "FLDA", version, stored appends (package record), zero padding
 //	patch file  "FLPA", version, one stored append, which replaces a damaged copy
 //	manifest    "FLLM", version, counters, logs, tables, dropped logs, CRC-32C
 //
-// The manifest holds the CRC-32C of each directory. Each fence holds its own CRC-32C and that of its
+// The manifest holds the CRC-32C of each directory. Each block handle holds its own CRC-32C and that of its
 // block. Stored appends carry their own checksums. A file is synced before any manifest lists it, so
 // every mismatch is damage, never a torn write.
 //

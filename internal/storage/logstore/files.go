@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -21,7 +21,7 @@ const (
 	version1ManifestHeader = "FLLM\x01\x00\x00\x00"
 
 	// stepBytes is the size of one background read or write.
-	stepBytes = pacer.OperationBytes
+	stepBytes = ioscheduler.OperationBytes
 	// maxOpenFileCount bounds the descriptors of one fileCache.
 	maxOpenFileCount = 32
 
@@ -88,7 +88,7 @@ func (d storeDirectory) openListedFile(name string, flags vfs.OpenFlags) (vfs.Fi
 type fileCache struct {
 	directory storeDirectory
 	files     []cachedFile
-	indexCost pacer.Cost // Of the index pages that were not cached.
+	indexCost ioscheduler.Cost // Of the index pages that were not cached.
 }
 
 type cachedFile struct {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -73,7 +73,7 @@ func (s *Store) Flush(done func(manifest []byte, err error)) {
 	task.groups = s.groupMemtables(task.tables)
 	task.counters, task.costBytes = s.counters, min(stepBytes, vfs.BlockBytes+s.flushingBytes)
 	changeCount := s.changeCount
-	s.runSteps(pacer.Checkpoint, task, func(err error) {
+	s.runSteps(ioscheduler.Checkpoint, task, func(err error) {
 		if err == nil {
 			s.installFlush(task)
 			s.flushedChangeCount = changeCount
@@ -104,7 +104,9 @@ func (s *Store) groupMemtables(tables []*table) (groups []flushGroup) {
 	return groups
 }
 
-func (t *flushTask) prepareStep(*Store) pacer.Cost { return pacer.GetSequentialCost(t.costBytes) }
+func (t *flushTask) prepareStep(*Store) ioscheduler.Cost {
+	return ioscheduler.GetSequentialCost(t.costBytes)
+}
 
 func (t *flushTask) runStep() (bool, error) {
 	for ; t.doneCount < len(t.groups); t.doneCount++ {

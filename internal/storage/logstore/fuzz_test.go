@@ -25,11 +25,11 @@ func FuzzDecodeBlock(f *testing.F) {
 	})
 }
 
-func FuzzDecodeFence(f *testing.F) {
-	f.Add(fence{Boundary{1, 2, 3}, 4, 5, 6}.encode(nil))
+func FuzzDecodeBlockHandle(f *testing.F) {
+	f.Add(blockHandle{Boundary{1, 2, 3}, 4, 5, 6}.encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, isValid := decodeFence(data); isValid && string(decoded.encode(nil)) != string(data[:fenceBytes]) {
-			t.Fatalf("fence %+v does not encode to %x", decoded, data)
+		if decoded, isValid := decodeBlockHandle(data); isValid && string(decoded.encode(nil)) != string(data[:blockHandleBytes]) {
+			t.Fatalf("blockHandle %+v does not encode to %x", decoded, data)
 		}
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -57,11 +57,13 @@ func appendFragments(fragments []fragment, pieces []wal.Location, bufferOffset i
 // batch is the fragments of one job: sorted by position, and all in the WAL or all in data files.
 type batch struct {
 	fragments []fragment
-	cost      pacer.Cost
+	cost      ioscheduler.Cost
 }
 
 // weighCost converts cost to bytes, the unit in which reads are compared.
-func weighCost(cost pacer.Cost) int { return cost.Bytes + cost.OperationCount*pacer.OperationCostBytes }
+func weighCost(cost ioscheduler.Cost) int {
+	return cost.Bytes + cost.OperationCount*ioscheduler.OperationCostBytes
+}
 
 // findCached returns the bytes of piece if it is in the WAL and in view.
 func findCached(view wal.CacheView, piece wal.Location) ([]byte, bool) {
@@ -90,10 +92,10 @@ func makeBatches(fragments []fragment) []batch {
 	slices.SortFunc(fragments, func(a, b fragment) int { return cmp.Compare(a.position, b.position) })
 	var batches []batch
 	for len(fragments) > 0 {
-		count, cost := 0, pacer.Cost{}
+		count, cost := 0, ioscheduler.Cost{}
 		for count < len(fragments) && isCompacted(fragments[count].position) == isCompacted(fragments[0].position) {
 			spanCount, spanBytes := takeSpan(fragments[count:])
-			extended := pacer.Cost{Bytes: cost.Bytes + vfs.AlignUp(spanBytes), OperationCount: cost.OperationCount + 1}
+			extended := ioscheduler.Cost{Bytes: cost.Bytes + vfs.AlignUp(spanBytes), OperationCount: cost.OperationCount + 1}
 			if count > 0 && weighCost(extended) > stepBytes {
 				break
 			}

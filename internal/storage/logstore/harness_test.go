@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -127,19 +127,19 @@ func (h *harness) openStore() (err error) {
 	if h.loop != nil {
 		loop.timeOffset = h.loop.UnixNano() - loop.UnixNano()
 	}
-	diskPacer := pacer.New(loop)
+	ioScheduler := ioscheduler.New(loop)
 	h.unreadable = &unreadableFS{FS: h.fs, offsets: map[string]int64{}}
 	h.loop, h.logs, h.isCheckpointing, h.fatalError = loop, slices.Clone(h.durable.logs), false, nil
 	onFatal := func(err error) { h.fatalError = err }
 	h.wal, err = wal.Open(wal.Options{
-		Loop: loop, Pacer: diskPacer, FS: h.unreadable, Directory: "wal", SegmentBytes: h.segmentBytes, Salt: h.random.Uint64(),
+		Loop: loop, IOScheduler: ioScheduler, FS: h.unreadable, Directory: "wal", SegmentBytes: h.segmentBytes, Salt: h.random.Uint64(),
 		Epochs: h.epochs, RetainPosition: h.durable.position, SyncedPosition: h.durable.position, OnFatal: onFatal,
 	})
 	if err != nil {
 		return err
 	}
 	h.epochs = h.wal.GetEpochs()
-	h.store, err = Open(loop, diskPacer, h.unreadable, indexDirectory, h.durable.manifest, Options{WAL: h.wal, Random: h.random, OnFatal: onFatal})
+	h.store, err = Open(loop, ioScheduler, h.unreadable, indexDirectory, h.durable.manifest, Options{WAL: h.wal, Random: h.random, OnFatal: onFatal})
 	if err == nil {
 		h.store.Start()
 	}

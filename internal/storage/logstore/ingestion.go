@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -61,7 +61,7 @@ func (i *Ingestion) Write(data []byte, parts []IngestedPart, done func(error)) {
 
 func (i *Ingestion) writeNextStep(done func(error)) {
 	const writeCount = 4 // A job's writes follow each other, so they delay a flush no more than one does.
-	i.store.pacer.Go(pacer.CatchUp, min(len(i.unwritten), writeCount*stepBytes), func() {
+	i.store.ioScheduler.Go(ioscheduler.CatchUp, min(len(i.unwritten), writeCount*stepBytes), func() {
 		for skippedBytes := 0; len(i.parts) > 0 && i.err == nil; i.parts = i.parts[1:] {
 			i.err = i.indexPart(i.parts[0], skippedBytes)
 			skippedBytes += i.parts[0].SizeBytes
@@ -107,7 +107,9 @@ func (i *Ingestion) indexPart(part IngestedPart, skippedBytes int) error {
 	return nil
 }
 
-func (i *Ingestion) prepareStep(*Store) pacer.Cost { return pacer.GetSequentialCost(stepBytes) }
+func (i *Ingestion) prepareStep(*Store) ioscheduler.Cost {
+	return ioscheduler.GetSequentialCost(stepBytes)
+}
 
 func (i *Ingestion) runStep() (bool, error) {
 	if i.err != nil || len(i.logs) == 0 {
@@ -128,7 +130,7 @@ func (i *Ingestion) Commit(isNeeded func() bool, done func(error)) {
 	}
 	slices.SortFunc(i.index.inputs, func(a, b tableInput) int { return cmp.Compare(a.incarnation, b.incarnation) })
 	i.index.output.flushTime = s.loop.UnixNano()
-	s.runSteps(pacer.CatchUp, i, func(err error) {
+	s.runSteps(ioscheduler.CatchUp, i, func(err error) {
 		if err == nil && (!isNeeded() || !i.continuesLogs()) {
 			err = ErrDiscarded
 		}

@@ -121,7 +121,7 @@ func (s *Store) startRemoval() {
 	}
 	name := set.obsoleteFiles[0]
 	set.obsoleteFiles, set.isRemoving = set.obsoleteFiles[1:], true
-	s.pacer.RemoveFile(s.directory.fs, s.directory.getPath(name), func(err error) {
+	s.ioScheduler.RemoveFile(s.directory.fs, s.directory.getPath(name), func(err error) {
 		set.isRemoving = false
 		if err != nil {
 			s.options.Logger.Warn("cannot remove an obsolete file; the removal will be retried", "path", s.directory.getPath(name), "error", err)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -25,7 +25,7 @@ type maintenanceState struct {
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
 func (s *Store) isDiskBusy() bool {
-	return s.pacer.IsCongested() || s.options.WAL.IsSlow() || s.loop.Now() < s.sorting.behindUntil
+	return s.ioScheduler.IsCongested() || s.options.WAL.IsSlow() || s.loop.Now() < s.sorting.behindUntil
 }
 
 func (s *Store) makePolicy() policy {
@@ -148,16 +148,16 @@ func (s *Store) eraseOrWait() {
 
 func (s *Store) startMerge(sources []*table, inputs []tableInput) {
 	writer := s.newTableWriter(sources, inputs)
-	s.runSteps(pacer.Maintenance, writer, func(err error) {
+	s.runSteps(ioscheduler.Maintenance, writer, func(err error) {
 		s.installOutput(sources, sources, writer.output, err, writer.file)
 		s.finishRewrite(sources, err)
 	})
 }
 
 func (s *Store) startCompaction(sources []*table, inputs []tableInput, plan maintenancePlan) {
-	task, priority := s.newCompaction(sources, inputs), pacer.Maintenance
+	task, priority := s.newCompaction(sources, inputs), ioscheduler.Maintenance
 	if task.isOptional = plan.isOptional; plan.isForReaders {
-		priority = pacer.OverdueMerge
+		priority = ioscheduler.OverdueMerge
 	}
 	s.runCompaction(priority, task, func(err error) {
 		if vfs.IsNoSpace(err) && s.maintenance.isSpaceLow && s.options.OnNoSpace != nil {

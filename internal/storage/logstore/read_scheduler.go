@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -42,7 +42,7 @@ func (r *readRequest) canActivate() bool {
 // verified. Both activation and each batch go to the log with the lowest virtual time.
 type readScheduler struct {
 	store            *Store
-	priority         pacer.Priority
+	priority         ioscheduler.Priority
 	maxReservedBytes int // Bounds the result buffers of the active reads.
 
 	queued, active []*readRequest
@@ -70,7 +70,7 @@ func selectRead(requests []*readRequest, isEligible func(*readRequest) bool) int
 	return selected
 }
 
-func (r *readRequest) chargeFlow(cost pacer.Cost) {
+func (r *readRequest) chargeFlow(cost ioscheduler.Cost) {
 	r.flow.virtualTime += float64(weighCost(cost)) / float64(max(r.weight, 1))
 }
 
@@ -133,7 +133,7 @@ func (r *readScheduler) activateReads() {
 		request.operationLimit = min(max(share, minReadOperationCount), maxReadOperationCount)
 		request.snapshot, request.changeCount = request.log.logState, s.changeCount
 		s.snapshotRanges(request.ranges)
-		request.chargeFlow(pacer.Cost{OperationCount: 1})
+		request.chargeFlow(ioscheduler.Cost{OperationCount: 1})
 		r.planRead(request)
 	}
 }
@@ -152,9 +152,9 @@ func (r *readRequest) isSmall() bool {
 	return r.ranges == nil && !r.isScrub && (r.endOffset-r.offset <= minReadOperationCount || r.maxBytes <= maxSmallReadBytes)
 }
 
-func (r *readScheduler) getPriority(request *readRequest) pacer.Priority {
+func (r *readScheduler) getPriority(request *readRequest) ioscheduler.Priority {
 	if request.isSmall() && request.plan.getSizeBytes() <= smallReservationBytes {
-		return pacer.SmallRead
+		return ioscheduler.SmallRead
 	}
 	return r.priority
 }
@@ -164,7 +164,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 	s := r.store
 	files := fileCache{directory: s.directory}
 	var batches []batch
-	s.pacer.Submit(r.getPriority(request), pacer.Job{Prepare: func() {
+	s.ioScheduler.Submit(r.getPriority(request), ioscheduler.Job{Prepare: func() {
 		if request.isScrub {
 			files.directory.pages = nil
 		} else {
@@ -177,7 +177,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 		}
 	}, Done: func() {
 		s.options.WAL.ReleaseView(&request.view)
-		s.pacer.Charge(r.getPriority(request), files.indexCost)
+		s.ioScheduler.Charge(r.getPriority(request), files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
 		if !s.joinScan(request, func() { r.planRead(request) }) {
@@ -234,7 +234,7 @@ func (r *readScheduler) readNextBatch(request *readRequest) {
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error
-	s.pacer.Submit(r.getPriority(request), pacer.Job{Cost: next.cost, Work: func() {
+	s.ioScheduler.Submit(r.getPriority(request), ioscheduler.Job{Cost: next.cost, Work: func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		hasUnreadable, err = readAroundBadSectors(walReader, &files, next.fragments, request.data)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -97,7 +97,7 @@ func (s *Store) TakeDamage() (next Damage, found bool) {
 func (s *Store) Repair(damage Damage, stored []byte, done func(error)) {
 	var isWritten bool
 	var err error
-	s.pacer.Go(pacer.CatchUp, len(stored), func() {
+	s.ioScheduler.Go(ioscheduler.CatchUp, len(stored), func() {
 		if mismatch := verifyAppends(stored, damage.Start, damage.End); mismatch != nil {
 			err = errors.New("the copy fails verification: " + mismatch.Error()) // Not vfs.ErrCorrupt, which describes this disk.
 		} else if s.directory.readPatch(damage) == nil { // A slow read can report an append after its repair.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
@@ -134,7 +134,7 @@ func (s *Store) isWorthLoading(window *scanWindow) bool {
 
 // areSeeksCostly reports whether seekCount reads cost as much as loading the window.
 func (w *scanWindow) areSeeksCostly() bool {
-	return w.seekCount*pacer.OperationCostBytes >= max(int(w.Length), 4*stepBytes)
+	return w.seekCount*ioscheduler.OperationCostBytes >= max(int(w.Length), 4*stepBytes)
 }
 
 // scanAhead loads the window after used, so that the disk works while the readers are served.
@@ -227,7 +227,7 @@ func (s *Store) loadScanWindow(window *scanWindow) {
 	readFrom = func(offset int) {
 		step := window.Slice(offset, min(int(window.Length)-offset, 4*stepBytes))
 		if step.Length > 0 && err == nil && !s.isClosed {
-			s.pacer.Go(pacer.Read, int(step.Length), func() {
+			s.ioScheduler.Go(ioscheduler.Read, int(step.Length), func() {
 				data = resizeBuffer(data, int(window.Length))
 				err = reader.Read(step, data[offset:])
 			}, func() { readFrom(offset + int(step.Length)) })

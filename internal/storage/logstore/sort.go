@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -145,7 +145,7 @@ func (s *Store) startSort(sources []*table) {
 	task.view = s.options.WAL.AcquireView(position)
 	s.sorting.runningCount++
 	s.updateCacheRetention()
-	s.runCompaction(pacer.Sort, task, func(error) {
+	s.runCompaction(ioscheduler.Sort, task, func(error) {
 		s.sorting.runningCount--
 		s.updateCacheRetention()
 		s.removeFromRun(sources)

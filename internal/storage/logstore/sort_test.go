@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -65,7 +65,7 @@ func TestCongestedDiskPostponesSortingAndLaterCatchesUp(t *testing.T) {
 	var delayFlush func()
 	delayFlush = func() {
 		if isCongested {
-			h.store.pacer.RecordFlush(pacer.Flush{DeviceTime: 100 * time.Millisecond, Baseline: time.Millisecond})
+			h.store.ioScheduler.RecordFlush(ioscheduler.Flush{DeviceTime: 100 * time.Millisecond, Baseline: time.Millisecond})
 			h.loop.After(5*time.Millisecond, delayFlush)
 		}
 	}

@@ -1,21 +1,21 @@
 package logstore
 
-import "github.com/hollowmere/fairlog/internal/storage/pacer"
+import "github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 
 // steppedTask is background work that is divided into jobs.
 type steppedTask interface {
 	// prepareStep runs on the loop and returns the cost of the next step. The other methods run in jobs.
-	prepareStep(s *Store) pacer.Cost
+	prepareStep(s *Store) ioscheduler.Cost
 	runStep() (isDone bool, err error)
 	closeFiles()
 }
 
-// runSteps runs the steps of task through the pacer, one at a time, until it is done or fails.
+// runSteps runs the steps of task through the I/O scheduler, one at a time, until it is done or fails.
 // It then makes the names of the new files durable.
-func (s *Store) runSteps(priority pacer.Priority, task steppedTask, done func(error)) {
+func (s *Store) runSteps(priority ioscheduler.Priority, task steppedTask, done func(error)) {
 	var isDone bool
 	var err error
-	s.pacer.Submit(priority, pacer.Job{Cost: task.prepareStep(s), Work: func() {
+	s.ioScheduler.Submit(priority, ioscheduler.Job{Cost: task.prepareStep(s), Work: func() {
 		if isDone, err = task.runStep(); isDone || err != nil {
 			task.closeFiles()
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -70,11 +70,11 @@ type openLog struct {
 
 // Store is the offset index of one node.
 type Store struct {
-	loop      eventloop.Loop
-	pacer     *pacer.Pacer
-	directory storeDirectory
-	options   Options
-	isClosed  bool
+	loop        eventloop.Loop
+	ioScheduler *ioscheduler.Scheduler
+	directory   storeDirectory
+	options     Options
+	isClosed    bool
 
 	getRetention func(logID uint64) (age time.Duration, bytes uint64) // May be nil.
 
@@ -113,7 +113,7 @@ type Store struct {
 // Open loads the store that manifest describes, or an empty one if manifest is nil. It deletes the
 // files in directory that manifest does not list. It blocks, reads one directory for each table, and
 // rewrites oversized data files.
-func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory string, manifest []byte, options Options) (*Store, error) {
+func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, directory string, manifest []byte, options Options) (*Store, error) {
 	if options.WAL == nil || options.Random == nil {
 		return nil, errors.New("open offset index: the options WAL and Random are required")
 	}
@@ -122,14 +122,14 @@ func Open(loop eventloop.Loop, diskPacer *pacer.Pacer, fs vfs.FS, directory stri
 	options.CompactionAge = cmp.Or(options.CompactionAge, defaultCompactionAge)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		loop: loop, pacer: diskPacer, options: options,
+		loop: loop, ioScheduler: ioScheduler, options: options,
 		directory: storeDirectory{fs, directory, newPageCache(options.CacheBytes / 32)},
 		repairs:   repairState{damages: map[appendID]Damage{}},
 		tables:    tableSet{dataFileReferences: map[dataFile]int{}},
 		memtable:  newMemtable(),
 	}
-	s.reads = readScheduler{store: s, priority: pacer.Read, maxReservedBytes: options.CacheBytes / 16}
-	s.copies = readScheduler{store: s, priority: pacer.CatchUp, maxReservedBytes: options.CacheBytes / 16}
+	s.reads = readScheduler{store: s, priority: ioscheduler.Read, maxReservedBytes: options.CacheBytes / 16}
+	s.copies = readScheduler{store: s, priority: ioscheduler.CatchUp, maxReservedBytes: options.CacheBytes / 16}
 	s.sorting.isAllExpiring = manifest == nil // The retention of recovered logs is not known yet.
 	s.initializeSorting()
 	if err := fs.MakeDirectory(directory); err != nil {

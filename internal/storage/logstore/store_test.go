@@ -36,7 +36,7 @@ func TestAddPanicsOnGap(t *testing.T) {
 	h.store.Add(0, &record.Append{FirstOffset: 7, RecordCount: 1}, []wal.Location{{Position: 100, Length: 10}})
 }
 
-func TestLookupsSpanManyFencePages(t *testing.T) {
+func TestLookupsSpanManyBlockHandlePages(t *testing.T) {
 	h := newHarness(t, 1, 1<<20, 1, 0)
 	const appendCount = 80_000
 	var boundaries []Boundary
@@ -46,8 +46,8 @@ func TestLookupsSpanManyFencePages(t *testing.T) {
 	}
 	h.runCheckpoint()
 	h.crashAndRestart()
-	if actual := h.store.tables.current[0].sections[0].fenceCount; actual < 2*fencesPerPage {
-		t.Fatalf("fenceCount = %d, expected at least %d", actual, 2*fencesPerPage)
+	if actual := h.store.tables.current[0].sections[0].blockHandleCount; actual < 2*blockHandlesPerPage {
+		t.Fatalf("blockHandleCount = %d, expected at least %d", actual, 2*blockHandlesPerPage)
 	}
 	for index := 0; index < appendCount-1; index += 997 {
 		expected := boundaries[index]

@@ -13,17 +13,17 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-const fenceBytes = 44
+const blockHandleBytes = 44
 
-// fence locates one block of a section. Fences have a fixed size, so that they can be searched on disk.
-type fence struct {
+// blockHandle locates one block of a section. Block handles have a fixed size, so that they can be searched on disk.
+type blockHandle struct {
 	start         Boundary
 	blockPosition uint64
 	blockBytes    uint32
 	blockChecksum uint32
 }
 
-func (f fence) encode(buffer []byte) []byte {
+func (f blockHandle) encode(buffer []byte) []byte {
 	start := len(buffer)
 	for _, field := range [...]uint64{f.start.Offset, f.start.Byte, uint64(f.start.PreviousCommitTime), f.blockPosition} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
@@ -33,26 +33,26 @@ func (f fence) encode(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:]))
 }
 
-// decodeFence decodes the first fenceBytes of data, and reports whether their checksum matches.
-func decodeFence(data []byte) (fence, bool) {
+// decodeBlockHandle decodes the first blockHandleBytes of data, and reports whether their checksum matches.
+func decodeBlockHandle(data []byte) (blockHandle, bool) {
 	reader := codec.NewReader(data)
-	decoded := fence{
+	decoded := blockHandle{
 		start:         Boundary{Offset: reader.ReadUint64(), Byte: reader.ReadUint64(), PreviousCommitTime: int64(reader.ReadUint64())},
 		blockPosition: reader.ReadUint64(),
 		blockBytes:    reader.ReadUint32(),
 		blockChecksum: reader.ReadUint32(),
 	}
 	checksum := reader.ReadUint32()
-	return decoded, reader.Err() == nil && checksum == computeChecksum(data[:fenceBytes-4])
+	return decoded, reader.Err() == nil && checksum == computeChecksum(data[:blockHandleBytes-4])
 }
 
 // section is the directory entry for the consecutive appends of one log in a table.
 type section struct {
-	incarnation   uint64
-	start, end    Boundary
-	fencePosition uint64
-	fenceCount    uint32
-	lastSlot      uint32 // In a memtable, the first slot of the last append. The fence fields are then unused.
+	incarnation         uint64
+	start, end          Boundary
+	blockHandlePosition uint64
+	blockHandleCount    uint32
+	lastSlot            uint32 // In a memtable, the first slot of the last append. The block handle fields are then unused.
 }
 
 // estimateBytesFrom returns the stored size of the appends from offset on. It interpolates if
@@ -165,7 +165,7 @@ func (t *table) encodeDirectory() []byte {
 	}
 	buffer = codec.AppendUvarints(buffer, uint64(len(t.sections)))
 	for _, s := range t.sections {
-		buffer = codec.AppendUvarints(buffer, s.incarnation, s.fencePosition, uint64(s.fenceCount))
+		buffer = codec.AppendUvarints(buffer, s.incarnation, s.blockHandlePosition, uint64(s.blockHandleCount))
 		buffer = s.end.encode(s.start.encode(buffer))
 	}
 	return buffer
@@ -191,7 +191,7 @@ func decodeDirectory(handle tableHandle, data []byte) (*table, error) {
 	decoded.dataFiles = decodeList(&reader, func() dataFile { return dataFile{reader.ReadUvarint(), reader.ReadUvarint()} })
 	decoded.sections = decodeList(&reader, func() section {
 		return section{
-			incarnation: reader.ReadUvarint(), fencePosition: reader.ReadUvarint(), fenceCount: uint32(reader.ReadUvarint()),
+			incarnation: reader.ReadUvarint(), blockHandlePosition: reader.ReadUvarint(), blockHandleCount: uint32(reader.ReadUvarint()),
 			start: decodeBoundary(&reader), end: decodeBoundary(&reader),
 		}
 	})

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 // tableInput is the part of one log that goes into a new table: from startOffset to the end of the
@@ -27,11 +27,11 @@ type tableWriter struct {
 	// relocateEntry, if it is set, may replace the pieces of each entry of sourceTables before it is encoded.
 	relocateEntry func(*entry) error
 
-	cursor      cursor
-	isInSection bool
-	blocks      blockList // The current section's unwritten entries.
-	fences      []byte    // The current section's encoded fences.
-	isEncoded   bool      // The directory is in the file writer.
+	cursor       cursor
+	isInSection  bool
+	blocks       blockList // The current section's unwritten entries.
+	blockHandles []byte    // The current section's encoded block handles.
+	isEncoded    bool      // The directory is in the file writer.
 
 	segments       map[uint64]struct{} // Numbers of the referenced WAL segments.
 	usedDataFiles  map[uint64]struct{}
@@ -56,8 +56,8 @@ func newTableWriter(directory storeDirectory, number, segmentBytes uint64, sourc
 }
 
 // prepareStep returns the cost of a step of a merge, which reads as much as it writes.
-func (w *tableWriter) prepareStep(*Store) pacer.Cost {
-	return pacer.Cost{Bytes: 2 * stepBytes, OperationCount: 1 + stepBytes/pageBytes}
+func (w *tableWriter) prepareStep(*Store) ioscheduler.Cost {
+	return ioscheduler.Cost{Bytes: 2 * stepBytes, OperationCount: 1 + stepBytes/pageBytes}
 }
 
 // runStep writes at most stepBytes. It returns true once the file is synced. An output without
@@ -136,17 +136,17 @@ func (w *tableWriter) encodeCopiedSection(input tableInput) {
 	w.finishSection(input.copied)
 }
 
-// finishSection encodes the open block of blocks, and the fences.
+// finishSection encodes the open block of blocks, and the block handles.
 func (w *tableWriter) finishSection(blocks *blockList) {
 	w.encodeBlock(blocks.open)
 	current := &w.output.sections[len(w.output.sections)-1]
-	current.end, current.fencePosition, current.fenceCount = blocks.end, w.file.getSize(), uint32(len(w.fences)/fenceBytes)
-	w.file.pending = append(w.file.pending, w.fences...)
-	w.fences = w.fences[:0]
+	current.end, current.blockHandlePosition, current.blockHandleCount = blocks.end, w.file.getSize(), uint32(len(w.blockHandles)/blockHandleBytes)
+	w.file.pending = append(w.file.pending, w.blockHandles...)
+	w.blockHandles = w.blockHandles[:0]
 }
 
 func (w *tableWriter) encodeBlock(source block) {
-	w.fences = fence{source.start, w.file.getSize(), uint32(len(source.data)), computeChecksum(source.data)}.encode(w.fences)
+	w.blockHandles = blockHandle{source.start, w.file.getSize(), uint32(len(source.data)), computeChecksum(source.data)}.encode(w.blockHandles)
 	w.file.pending = append(w.file.pending, source.data...)
 }
 

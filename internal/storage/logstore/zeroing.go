@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -56,9 +56,9 @@ func newZeroing(view durableView, index int) *zeroing {
 // runZeroing runs task as the maintenance task, and calls recordResult before it plans the next one. It first
 // waits for the reads that may still use entries which a compaction has replaced in the task's view.
 func (s *Store) runZeroing(task *zeroing, recordResult func(error)) {
-	sources, priority := s.acquireTables([]*table{task.source}), pacer.Maintenance
+	sources, priority := s.acquireTables([]*table{task.source}), ioscheduler.Maintenance
 	if task.isPunching {
-		priority = pacer.Removal
+		priority = ioscheduler.Removal
 	}
 	isOlder := func(request *readRequest) bool { return request.changeCount < task.view.changeCount }
 	var startSteps func()
@@ -81,14 +81,14 @@ func (s *Store) runZeroing(task *zeroing, recordResult func(error)) {
 	startSteps()
 }
 
-func (z *zeroing) prepareStep(*Store) pacer.Cost {
+func (z *zeroing) prepareStep(*Store) ioscheduler.Cost {
 	if len(z.gaps) == 0 {
-		return pacer.Cost{Bytes: stepBytes, OperationCount: stepBytes / pageBytes}
+		return ioscheduler.Cost{Bytes: stepBytes, OperationCount: stepBytes / pageBytes}
 	}
 	if z.isPunching {
-		return pacer.Cost{Bytes: int(min(z.gaps[0].end-z.gaps[0].start, punchStepBytes) / punchCostDivisor), OperationCount: 1}
+		return ioscheduler.Cost{Bytes: int(min(z.gaps[0].end-z.gaps[0].start, punchStepBytes) / punchCostDivisor), OperationCount: 1}
 	}
-	return pacer.Cost{Bytes: 2 * int(min(z.gaps[0].end-z.gaps[0].start, stepBytes)), OperationCount: 3}
+	return ioscheduler.Cost{Bytes: 2 * int(min(z.gaps[0].end-z.gaps[0].start, stepBytes)), OperationCount: 3}
 }
 
 func (z *zeroing) runStep() (bool, error) {

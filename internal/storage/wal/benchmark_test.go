@@ -10,7 +10,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -85,7 +85,7 @@ func BenchmarkCommit(b *testing.B) {
 func measureCommits(load commitLoad, directory string) (latencies []time.Duration) {
 	const warmUpTime, endTime = 2500 * time.Millisecond, 5 * time.Second
 	loop, disk := eventloop.NewRunner(), vfs.NewFaulty(load.variant, vfs.DiskModel{})
-	log := disktest.Must(Open(Options{Loop: loop, Pacer: pacer.New(loop), FS: disk, Directory: directory, Salt: 1, OnFatal: disktest.Check}))
+	log := disktest.Must(Open(Options{Loop: loop, IOScheduler: ioscheduler.New(loop), FS: disk, Directory: directory, Salt: 1, OnFatal: disktest.Check}))
 	disk.SetFaults(vfs.Faults{FsyncDelay: load.fsyncDelay})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -135,7 +135,7 @@ func measureCommits(load commitLoad, directory string) (latencies []time.Duratio
 // BenchmarkAppend measures the CPU time for each record of Append, and of encoding its frame.
 func BenchmarkAppend(b *testing.B) {
 	loop := eventloop.NewManual()
-	log := disktest.Must(Open(Options{Loop: loop, Pacer: pacer.New(loop), FS: vfs.NewOS(), Directory: b.TempDir()}))
+	log := disktest.Must(Open(Options{Loop: loop, IOScheduler: ioscheduler.New(loop), FS: vfs.NewOS(), Directory: b.TempDir()}))
 	payload := make([]byte, benchmarkRecordBytes)
 	b.SetBytes(benchmarkRecordBytes)
 	b.ReportAllocs()

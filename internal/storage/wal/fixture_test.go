@@ -9,7 +9,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -48,7 +48,7 @@ func (f *fixture) openLog(operationCount int) error {
 	f.loop, f.fatalErr = disktest.NewLoop(f.random, f.disk), nil
 	f.loop.FailAfter(operationCount)
 	log, err := Open(Options{
-		Loop: f.loop, Pacer: pacer.New(f.loop), FS: f.disk, Directory: "/wal", SegmentBytes: f.segmentBytes,
+		Loop: f.loop, IOScheduler: ioscheduler.New(f.loop), FS: f.disk, Directory: "/wal", SegmentBytes: f.segmentBytes,
 		Salt: f.random.Uint64(), Epochs: f.savedEpochs, RetainPosition: f.retainPosition, SyncedPosition: f.retainPosition,
 		OnFatal: func(err error) { f.fatalErr = err },
 	})

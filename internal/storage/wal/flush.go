@@ -66,7 +66,7 @@ func (w *WAL) startJobs() {
 		age := w.loop.Now() - last.start
 		isOverdue := w.health.monitor.GetBaseline() >= overlapDelay && age >= overlapDelay
 		isWritingBacklog := last.writeBytes > 2*maxBufferBytes && age.Seconds()*backlogRate < float64(last.writeBytes)
-		isLarge := pendingBytes >= minOverlapBytes && (pendingBytes >= maxBufferBytes/2 || !w.options.Pacer.IsContended())
+		isLarge := pendingBytes >= minOverlapBytes && (pendingBytes >= maxBufferBytes/2 || !w.options.IOScheduler.IsContended())
 		if !isWritingBacklog && (isLarge || pendingBytes > 0 && isOverdue) {
 			w.startFlush()
 		}
@@ -127,7 +127,7 @@ func (w *WAL) startFlush() {
 		return
 	}
 	started := w.addFlush(w.submittedPosition, totalBytes, false)
-	w.spacing.nextStart = started.start + w.options.Pacer.GetFlushInterval()
+	w.spacing.nextStart = started.start + w.options.IOScheduler.GetFlushInterval()
 	for _, segment := range w.segments.writable {
 		if segment.isDirty {
 			segment.isDirty = false

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/diskmonitor"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -39,7 +39,7 @@ type healthState struct {
 // SetLatencyTarget sets the commit latency by which flushes count as slow, and background jobs as delaying them.
 func (w *WAL) SetLatencyTarget(latencyTarget time.Duration) {
 	w.health.monitor.SetLatencyTarget(latencyTarget)
-	w.options.Pacer.SetLatencyTarget(latencyTarget)
+	w.options.IOScheduler.SetLatencyTarget(latencyTarget)
 }
 
 // IsSlow reports whether a flush exceeds the slow threshold now, or did recently.
@@ -81,7 +81,7 @@ func (w *WAL) recordFlushEnd(ended *flush, sizeBytes int) {
 	}
 	health.samples[health.flushCount%flushSampleCount] = flushTime
 	health.flushCount++
-	w.options.Pacer.RecordFlush(pacer.Flush{
+	w.options.IOScheduler.RecordFlush(ioscheduler.Flush{
 		SizeBytes: sizeBytes, DeviceTime: ended.deviceTime, HandoffTime: ended.handoffTime, Baseline: health.monitor.GetBaseline(),
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -167,12 +167,12 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 	if isUrgent {
 		w.loop.Go(read, finish)
 	} else {
-		w.options.Pacer.Submit(pacer.CatchUp, pacer.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})
+		w.options.IOScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})
 	}
 }
 
 // getReadCost returns the disk reads that a Reader takes for the ascending locations.
-func (w *WAL) getReadCost(locations []Location) (cost pacer.Cost) {
+func (w *WAL) getReadCost(locations []Location) (cost ioscheduler.Cost) {
 	var start, end uint64
 	for index, location := range locations {
 		for position := max(location.Position, end); position < location.End(); position = end {

@@ -67,7 +67,7 @@ func (w *WAL) removeRetiredSpares() {
 		return
 	}
 	state.isRemoving = true
-	w.options.Pacer.RemoveFile(w.layout.fs, state.paths[0], func(err error) {
+	w.options.IOScheduler.RemoveFile(w.layout.fs, state.paths[0], func(err error) {
 		if err != nil {
 			w.stopWithError(fmt.Errorf("remove retired WAL segment: %w", err))
 		}

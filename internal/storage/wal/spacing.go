@@ -3,10 +3,10 @@ package wal
 import (
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
-// spacingState applies pacer.Pacer.GetFlushInterval.
+// spacingState applies ioscheduler.Scheduler.GetFlushInterval.
 type spacingState struct {
 	nextStart time.Duration
 	hasTimer  bool
@@ -14,7 +14,7 @@ type spacingState struct {
 
 // isFlushTooEarly reports whether waiting would save operations that the disk lacks.
 func (w *WAL) isFlushTooEarly() bool {
-	return w.endPosition-w.submittedPosition < pacer.OperationBytes && w.loop.Now() < w.spacing.nextStart
+	return w.endPosition-w.submittedPosition < ioscheduler.OperationBytes && w.loop.Now() < w.spacing.nextStart
 }
 
 func (w *WAL) scheduleSpacedFlush() {

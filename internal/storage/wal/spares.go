@@ -203,7 +203,7 @@ func (w *WAL) removeExcessSpares() {
 		w.loop.After(busyRemovalInterval, w.removeExcessSpares)
 	}
 	spares.isRemoving = true
-	w.options.Pacer.RemoveFile(w.layout.fs, spares.takeSpares(1)[0], func(err error) {
+	w.options.IOScheduler.RemoveFile(w.layout.fs, spares.takeSpares(1)[0], func(err error) {
 		if err != nil {
 			w.stopWithError(fmt.Errorf("remove spare WAL segment: %w", err))
 		}

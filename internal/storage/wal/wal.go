@@ -36,7 +36,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -78,12 +78,12 @@ type Epoch struct {
 	StartPosition, EndPosition uint64
 }
 
-// Options configures Open. Loop, Pacer, FS and Directory are required.
+// Options configures Open. Loop, IOScheduler, FS and Directory are required.
 type Options struct {
-	Loop      eventloop.Loop
-	Pacer     *pacer.Pacer
-	FS        vfs.FS
-	Directory string
+	Loop        eventloop.Loop
+	IOScheduler *ioscheduler.Scheduler
+	FS          vfs.FS
+	Directory   string
 	// SegmentBytes is a multiple of vfs.BlockBytes that never changes for a Directory. Zero selects
 	// DefaultSegmentBytes.
 	SegmentBytes uint64

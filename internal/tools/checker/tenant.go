@@ -8,9 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/tools/checker/history"
-	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // throttledTenantRate is below the load that the last tenant receives, so that it is throttled.

@@ -1,7 +1,7 @@
 // Package knownissue marks the tests of open bugs as expected to fail.
 //
 // A marked test is named after the correct behavior. It fails as usual if its setup fails, and ends with a call
-// of this package. slug names the bug's file, journal/bug-SLUG.md.
+// of this package. slug names the bug's file, journal/bugs/SLUG.md.
 package knownissue
 
 import (
@@ -14,7 +14,7 @@ import (
 func ExpectFailure(t testing.TB, slug string, isReproduced bool, format string, arguments ...any) {
 	t.Helper()
 	AllowFailure(t, slug, isReproduced, format, arguments...)
-	t.Fatalf("the bug of journal/bug-%s.md is not reproduced (%s): if it is fixed, replace this mark by an assertion, "+
+	t.Fatalf("the bug of journal/bugs/%s.md is not reproduced (%s): if it is fixed, replace this mark by an assertion, "+
 		"and remove it from the known issues in README.md", slug, fmt.Sprintf(format, arguments...))
 }
 
@@ -25,6 +25,6 @@ func AllowFailure(t testing.TB, slug string, isReproduced bool, format string, a
 		t.FailNow()
 	}
 	if isReproduced {
-		t.Skipf("expected failure: %s (journal/bug-%s.md)", fmt.Sprintf(format, arguments...), slug)
+		t.Skipf("expected failure: %s (journal/bugs/%s.md)", fmt.Sprintf(format, arguments...), slug)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/hollowmere/fairlog/internal/serving/certs"
+	"github.com/hollowmere/fairlog/internal/server/certs"
 )
 
 // setUpTLS issues the certificate that all nodes share, if Options.TLS or an earlier start enabled TLS.

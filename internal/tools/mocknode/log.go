@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/wire/importkey"
 )
 
 // keyEntry is a stored append, or a fence if fenceToken is not 0.
@@ -59,7 +59,7 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 		})
 	}
 	n.keys[request.IdempotencyKey] = keyEntry{firstOffset: endOffset, digest: digest, recordCount: recordCount}
-	if marker := nodeapi.DeriveAppendMarker([]byte(request.IdempotencyKey)); marker != nil && n.options.RenewsAppendMarkers {
+	if marker := importkey.DeriveAppendMarker([]byte(request.IdempotencyKey)); marker != nil && n.options.RenewsAppendMarkers {
 		n.keys[string(marker)] = keyEntry{fenceToken: 1}
 	}
 	close(n.appended)

@@ -30,9 +30,9 @@ type Options struct {
 	HandleAppend func(request *fairlogv1.AppendRequest, store func() *fairlogv1.AppendResult) *fairlogv1.AppendResult
 	// CheckRead, if set, can refuse a Read.
 	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
-	// IgnoresImportID applies a PERMISSION_DENIED of CheckRead also to a Read with clientcore.ImportIDHeader, as earlier releases do.
+	// IgnoresImportID applies a PERMISSION_DENIED of CheckRead also to a Read with sdk.ImportIDHeader, as earlier releases do.
 	IgnoresImportID bool
-	// RenewsAppendMarkers fences the result of nodeapi.DeriveAppendMarker with each append, as format version 3 does.
+	// RenewsAppendMarkers fences the result of importkey.DeriveAppendMarker with each append, as format version 3 does.
 	RenewsAppendMarkers bool
 	// CheckLookup, if set, can refuse a LookupKey.
 	CheckLookup func(request *fairlogv1.KeyRequest) *fairlogv1.Failure

@@ -22,7 +22,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/serving/grpccodec"
+	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
 const (

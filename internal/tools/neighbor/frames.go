@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/hollowmere/fairlog/internal/serving/framed"
+	"github.com/hollowmere/fairlog/internal/wire/framed"
 )
 
 // The behaviors of this file write the frames of a transport themselves, as another client library could.

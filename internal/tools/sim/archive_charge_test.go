@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archiver"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 )
 
 func TestSearchOfTheArchiveIsChargedToItsTenant(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 )
 
 // The export of a fence starts before an outage of the bucket, during which keys expire. With the earlier date, a

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
 
 const abandonedReplayLog = "log: a follower's lag is growing, so it gets a snapshot"

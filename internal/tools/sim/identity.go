@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/hollowmere/fairlog/internal/engine/identity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/identity"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
 
 func (p *process) SetGate(gate transport.Gate) { p.gate, p.admitted = gate, map[uint32][]byte{} }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 

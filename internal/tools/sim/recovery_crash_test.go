@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/archiver"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 )
 
 // The salvage of the source replaces c's uncommitted append by the archive. Meanwhile the target is the longer log.

@@ -9,7 +9,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/recovery"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
 // After a restart of all nodes, the creation is an unapplied entry of the metadata leader. The only evidence of its

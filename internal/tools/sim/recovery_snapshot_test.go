@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
 
 // compactLogs restarts machines after a checkpoint, so that a follower that lags needs a snapshot from them.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/engine/node/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
 
 // trimBehindDeposedLeader gives survivor uncommitted appends of recordCount records each. Its successor stores fewer

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/engine/transport"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
 
 func (s *script) cutLinks(first, second *machine) {

@@ -1,4 +1,4 @@
-// Package leadertest runs one leader.Term without Raft or peers. The test decides when entries commit.
+// Package leadertest runs one leader.Leadership without Raft or peers. The test decides when entries commit.
 package leadertest
 
 import (
@@ -23,13 +23,13 @@ import (
 // GroupID is the group that a Fixture leads.
 const GroupID = 1
 
-// Fixture is a leader of one group, with real storage in memory. It is the Term's Log and Group, and the Set's Host.
+// Fixture is a leader of one group, with real storage in memory. It is the Leadership's Log and Group, and the Set's Host.
 type Fixture struct {
-	Loop     *eventloop.Manual
-	Metadata *metadata.State
-	State    *groupstate.State
-	Set      *leader.Set
-	Term     *leader.Term
+	Loop       *eventloop.Manual
+	Metadata   *metadata.State
+	State      *groupstate.State
+	Set        *leader.Set
+	Leadership *leader.Leadership
 
 	t       testing.TB
 	store   *storage.Store
@@ -66,7 +66,7 @@ func New(t testing.TB, tenantNames ...string) *Fixture {
 		Scheduler: admission.NewScheduler(admission.Fair, f.Metadata.GetLatencyTarget()),
 		Clock:     clock.New(f.Loop), Logs: f.store.Logs, Keys: f.store.Keys, Random: random,
 	})
-	f.Term = f.Set.StartTerm(GroupID, f, f, f.State)
+	f.Leadership = f.Set.StartLeadership(GroupID, f, f, f.State)
 	f.Loop.SetBatchHook(func() { f.Set.RunRound(f.Loop.Now()) })
 	return f
 }
@@ -113,7 +113,7 @@ func (f *Fixture) ApplyProposals() {
 		f.appliedIndex++
 		entry.Buffer.Fill()
 		f.State.Apply(&f.indexes, f.appliedIndex, 1, entry.Data, entry.Decoded.(*groupstate.Scan), f.store.WAL.Append(entry.Data))
-		f.Term.HandleApplied(f.appliedIndex)
+		f.Leadership.HandleApplied(f.appliedIndex)
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
-	"github.com/hollowmere/fairlog/internal/storage/pacer"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -41,7 +41,7 @@ func openStore(directory string, memoryBudgetBytes uint64) *indexStore {
 func (s *indexStore) openIndex() {
 	var err error
 	s.loop = eventloop.NewRunner()
-	s.index, err = keyindex.Open(s.loop, pacer.New(s.loop), s.filesystem, s.directory, s.manifest, s.options)
+	s.index, err = keyindex.Open(s.loop, ioscheduler.New(s.loop), s.filesystem, s.directory, s.manifest, s.options)
 	exitOnError(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})

@@ -1,0 +1,147 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// Log is the Raft log of a group, as its leader uses it.
+type Log interface {
+	// Propose appends an entry at GetLastIndex()+1, and retains payload, which lies in the unfilled buffer.
+	// scan is the *groupstate.Scan to apply it with.
+	Propose(payload []byte, buffer *bufferpool.Buffer, scan any)
+	GetLastIndex() uint64
+	GetAppliedIndex() uint64
+	// RequestReadRound returns the number of a ReadIndex round that has not started.
+	RequestReadRound() uint64
+	StartReadRound()
+	GetConfirmedReadRound() uint64
+}
+
+// Group is the condition of the replicas that a Leadership writes to.
+type Group interface {
+	// AppendMembers appends the group's replicas to members.
+	AppendMembers(members []admission.Member) []admission.Member
+	// IsWriteBacklogged reports whether the leader's own disk can take no more entries.
+	IsWriteBacklogged() bool
+}
+
+// Leadership is all that a leader knows beyond the applied state. It belongs to one Raft term, and is
+// dropped with it. It is the group's admission.Source.
+type Leadership struct {
+	set     *Set
+	groupID uint32
+	log     Log
+	group   Group
+	state   *groupstate.State // Applied. The Leadership only reads it.
+	credits *admission.Group
+
+	tenants      []*tenant // In order of creation.
+	tenantsByLog map[uint64]*tenant
+	locks        lockTable
+	pending      pendingSet
+
+	clock     termClock
+	next      entryBuilder
+	proposals []proposal // Unapplied, in index order.
+	// Both are in the order of their rounds, indexes and deadlines.
+	readBarriers, proposalBarriers barrierQueue
+
+	startedAt, unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
+
+	isHeld     bool
+	spaceLevel storage.SpaceLevel
+	pointRate  admission.Rate
+
+	inactiveTargets map[uint64]uint64 // By log ID, the SurvivingVersion at which a target was not active; see awaitsTarget.
+}
+
+// StartLeadership begins to serve a group. Its leader must have applied every entry of earlier terms to state.
+func (s *Set) StartLeadership(groupID uint32, log Log, group Group, state *groupstate.State) *Leadership {
+	leadership := &Leadership{
+		set: s, groupID: groupID, log: log, group: group, state: state,
+		tenantsByLog: map[uint64]*tenant{}, inactiveTargets: map[uint64]uint64{}, locks: newLockTable(), startedAt: s.loop.Now(),
+	}
+	leadership.startClock()
+	leadership.next.proposal = s.allocateProposal()
+	leadership.credits = s.scheduler.AddGroup(leadership, log.GetLastIndex())
+	index, _ := s.searchTerms(groupID)
+	s.leaderships = slices.Insert(s.leaderships, index, leadership)
+	s.statistics.electionCount++
+	return leadership
+}
+
+// End answers every request of the Leadership. successorNodeID is the node that is expected to lead next, or 0.
+func (leadership *Leadership) End(successorNodeID uint32) {
+	s := leadership.set
+	index, _ := s.searchTerms(leadership.groupID)
+	s.leaderships = slices.Delete(s.leaderships, index, index+1)
+	s.scheduler.RemoveGroup(leadership.credits)
+	notLeader := s.RefuseAsNotLeader(leadership.groupID)
+	if notLeader.LeaderNodeId == 0 && successorNodeID != 0 {
+		notLeader.LeaderNodeId, notLeader.RetryAfter = successorNodeID, nil
+	}
+	for _, t := range leadership.tenants {
+		t.markClosed(notLeader)
+	}
+	for _, op := range leadership.pending.list() {
+		op.refuse(notLeader)
+	}
+	lost := fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST,
+		"node %d lost the leadership of group %d before the commit", s.nodeID, leadership.groupID)
+	lost.GroupId, lost.LeaderNodeId = leadership.groupID, notLeader.LeaderNodeId
+	for index := range leadership.proposals {
+		leadership.proposals[index].abandon(lost)
+	}
+	leadership.next.abandon(notLeader)
+	leadership.releaseBarriers(notLeader, func(*barrier) bool { return true })
+}
+
+// Hold proposes the commands that have been added, and then nothing until Release. A leader transfer needs that.
+func (leadership *Leadership) Hold() {
+	leadership.ProposeEntry()
+	leadership.isHeld = true
+}
+
+// Release ends Hold.
+func (leadership *Leadership) Release() { leadership.isHeld = false }
+
+// IsBlocked implements admission.Source.
+func (leadership *Leadership) IsBlocked() bool {
+	return leadership.isHeld || leadership.group.IsWriteBacklogged() || leadership.hasStoppedCommitting()
+}
+
+// AppendMembers implements admission.Source.
+func (leadership *Leadership) AppendMembers(members []admission.Member) []admission.Member {
+	return leadership.group.AppendMembers(members)
+}
+
+// GetCredits returns the group's admission state.
+func (leadership *Leadership) GetCredits() *admission.Group { return leadership.credits }
+
+// GetPointRate returns the cost per second of the group's in-share appends.
+func (leadership *Leadership) GetPointRate(now time.Duration) float64 {
+	return leadership.pointRate.Get(now)
+}
+
+// GetSpaceLevel returns the last value of SetSpaceLevel.
+func (leadership *Leadership) GetSpaceLevel() storage.SpaceLevel { return leadership.spaceLevel }
+
+// SetSpaceLevel states the level of the disks that a commit needs, which decides the writes that are refused.
+func (leadership *Leadership) SetSpaceLevel(level storage.SpaceLevel) { leadership.spaceLevel = level }
+
+// ExpireRequests answers the requests whose deadline has passed.
+func (leadership *Leadership) ExpireRequests(now time.Duration) {
+	leadership.locks.shrink()
+	leadership.expireProposals(now)
+	leadership.expireBarriers(now)
+	for op := leadership.pending.popExpired(now); op != nil; op = leadership.pending.popExpired(now) {
+		op.refuseAsExpired(now)
+	}
+}

@@ -1,0 +1,133 @@
+package archiver
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
+)
+
+// coordinator is the metadata leader's work: it creates the archive, writes its catalog, and erases deleted tenants.
+type coordinator struct {
+	*Service
+	group *Group
+
+	isWriting   bool
+	nextWriteAt time.Duration
+	// The metadata version and the name of the only catalog. The version is 0 if it is unknown.
+	catalogVersion uint64
+	catalogName    string
+
+	isMarking     bool
+	markedVersion uint64 // The tenants that were deleted up to this metadata version are marked in the bucket.
+	markedNonce   uint64 // Of the location that has the marks of the earlier erasures.
+	isErasing     bool
+	erasure       *erasure
+	nextErasureAt time.Duration
+	nextSweepAt   time.Duration
+
+	nextChangeCheckAt time.Duration
+}
+
+func (c *coordinator) measureLag() time.Duration {
+	if c.catalogVersion == c.config.Metadata.GetVersion() {
+		return 0
+	}
+	return max(c.measureCatalogLag(), 1)
+}
+
+func (c *coordinator) startDueWork(now time.Duration) {
+	state, current := c.config.Metadata, c.getArchive()
+	switch {
+	case c.isWriting || now < c.nextWriteAt:
+	case current == nil && state.HasFormatVersion(metadata.FormatVersion2):
+		c.createArchive(now, "")
+	case current != nil && c.missingArchiveID == current.GetID() && state.IsArchiveProvisional():
+		c.createArchive(now, current.GetID()) // Its creator can have had a wrong URL or an unmounted volume.
+	case c.isAvailable && !c.needsLocation() && c.catalogVersion != state.GetVersion():
+		c.writeCatalog(now, current)
+	}
+	if c.isAvailable && !c.isMarking {
+		c.markDeletions(current)
+	}
+	if c.isAvailable && !c.isMarking && c.catalogVersion != 0 && c.markedNonce != c.verifiedNonce {
+		c.markEarlierErasures(current)
+	}
+	if c.isAvailable && !c.isErasing && now >= c.nextErasureAt {
+		c.advanceErasure(now, current)
+	}
+	if now >= c.nextChangeCheckAt && c.verifiedNonce != 0 && c.acceptsLogs() {
+		c.detectLostChange(now, current)
+	}
+}
+
+func (c *coordinator) createArchive(now time.Duration, replacedID string) {
+	c.isWriting = true
+	id := archive.FormatID(c.config.Random.Uint64())
+	c.runJob(func() error { return archive.Create(c.config.Bucket, id) }, func(err error) {
+		if err != nil {
+			c.isWriting, c.nextWriteAt = false, now+c.config.Interval
+			return
+		}
+		c.announceArchive(&metadatapb.StartArchive{ArchiveId: id, ReplacedArchiveId: replacedID}, func() { c.isWriting = false })
+	})
+}
+
+// writeCatalog replaces the catalog. The earlier ones are deleted only by a confirmed leader, so that none is newer.
+func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
+	c.isWriting = true
+	catalog, nonce := &archivepb.Catalog{Time: c.config.Loop.UnixNano(),
+		HashSecret: c.config.HashSecret[:]}, c.config.Random.Uint64()
+	var earlierNames []string
+	startTime := c.config.Host.GetClusterUnixNano()
+	finish := func(err error) {
+		if c.isWriting = false; err == nil {
+			c.catalogVersion, c.catalogName = catalog.MetadataVersion, archive.GetCatalogName(catalog.MetadataVersion, nonce)
+			c.catalog.currentAt, c.nextWriteAt = max(c.catalog.currentAt, now), now+c.config.Interval/2
+			c.catalog.writtenTime = startTime
+			c.catalog.recordVersions(c.catalogVersion, c.config.Metadata.GetVersion(), c.config.Loop.Now())
+		}
+	}
+	c.runJob(func() (err error) {
+		cluster := c.config.Metadata.Snapshot()
+		catalog.MetadataVersion, catalog.NextId, catalog.Tenants = cluster.Version, cluster.NextId, cluster.Tenants
+		catalog.RevokedTokenIds, catalog.DeletedNames = cluster.RevokedTokenIds, metadata.ListDeletedNames(cluster)
+		catalog.Provisional = cluster.ArchiveProvisional || cluster.ArchiveId != a.GetID()
+		catalog.Location = cluster.ArchiveLocation
+		earlierNames, err = a.PutCatalog(catalog, nonce)
+		return err
+	}, func(err error) {
+		if err != nil || c.group.hasEnded {
+			c.isWriting = false
+			return
+		}
+		c.group.term.ConfirmReads(func(failure *fairlogv1.Failure) {
+			if c.isWriting = failure == nil; c.isWriting {
+				c.runJob(func() error { return c.deleteCatalogs(a, earlierNames) }, finish)
+			}
+		})
+	})
+}
+
+// deleteCatalogs runs in a job. A catalog of another term can be from before a recovery of the metadata.
+func (c *coordinator) deleteCatalogs(a *archive.Archive, names []string) error {
+	state := c.config.Metadata
+	isKnown := func(entry *metadatapb.Tenant) bool { // A lost tenant that has been registered again has another name.
+		hasID := func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == entry.Id }
+		return state.GetTenant(entry.Id).GetName() == entry.Name || slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) ||
+			slices.ContainsFunc(state.ListErased(metadata.ArchiveNodeID), hasID)
+	}
+	for _, name := range names {
+		if name == c.catalogName {
+			continue
+		}
+		if err := a.SaveLostTenants(name, isKnown); err != nil {
+			return err
+		}
+	}
+	return a.DeleteObjects(names)
+}

@@ -1,0 +1,153 @@
+package archiver
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+const (
+	// keyPageBytes keeps a page small enough for one command of a restore.
+	keyPageBytes = 64 << 10
+	// busyRetryDelay follows a read that found the disk's queue full.
+	busyRetryDelay = 50 * time.Millisecond
+)
+
+// part copies one log's keys, and then its appends, into an upload, as far as they fit.
+type part struct {
+	keyExport
+	upload   *upload
+	tracker  *tracker
+	head     groupstate.SegmentID
+	progress groupstate.Progress
+	manifest *archivepb.Part
+}
+
+func (u *upload) newPart(t *tracker) *part {
+	from := u.kind.getProgress(t.log)
+	p := &part{upload: u, tracker: t, head: t.log.GetArchive().Head, progress: from}
+	if unfinished := t.exports[u.kind]; unfinished != nil && unfinished.from == from {
+		p.keyExport = *unfinished
+	} else {
+		p.keyExport = keyExport{from: from, log: *t.log, readAt: u.startedAt}
+		if _, hasKeys := p.findSinceTime(); hasKeys {
+			t.exports[u.kind] = new(p.keyExport)
+			u.exports.unflushed = append(u.exports.unflushed, t.exports[u.kind])
+		}
+	}
+	p.manifest = &archivepb.Part{
+		TenantId: p.log.TenantID, LogEpoch: metadata.GetLogEpoch(u.config.Metadata.GetTenant(p.log.TenantID)),
+		PreviousOffset: from.End.Offset, PreviousKeyTime: new(from.KeyTime), PreviousKeyCursorHash: p.hashCursor(),
+	}
+	_, p.manifest.LacksKeys = p.findSinceTime()
+	return p
+}
+
+func (p *part) copyKeys() {
+	u := p.upload
+	if !p.manifest.LacksKeys {
+		p.progress.End, p.progress.StartOffset = groupstate.SelectLater(p.from.End, p.log.Start), p.log.Start.Offset
+		if p.log.Phase != groupstate.Importing {
+			p.progress.KeyTime = p.log.LastTime
+		}
+		p.copyAppends()
+		return
+	}
+	if !p.isFlushed && p.log.Start.Offset <= p.from.End.Offset {
+		p.copyAppends()
+		return
+	}
+	if !p.isFlushed || u.getFreeBytes() <= 0 || !u.group.isArchivable(p.tracker) {
+		p.finish(nil)
+		return
+	}
+	sinceTime, _ := p.findSinceTime()
+	u.config.Store.Keys.Export(p.tracker.logID, sinceTime, p.cursor, min(keyPageBytes, u.getObjectBytes()), p.addKeys)
+}
+
+func (p *part) addKeys(page, nextCursor []byte, err error) {
+	u := p.upload
+	if err != nil {
+		p.finish(err)
+		return
+	}
+	u.config.Loop.Go(func() {
+		var lastTime int64
+		if page, lastTime, err = keyindex.FilterPage(page, p.isSelected); page != nil {
+			u.builder.AddKeys(p.manifest, page, lastTime)
+		}
+	}, func() {
+		if err != nil {
+			p.finish(err)
+			return
+		}
+		u.contentBytes, p.cursor, p.manifest.LacksKeys = u.contentBytes+len(page), nextCursor, nextCursor != nil
+		p.copyKeys()
+	})
+}
+
+func (p *part) copyAppends() {
+	u, start := p.upload, p.progress.End
+	if start.Offset >= p.log.EndOffset || u.getFreeBytes() <= 0 {
+		p.finish(nil)
+		return
+	}
+	destination := u.readBuffer[:min(len(u.readBuffer), u.getFreeBytes())]
+	u.config.Store.Logs.ReadForUpload(p.tracker.logID, start.Offset, p.log.EndOffset, destination, func(data []byte, err error) {
+		switch {
+		case errors.Is(err, logstore.ErrBusy):
+			u.config.Loop.After(busyRetryDelay, p.copyAppends)
+		case len(data) == 0:
+			p.finish(err)
+		default:
+			u.config.Loop.After(u.uploads.rate.reserveBytes(u.config.Loop.Now(), len(data)), func() { p.addAppends(data) })
+		}
+	})
+}
+
+func (p *part) addAppends(data []byte) {
+	u, end := p.upload, p.progress.End
+	var err error
+	u.config.Loop.Go(func() { end, err = u.builder.AddAppends(p.manifest, end, data) }, func() {
+		if p.progress.End, u.contentBytes = end, u.contentBytes+len(data); err != nil {
+			p.finish(err)
+		} else {
+			p.copyAppends()
+		}
+	})
+}
+
+// finish ends the part with what it has. One log's unreadable append does not keep the others out of the bucket.
+func (p *part) finish(err error) {
+	u := p.upload
+	if u.config.Host.CheckStorageError(err) != nil && !errors.Is(err, logstore.ErrTrimmed) {
+		u.recordError(fmt.Errorf("read tenant %d for its upload: %w", p.log.TenantID, err))
+	}
+	// The export lacks the keys that have expired meanwhile.
+	p.log.KeyHorizon, p.log.KeyHorizonDate = p.tracker.log.KeyHorizon, p.tracker.log.KeyHorizonDate
+	p.manifest.Ages = u.group.term.EncodeAges(&p.log)
+	if !p.manifest.LacksKeys {
+		p.progress.KeyHorizon = p.log.KeyHorizon
+	}
+	p.manifest.Log, p.manifest.EndOffset = p.log.Encode(nil), p.progress.End.Offset
+	p.manifest.KeyCursorHash = p.hashCursor()
+	u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
+}
+
+func (p *part) isComplete() bool { return p.progress.Covers(&p.log) }
+
+func (p *part) recordCommit() {
+	t, kind := p.tracker, p.upload.kind
+	if t.exports[kind] = nil; p.manifest.LacksKeys && p.isFlushed {
+		t.exports[kind] = new(p.keyExport)
+	}
+	if p.isComplete() {
+		t.coveredAt[kind], t.coveredAt[kindPack] = max(t.coveredAt[kind], p.readAt), max(t.coveredAt[kindPack], p.readAt)
+	}
+}

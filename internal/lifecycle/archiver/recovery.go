@@ -1,0 +1,134 @@
+package archiver
+
+import (
+	"errors"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// recoveryAttemptCount makes a failed read rare. One starts the salvage of a group again, which can need thousands.
+const recoveryAttemptCount = 8
+
+// FindLostTenants passes done, by ID, the catalog entries of the tenants whose creation a recovery of the metadata has
+// lost, without unfinished restores. Concurrent calls share one result, which done must not modify.
+func (s *Service) FindLostTenants(done func(map[uint64]*metadatapb.Tenant, error)) {
+	a := s.getArchive()
+	if a == nil {
+		done(nil, errNoBucket)
+		return
+	}
+	if s.lostTenantCallbacks = append(s.lostTenantCallbacks, done); len(s.lostTenantCallbacks) > 1 {
+		return
+	}
+	var entries map[uint64]*metadatapb.Tenant
+	s.runJob(func() (err error) {
+		entries, err = a.WithRetries(recoveryAttemptCount).FindCatalogEntries(func(entry *metadatapb.Tenant) bool {
+			return s.config.Metadata.IsLogOfLostTenant(entry.Id, entry.LogId) && !metadata.IsRestoring(entry)
+		})
+		return err
+	}, func(err error) {
+		callbacks := s.lostTenantCallbacks
+		s.lostTenantCallbacks = nil
+		for _, callback := range callbacks {
+			callback(entries, err)
+		}
+	})
+}
+
+// FindChainedLog implements recovery.Archive.
+func (s *Service) FindChainedLog(tenant *metadatapb.Tenant, knownHead groupstate.SegmentID, done func(*groupstate.Log, error)) {
+	var chained *groupstate.Log
+	switch a := s.getArchive(); {
+	case tenant == nil:
+		done(nil, nil)
+	case a == nil:
+		done(nil, errNoBucket)
+	default:
+		s.runJob(func() (err error) {
+			if chained, err = a.WithRetries(recoveryAttemptCount).FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
+				if isNewest, listErr := a.IsNewestSegment(tenant.Id, knownHead); isNewest || listErr != nil {
+					return listErr
+				}
+			}
+			return err
+		}, func(err error) { done(chained, err) })
+	}
+}
+
+// InspectChain implements recovery.Archive.
+func (s *Service) InspectChain(log groupstate.Log, done func(archive.ChainCondition, error)) {
+	a, condition := s.getArchive(), archive.ChainIntact
+	if a == nil {
+		done(condition, errNoBucket)
+		return
+	}
+	s.runJob(func() (err error) {
+		condition, err = a.WithRetries(recoveryAttemptCount).InspectChain(&log)
+		return err
+	}, func(err error) { done(condition, err) })
+}
+
+// ReadSegmentKeys implements recovery.Archive.
+func (s *Service) ReadSegmentKeys(tenant *metadatapb.Tenant, chained *groupstate.Log, query archive.SegmentQuery, done func(archive.SegmentKeys, error)) {
+	if s.config.Store.Keys.NeedsFlush() {
+		s.config.Store.RequestCheckpoint(func() { s.ReadSegmentKeys(tenant, chained, query, done) })
+		return
+	}
+	var keys archive.SegmentKeys
+	s.runJob(func() (err error) {
+		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(tenant, chained, query)
+		return err
+	}, func(err error) { done(keys, err) })
+}
+
+// VerifySegments implements recovery.Archive.
+func (s *Service) VerifySegments(chained *groupstate.Log, firstEndOffset, lastEndOffset uint64, done func(error)) {
+	a := s.archive.WithRetries(recoveryAttemptCount)
+	s.runJob(func() error { return a.VerifySegments(chained, firstEndOffset, lastEndOffset) }, done)
+}
+
+// FindChainedBlocks implements recovery.Archive.
+func (s *Service) FindChainedBlocks(chained *groupstate.Log, offset uint64, done func([]archive.Block, error)) {
+	chain := archive.Chain{Archive: s.archive.WithRetries(recoveryAttemptCount), TenantID: chained.TenantID, Head: chained.Archive.Head}
+	var location archive.Location
+	s.runJob(func() (err error) {
+		location, err = chain.FindBlocks(logstore.BoundaryLimit{Offset: offset})
+		return err
+	}, func(err error) { done(location.Blocks, err) })
+}
+
+// FindPackedLog implements recovery.Archive.
+func (s *Service) FindPackedLog(tenant *metadatapb.Tenant, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error)) {
+	if tenant == nil || len(parts) == 0 {
+		done(nil, nil)
+		return
+	}
+	var packed *archive.PackedLog
+	s.runJob(func() (err error) {
+		packed, err = s.archive.WithRetries(recoveryAttemptCount).FindPackedLog(tenant, parts, known)
+		return err
+	}, func(err error) {
+		if errors.Is(err, archive.ErrCorrupt) {
+			s.config.Logger.Warn("the recovery omits the packs of a tenant", "tenant", tenant.Name, "error", err)
+			err = nil
+		}
+		done(packed, err)
+	})
+}
+
+// ReadContent implements recovery.Archive.
+func (s *Service) ReadContent(block archive.Block, done func(archive.BlockContent, error)) {
+	if s.config.Store.Keys.NeedsFlush() {
+		s.config.Store.RequestCheckpoint(func() { s.ReadContent(block, done) })
+		return
+	}
+	var content archive.BlockContent
+	s.runJob(func() (err error) {
+		content, err = s.archive.WithRetries(recoveryAttemptCount).ReadContent(block)
+		return err
+	}, func(err error) { done(content, err) })
+}

@@ -1,0 +1,234 @@
+package archiver
+
+import (
+	"slices"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/platform/fifo"
+)
+
+// maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
+const maxUploadCount = 16
+
+// The classes of uploads, from the highest priority. A log with a backlog thus adds nothing to the lag of the others.
+const (
+	classPack = iota
+	classSegment
+	classFullSegment
+	classCount
+)
+
+// uploadQueue has a node's uploads.
+type uploadQueue struct {
+	waiting       [classCount][]*upload
+	redactions    []func() // At most one of each group. They precede classFullSegment, so that a backlog does not stop them.
+	runningCount  int
+	reservedBytes int
+	rate          uploadRate
+}
+
+// upload builds one object, stores it, and proposes the entry that names it.
+type upload struct {
+	*Service
+	group    *Group
+	kind     objectKind
+	trackers []*tracker // A segment has one.
+
+	startedAt     int64  // On the group's elapsed clock.
+	locationNonce uint64 // Of the location that the bucket had at startedAt.
+	reservedBytes int
+	contentBytes  int // Before compression.
+	builder       archive.Builder
+	readBuffer    []byte // Belongs to builder.
+	parts         []*part
+	startedCount  int // Of parts.
+}
+
+// addRequest queues an object for those of trackers that have none queued.
+func (q *uploadQueue) addRequest(g *Group, kind objectKind, trackers ...*tracker) {
+	trackers = slices.DeleteFunc(trackers, func(t *tracker) bool { return t.isQueued[kind] })
+	if len(trackers) == 0 || g.hasEnded {
+		return
+	}
+	for _, t := range trackers {
+		t.isQueued[kind] = true
+	}
+	class := classPack
+	if kind == kindSegment && g.service.fillsSegment(trackers[0]) {
+		class = classFullSegment
+	} else if kind == kindSegment {
+		class = classSegment
+	}
+	q.waiting[class] = append(q.waiting[class], &upload{Service: g.service, group: g, kind: kind, trackers: trackers})
+}
+
+func (q *uploadQueue) removeGroup(g *Group) {
+	for class := range q.waiting {
+		q.waiting[class] = slices.DeleteFunc(q.waiting[class], func(u *upload) bool { return u.group == g })
+	}
+}
+
+func (s *Service) canStartUpload() bool {
+	q := &s.uploads
+	return q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2 && s.acceptsLogs()
+}
+
+func (s *Service) startUploads() {
+	q := &s.uploads
+	for class := range q.waiting {
+		for class == classFullSegment && len(q.redactions) > 0 && s.canStartUpload() {
+			fifo.PopFirst(&q.redactions)()
+		}
+		for waiting := &q.waiting[class]; len(*waiting) > 0 && s.canStartUpload(); {
+			next := (*waiting)[0]
+			(*waiting)[0], *waiting = nil, (*waiting)[1:]
+			next.start()
+		}
+	}
+}
+
+func (u *upload) start() {
+	g := u.group
+	u.startedAt, u.locationNonce = g.term.GetElapsed(), u.verifiedNonce
+	for _, t := range u.trackers {
+		t.isQueued[u.kind] = false
+		isDue := g.isSegmentDue(t, u.startedAt)
+		if u.kind == kindPack { // During an outage, the log can have gathered enough for a segment.
+			isDue = t.hasPending(kindPack) && !u.hasSegmentBytes(t)
+		}
+		if !isDue || t.isUploading[u.kind] || !g.isArchivable(t) {
+			continue
+		}
+		p := u.newPart(t)
+		if p.awaitsCheckpoint() {
+			continue
+		}
+		t.isUploading[u.kind], u.parts = true, append(u.parts, p)
+		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getLimitBytes())
+	}
+	if len(u.parts) == 0 {
+		return
+	}
+	u.uploads.runningCount++
+	u.uploads.reservedBytes += u.reservedBytes
+	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, u.startNextPart)
+}
+
+// getLimitBytes returns the size at which the object takes no more appends. A pack waits for one small disk read
+// after another, so all of maxUploadCount packs must fit in the memory of uploads.
+func (u *upload) getLimitBytes() int {
+	if u.kind == kindPack {
+		return u.config.MemoryBytes / 2 / maxUploadCount
+	}
+	return u.getObjectBytes()
+}
+
+func (u *upload) getFreeBytes() int { return u.getLimitBytes() - u.contentBytes }
+
+func (u *upload) startNextPart() {
+	switch {
+	case u.group.hasEnded:
+		u.finish(false)
+	case u.startedCount < len(u.parts) && u.getFreeBytes() > 0:
+		u.startedCount++
+		u.parts[u.startedCount-1].copyKeys()
+	default:
+		u.storeObject()
+	}
+}
+
+// listUsefulParts returns the finished parts that have made progress.
+func (u *upload) listUsefulParts() []*part {
+	return slices.DeleteFunc(slices.Clone(u.parts[:u.startedCount]), func(p *part) bool {
+		isEmpty := p.progress == p.from && len(p.manifest.KeyBlocks) == 0 && (u.kind == kindPack || !u.group.needsNewHead(p.tracker))
+		return isEmpty || !u.group.isArchivable(p.tracker)
+	})
+}
+
+func (u *upload) storeObject() {
+	g, parts := u.group, u.listUsefulParts()
+	if len(parts) == 0 {
+		u.finish(false)
+		return
+	}
+	first := parts[0]
+	chain := archive.Chain{Archive: u.archive, TenantID: first.log.TenantID, Head: first.tracker.log.GetArchive().Head}
+	if u.kind == kindSegment && chain.Head != first.head { // An earlier proposal has committed after its timeout.
+		u.finish(false)
+		return
+	}
+	id := groupstate.SegmentID{
+		LogEpoch: first.manifest.LogEpoch, Sequence: chain.Head.Sequence + 1, Term: g.termNumber, Nonce: u.config.Random.Uint64(),
+	}
+	if u.kind == kindSegment {
+		u.markLocation(&id, first)
+	}
+	var sizeBytes int
+	u.runJob(func() (err error) {
+		if u.kind == kindSegment {
+			sizeBytes, err = chain.PutSegment(id, &u.builder, first.manifest, first.progress.End)
+			return err
+		}
+		manifest := &archivepb.Manifest{Name: archive.GetPackName(g.id, id.Term, id.Nonce)}
+		for _, p := range parts {
+			manifest.Parts = append(manifest.Parts, p.manifest)
+		}
+		sizeBytes, err = u.archive.PutObject(&u.builder, manifest)
+		return err
+	}, func(err error) {
+		g.packs.mayExist = g.packs.mayExist || u.kind == kindPack
+		if err != nil {
+			first.tracker.retryAt = u.startedAt + int64(u.config.Interval)
+			u.finish(false)
+			return
+		}
+		u.uploadedBytes, u.uploadedObjectCount = u.uploadedBytes+uint64(sizeBytes), u.uploadedObjectCount+1
+		u.commitObject(id)
+	})
+}
+
+func (u *upload) commitObject(id groupstate.SegmentID) {
+	parts := u.listUsefulParts()
+	if len(parts) == 0 || u.group.term.CheckCommitting() != nil {
+		u.finish(false)
+		return
+	}
+	var commands groupstate.Batch
+	for _, p := range parts {
+		if u.kind == kindSegment {
+			commands = commands.AddSegment(p.tracker.logID, id, p.progress)
+		} else {
+			commands = commands.AddPack(p.tracker.logID, p.progress)
+		}
+	}
+	u.group.term.AddCommands(commands, func(failure *fairlogv1.Failure) {
+		first := parts[0].tracker
+		isCommitted := failure == nil && (u.kind == kindPack || first.log.GetArchive().Head == id)
+		for _, p := range parts {
+			if isCommitted {
+				p.recordCommit()
+			}
+		}
+		u.config.Loop.Post(func() { u.finish(isCommitted) })
+	})
+}
+
+// finish frees the upload's memory, and queues what it has left out. After a failure, a later scan does that.
+func (u *upload) finish(isCommitted bool) {
+	u.builder.Release()
+	u.uploads.runningCount--
+	u.uploads.reservedBytes -= u.reservedBytes
+	var remaining []*tracker
+	for _, p := range u.parts {
+		p.tracker.isUploading[u.kind] = false
+		isLeftOut := !p.isComplete() && u.getFreeBytes() <= 0 || u.kind == kindSegment && u.fillsSegment(p.tracker)
+		if isCommitted && isLeftOut || !u.isAvailable {
+			remaining = append(remaining, p.tracker)
+		}
+	}
+	u.uploads.addRequest(u.group, u.kind, remaining...)
+	u.startUploads()
+}

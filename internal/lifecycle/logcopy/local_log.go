@@ -1,0 +1,42 @@
+package logcopy
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+)
+
+// ExtendLogLocally is ExtendLog from what this node stores of the log sourceLogID. If an append of that is damaged,
+// the copy has those before it, and the error is logstore.ErrDamaged.
+func (g *Group) ExtendLogLocally(logID, sourceLogID uint64, done func(error)) {
+	logs := g.Store.Logs
+	g.Store.RequestCheckpoint(func() { // Only flushed keys are exported.
+		logs.FindBoundary(sourceLogID, logstore.BoundaryLimit{Offset: logs.GetStartOffset(sourceLogID)}, func(start logstore.Boundary, err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			stored := &groupstate.Log{Start: start, EndOffset: logs.GetEndOffset(sourceLogID), EndByte: logs.GetEndByte(sourceLogID)}
+			caller, config := &localCaller{Config: g.Config, log: stored}, *g.Config
+			config.Caller = caller
+			g.extendLog(&config, logID, Copy{LogID: sourceLogID, Target: stored}, func(err error) { done(cmp.Or(caller.err, err)) })
+		})
+	})
+}
+
+// localCaller answers the fetches of a logCopy from this node's store.
+type localCaller struct {
+	*Config
+	log *groupstate.Log
+	err error // Of the last read.
+}
+
+func (c *localCaller) Call(_ uint32, request *peerpb.Request, _ time.Duration, done func(*peerpb.Response)) {
+	c.readLog(request, c.log, 0, func(response *peerpb.Response, err error) {
+		c.err, response.Log, response.Failure = err, c.log.EncodeForPeer(), c.convertReadError(request.LogId, err)
+		c.Loop.Post(func() { done(response) })
+	})
+}

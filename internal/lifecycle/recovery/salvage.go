@@ -1,0 +1,250 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	// A recovered history starts beyond every index and term that the lost one can have reached.
+	skippedIndexCount = 1 << 32
+	skippedTermCount  = 1 << 28
+
+	readBytes  = 1 << 20
+	readWeight = 8
+)
+
+// SkipLostHistory returns the position at which a group continues whose survivor has reached last. It is random,
+// because the lost history can include an earlier recovery from the same position.
+func SkipLostHistory(last replica.Position, random *rand.Rand) replica.Position {
+	return replica.Position{
+		Term:  last.Term + skippedTermCount + random.Uint64N(skippedTermCount),
+		Index: last.Index + skippedIndexCount + random.Uint64N(skippedIndexCount),
+	}
+}
+
+// Salvage makes the applied state of a dissolved replica describe what its node stores. The two differ during a
+// catch-up or a move: copied records and keys can be ahead of the state, keys ahead of the records, and
+// a snapshot frees trimmed records first. A Salvage can be repeated after an error or a crash.
+type Salvage struct {
+	Indexes *groupstate.Indexes
+	State   *groupstate.State
+	// Tenants are those whose current log is in the group.
+	Tenants []*metadatapb.Tenant
+	// GetTenant returns the record whose epochs select a tenant's archived objects, or nil if it has been deleted.
+	GetTenant func(tenantID uint64) *metadatapb.Tenant
+	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
+	CopiedLogIDs []uint64
+	Archive      Archive // Nil if the cluster has none.
+	// CommittedOffsets has, by log ID, the offset below which the log's records are known to be committed.
+	// Run raises its values.
+	CommittedOffsets map[uint64]uint64
+	// GetKeyExpiryTime returns the latest commit time below which a leader can have forgotten keys of a tenant.
+	GetKeyExpiryTime func(tenantID uint64) int64
+	// KeptFenceTimes is set by Run. It has, by log ID, a commit time up to which the log has the fences of the packs.
+	KeptFenceTimes map[uint64]int64
+
+	// results replaces State.Logs only at the end, so that a repeated Salvage starts from the same state.
+	results map[uint64]*groupstate.Log
+
+	packedParts map[uint64][]archive.Part // By tenant ID.
+}
+
+// Run needs a checkpoint of all keys. It calls done on the event loop.
+func (s *Salvage) Run(done func(error)) {
+	logs := map[uint64]*groupstate.Log{}
+	for _, tenant := range s.Tenants {
+		log, isCopied := s.State.Logs[tenant.LogId], slices.Contains(s.CopiedLogIDs, tenant.LogId)
+		isLost := log == nil && !isCopied && s.Archive == nil
+		if isLost || metadata.IsRestoring(tenant) { // An unfinished restore starts again.
+			continue
+		}
+		if log == nil {
+			log = &groupstate.Log{TenantID: tenant.Id, KeyHasher: metadata.NewKeyHasher(tenant)}
+		}
+		logs[tenant.LogId] = log
+	}
+	for _, logID := range append(s.State.ListLogIDs(), s.CopiedLogIDs...) {
+		switch log := s.State.Logs[logID]; {
+		case logs[logID] != nil || s.Indexes.Retained[logID] != nil:
+		case log != nil && log.Phase == groupstate.Importing && StoresWholeLog(s.Indexes.Logs, logID, log):
+			s.Indexes.Retained[logID] = s.State.DetachLog(logID) // The move's source can be lost too.
+		default:
+			s.Indexes.DropLog(logID)
+		}
+	}
+	s.State.Logs, s.results, s.KeptFenceTimes = logs, map[uint64]*groupstate.Log{}, map[uint64]int64{}
+	if s.Archive == nil || len(logs) == 0 {
+		s.salvageLogs(s.State.ListLogIDs(), done)
+		return
+	}
+	s.Archive.ListPackedParts(s.Tenants, func(parts map[uint64][]archive.Part, err error) {
+		if s.packedParts = parts; err != nil {
+			done(err)
+		} else {
+			s.salvageLogs(s.State.ListLogIDs(), done)
+		}
+	})
+}
+
+func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {
+	if len(logIDs) == 0 {
+		s.State.Logs, s.State.DeferredFences = s.results, nil
+		for _, logID := range s.State.ListLogIDs() {
+			s.Indexes.Logs.Trim(logID, s.results[logID].GetLocalStart().Offset)
+		}
+		done(nil)
+		return
+	}
+	l := &logSalvage{Salvage: s, id: logIDs[0], log: *s.State.Logs[logIDs[0]], done: func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.salvageLogs(logIDs[1:], done)
+	}}
+	l.adoptStart()
+}
+
+// logSalvage works on a copy of a log's state, so that a checkpoint never has half of the result.
+type logSalvage struct {
+	*Salvage
+	id   uint64
+	log  groupstate.Log
+	done func(error)
+
+	localStart logstore.Boundary // Of the appends that the node stores.
+	lacksChain bool              // The applied state may not name the segments with the appends below localStart.
+	lacksKeys  bool
+	// firstCopiedTime is the commit time of the copied append at localStart, or 0. A copy may not know the time before it.
+	firstCopiedTime int64
+}
+
+func (l *logSalvage) adoptStart() {
+	logs := l.Indexes.Logs
+	logs.FindBoundary(l.id, logstore.BoundaryLimit{Offset: logs.GetStartOffset(l.id)}, func(start logstore.Boundary, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		isImporting := l.log.Phase == groupstate.Importing
+		l.localStart, l.lacksKeys = start, isImporting || start.Offset > l.log.EndOffset
+		l.lacksChain = isImporting || l.log.EndOffset == 0 || start.Offset > l.log.GetLocalStart().Offset
+		if start.Offset > l.log.EndOffset {
+			l.log.EndOffset, l.log.EndByte = start.Offset, start.Byte
+		}
+		l.adoptRecords()
+	})
+}
+
+// adoptRecords extends the log by the copied appends, which were committed, and puts their keys.
+func (l *logSalvage) adoptRecords() {
+	endOffset := l.Indexes.Logs.GetEndOffset(l.id)
+	if l.log.EndOffset >= endOffset {
+		l.adoptChain()
+		return
+	}
+	l.Indexes.Logs.Read(l.id, l.log.EndOffset, endOffset, readBytes, readWeight, func(data []byte, err error) {
+		var appends []record.Append
+		if err == nil {
+			appends, err = record.SplitVerified(data)
+		}
+		if err != nil {
+			l.done(err)
+			return
+		}
+		for index := range appends {
+			stored := &appends[index]
+			l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(stored.GetStoredSize())
+			if stored.FirstOffset == l.localStart.Offset {
+				l.firstCopiedTime = stored.CommitTime
+			}
+			l.State.AdvanceTime(&l.log, stored.CommitTime)
+			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
+		}
+		l.adoptRecords()
+	})
+}
+
+// raiseLastTime ignores a commitTime that the log's timeline covers, because AdvanceTime would reset the ages of its last span.
+func (l *logSalvage) raiseLastTime(commitTime int64) {
+	if commitTime > l.log.LastTime || l.log.Timeline.IsEmpty() {
+		l.State.AdvanceTime(&l.log, commitTime)
+	}
+}
+
+// adoptTrim treats the appends that neither the node nor the chain has as trimmed.
+func (l *logSalvage) adoptTrim() {
+	if l.localStart.Offset > l.log.GetLocalStart().Offset {
+		l.log.Start = l.localStart
+	}
+	if l.lacksKeys && l.log.Start.Offset > 0 && l.log.Start.Offset >= l.localStart.Offset { // A copy omits expired keys, and learns the horizon only at its end.
+		horizon := max(l.log.Start.PreviousCommitTime, l.firstCopiedTime)
+		if l.log.Start.Offset == l.log.EndOffset {
+			horizon = max(horizon, l.log.LastTime) + 1
+		}
+		if horizon = min(horizon, l.GetKeyExpiryTime(l.log.TenantID)); horizon > l.log.KeyHorizon {
+			l.log.KeyHorizon, l.log.KeyHorizonDate = horizon, 0
+		}
+	}
+	if l.log.Archive != nil { // The lost members can have replaced the packs by segments that the recovery discards.
+		l.log.Archive = new(*l.log.Archive)
+		l.log.Archive.Uploaded = l.log.Archive.Chained
+	}
+	l.discardLaterKeys(nil)
+}
+
+// discardLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
+func (l *logSalvage) discardLaterKeys(cursor []byte) {
+	sinceTime := l.State.Logs[l.id].LastTime + 1
+	// A move fills a log out of time order, and copied keys can precede the times of a deposed leader.
+	if l.log.Phase == groupstate.Importing || slices.Contains(l.CopiedLogIDs, l.id) {
+		sinceTime = 0
+	}
+	l.Indexes.Keys.Export(l.id, sinceTime, cursor, readBytes, func(page, nextCursor []byte, err error) {
+		if err == nil && len(page) > 0 {
+			var lastTime int64
+			lastTime, err = l.Indexes.Keys.DiscardKeysFrom(l.id, page, l.log.EndOffset)
+			l.raiseLastTime(lastTime)
+		}
+		switch {
+		case err != nil:
+			l.done(err)
+		case len(nextCursor) > 0:
+			l.discardLaterKeys(nextCursor)
+		default:
+			l.putFences(l.State.DeferredFences[l.id])
+		}
+	})
+}
+
+// putFences omits the fences whose keys have an append, and ends the log's salvage.
+func (l *logSalvage) putFences(fences []groupstate.DeferredFence) {
+	if len(fences) == 0 {
+		l.log.Phase = groupstate.Active
+		l.log.RecordFence(l.log.LastTime)
+		l.results[l.id] = &l.log
+		l.done(nil)
+		return
+	}
+	key := l.log.MakeKey(l.Indexes.Hasher, fences[0].Key)
+	l.Indexes.Keys.Load(l.id, key, func(value keyindex.Value, isFound bool, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		if !isFound || value.RecordCount == 0 || value.CommitTime < l.log.KeyHorizon {
+			l.Indexes.Keys.Put(l.id, key, keyindex.Value{CommitTime: fences[0].CommitTime})
+		}
+		l.putFences(fences[1:])
+	})
+}

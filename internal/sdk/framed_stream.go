@@ -1,0 +1,147 @@
+package sdk
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/tlshost"
+	"github.com/hollowmere/fairlog/internal/wire/framed"
+)
+
+// maxResultFrameBytes limits a frame from a node.
+const maxResultFrameBytes = 4 << 20
+
+// messageStream is the part of a grpc.ClientStream that an appendStream uses.
+type messageStream interface {
+	SendMsg(message any) error
+	RecvMsg(message any) error
+	CloseSend() error
+}
+
+// framedStream is a messageStream on a connection of its own.
+type framedStream struct {
+	*framed.Connection
+	plain   *net.TCPConn // Below TLS.
+	echoes  chan struct{}
+	pinging chan struct{} // Has an element while a Ping is being written.
+	payload []byte        // Of the last frame.
+}
+
+// openFramedStream returns a stream that the node has accepted, and that is closed when ctx ends. Its
+// error has a Failure only if the node refused it.
+func (c *Client) openFramedStream(ctx context.Context, address, token string) (*framedStream, error) {
+	deadline := time.Now().Add(reconnectFactor * c.config.SilenceTimeout)
+	plain, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = plain.Close() })
+	socket := plain
+	if c.config.TLS != nil {
+		host, _, _ := net.SplitHostPort(address)
+		config := tlshost.BindHost(c.config.TLS, host)
+		config.NextProtos = []string{"h2"} // The port requires it.
+		socket = tls.Client(plain, config)
+	}
+	stream := &framedStream{
+		Connection: framed.NewConnection(socket), plain: plain.(*net.TCPConn),
+		echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1),
+	}
+	if err := stream.exchangeOpenFrames(token, deadline); err != nil {
+		stopClosing()
+		_ = plain.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (s *framedStream) exchangeOpenFrames(token string, deadline time.Time) error {
+	if err := s.SetDeadline(deadline); err != nil {
+		return err
+	}
+	if _, err := io.WriteString(s, framed.Preface); err != nil {
+		return err
+	}
+	if err := s.WriteFrame(framed.Open, []byte("Bearer "+token)); err != nil {
+		return err
+	}
+	if _, err := s.readFrame(framed.Open); err != nil {
+		return err
+	}
+	return s.SetDeadline(time.Time{})
+}
+
+// readFrame returns the payload of the next frame, which the next call overwrites.
+// For End it returns the node's failure, or else io.EOF.
+func (s *framedStream) readFrame(expectedKind framed.Kind) ([]byte, error) {
+	kind, sizeBytes, err := s.ReadHeader()
+	for ; err == nil && kind == framed.Ping && sizeBytes == 0; kind, sizeBytes, err = s.ReadHeader() {
+		signalChannel(s.echoes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if kind != expectedKind && kind != framed.End || sizeBytes > maxResultFrameBytes {
+		return nil, fmt.Errorf("received a frame of kind %d with %d bytes, expected kind %d", kind, sizeBytes, expectedKind)
+	}
+	payload, err := s.AppendPayload(s.payload[:0], sizeBytes)
+	s.payload = payload
+	if err != nil || kind == expectedKind {
+		return payload, err
+	}
+	if sizeBytes == 0 {
+		return nil, io.EOF
+	}
+	failure := new(fairlogv1.Failure)
+	if err := failure.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	return nil, NewError(failure)
+}
+
+// RecvMsg implements messageStream for a *resultBatch.
+func (s *framedStream) RecvMsg(message any) error {
+	payload, err := s.readFrame(framed.Message)
+	if err != nil {
+		return err
+	}
+	return message.(*resultBatch).UnmarshalVTUnsafe(payload)
+}
+
+// CloseSend implements messageStream.
+func (s *framedStream) CloseSend() error { return s.WriteFrame(framed.End, nil) }
+
+// pingNode waits until the node echoes a Ping.
+func (s *framedStream) pingNode(ctx context.Context) error {
+	select {
+	case <-s.echoes: // Of an earlier call that timed out.
+	default:
+	}
+	if signalChannel(s.pinging) {
+		go func() {
+			_ = s.WriteFrame(framed.Ping, nil) // The stream's receiver reports a broken connection.
+			<-s.pinging
+		}()
+	}
+	select {
+	case <-s.echoes:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("ping on the append stream: %w", ctx.Err())
+	}
+}
+
+// signalChannel adds an element to signal unless it is full, and reports whether it did.
+func signalChannel(signal chan struct{}) bool {
+	select {
+	case signal <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,18 @@
+package sdk
+
+import "strings"
+
+// ImportIDHeader is the gRPC metadata key with which a Read only searches its page for the appends of one import.
+// The scope append then suffices, and the response has no data, headers or other keys. Earlier releases ignore it.
+const ImportIDHeader = "fairlog-import-id-bin"
+
+// IsImportKey reports whether key is "import/ID/RUN/INDEX" for importID. Its cost is bounded by the length of key.
+func IsImportKey(key, importID string) bool {
+	for _, prefix := range [...]string{"import/", importID, "/"} {
+		var hasPrefix bool
+		if key, hasPrefix = strings.CutPrefix(key, prefix); !hasPrefix {
+			return false
+		}
+	}
+	return strings.Trim(key, "0123456789") == "/" // Another ID can start with importID and a slash.
+}

@@ -1,0 +1,349 @@
+package sdk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+const (
+	// fullBatchBytes is the size at which a message is sent without waiting for BatchInterval.
+	fullBatchBytes = 192 << 10
+	// BatchInterval applies to a stream with minBatchingInFlight unanswered appends, or with one if the
+	// client has minBatchingCallCount unfinished calls. See journal/sdk-batching.md.
+	minBatchingInFlight  = 8
+	minBatchingCallCount = 128
+	// The default BatchInterval is intervalPerStream for each open stream, within these bounds, so that
+	// the client's message rate does not grow with the cluster.
+	intervalPerStream  = 125 * time.Microsecond
+	minDefaultInterval = time.Millisecond
+	maxDefaultInterval = 4 * time.Millisecond
+)
+
+// appendStream is one AppendStream RPC, with a sender and a receiver goroutine.
+type appendStream struct {
+	client *Client
+	node   *node
+	ctx    context.Context
+	cancel context.CancelFunc // Ends the stream.
+	wake   chan struct{}      // Signaled when an idle sender has work, or queue reaches fullBatchBytes.
+	inbox  inbox
+
+	// Protected by Client.mutex. The client's point budget bounds both collections.
+	framed    *framedStream // Nil until one is accepted, and with gRPC.
+	queue     callList
+	inFlight  inFlightTable
+	hasResult bool // A result has arrived since the last batch was taken.
+	isIdle    bool // The sender waits for wake, with no timer.
+
+	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
+	encodedID atomic.Uint64
+	// writtenID is the last request that the transport accepted. Only the sender uses it.
+	writtenID uint64
+	// isRotating is set once the node has refused the stream's token, and the client has another one.
+	// The sender then closes its side, and the node answers every append before it ends the stream.
+	isRotating atomic.Bool
+}
+
+// openStream returns the node's stream, which it starts if there is none.
+func (c *Client) openStream(node *node) *appendStream {
+	if node.stream == nil {
+		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1)}
+		node.stream.ctx, node.stream.cancel = context.WithCancel(c.ctx)
+		c.streamCount++
+		go node.stream.runStream()
+	}
+	return node.stream
+}
+
+func (c *Client) enqueueAppend(node *node, call *call) {
+	stream := c.openStream(node)
+	if call.tenant.lastStream.Load() != stream {
+		call.tenant.lastStream.Store(stream)
+	}
+	previousBytes := stream.queue.SizeBytes
+	call.state = stateQueued
+	stream.queue.pushCall(call)
+	if stream.isIdle || (previousBytes < fullBatchBytes && stream.queue.SizeBytes >= fullBatchBytes) {
+		stream.isIdle = false
+		c.wakeStream(stream)
+	}
+}
+
+// wakeStream wakes the stream's sender, if possible only once the mutex is released.
+func (c *Client) wakeStream(stream *appendStream) {
+	if c.streamToWake != nil && c.streamToWake != stream {
+		c.streamToWake.wakeSender()
+	}
+	c.streamToWake = stream
+}
+
+func (s *appendStream) wakeSender() { signalChannel(s.wake) }
+
+func (s *appendStream) runStream() {
+	ctx, cancel := s.ctx, s.cancel
+	defer cancel()
+	token := s.client.config.getCurrentToken()
+	rpc, err := s.startRPC(ctx, token)
+	if failure := GetFailure(err); s.client.isTokenReplaced(failure, token) {
+		s.closeStream(newTokenRedirect())
+		return
+	} else if failure != nil {
+		s.closeStream(failure)
+		return
+	}
+	receiveError := make(chan error, 1)
+	go func() {
+		receiveError <- s.receiveResults(rpc, token)
+		cancel()
+	}()
+	s.sendBatches(ctx, rpc)
+	err = <-receiveError // After a failed send, RecvMsg returns the stream's status.
+	if s.hasEndedForToken(err) {
+		s.closeStream(newTokenRedirect())
+	} else {
+		// A node that ends the stream with a refusal has answered every append that it accepted.
+		failure := GetFailure(err)
+		s.closeStream(&fairlogv1.Failure{Outcome: failure.Outcome, Reason: fairlogv1.Reason_CONNECTION_LOST, Message: failure.Message})
+	}
+}
+
+// hasEndedForToken reports whether err is the node's orderly end of a stream whose token is no longer valid.
+// No append that is still in flight has then been stored.
+func (s *appendStream) hasEndedForToken(err error) bool {
+	if errors.Is(err, io.EOF) {
+		return s.isRotating.Load()
+	}
+	return findFailure(err).GetReason() == fairlogv1.Reason_UNAUTHENTICATED
+}
+
+// newTokenRedirect returns the refusal after which a call continues its attempt on a new stream.
+func newTokenRedirect() *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the stream's token is no longer valid")
+}
+
+// startRPC waits until the node accepts the stream. Nothing is sent before
+// that, so a refused stream leaves no append with an unknown outcome.
+//
+// It uses gRPC where a framed stream cannot be opened, as through an HTTP/2 proxy.
+func (s *appendStream) startRPC(ctx context.Context, token string) (messageStream, error) {
+	if c := s.client; len(c.config.DialOptions) == 0 {
+		stream, err := c.openFramedStream(ctx, s.node.address, token)
+		if err == nil || findFailure(err) != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			s.framed = stream
+			return stream, err
+		}
+	}
+	connection, err := s.client.getConnection(s.node, laneMain)
+	if err != nil {
+		return nil, err
+	}
+	rpc, err := fairlogv1.NewLogServiceClient(connection).AppendStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if headers, _ := rpc.Header(); headers == nil {
+		_, err = rpc.Recv()
+		return nil, cmp.Or(err, io.EOF)
+	}
+	return rpc, nil
+}
+
+// sendBatches sends the queue until the stream ends.
+func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
+	var (
+		c        = s.client
+		encoder  batchEncoder
+		batch    []*call
+		sendTime = -never
+		timer    = time.NewTimer(never)
+	)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		if s.isRotating.Load() {
+			_ = rpc.CloseSend()
+			return
+		}
+		c.lock()
+		s.isIdle = false
+		if c.drainInbox(&s.inbox); !c.finishedCalls.IsEmpty() || c.streamToWake != nil {
+			c.unlockAndDeliver() // Before takeBatch, whose calls cannot expire until they are encoded.
+			c.lock()
+		}
+		now := c.now
+		delay := s.getBatchDelay(now - sendTime)
+		if batch = batch[:0]; delay <= 0 {
+			if batch = s.takeBatch(batch); len(batch) > 0 {
+				s.hasResult = false
+				delay = s.getBatchDelay(0)
+			}
+		}
+		// Under load results and the timer drive the sender, so that no append pays for waking it.
+		isIdle, lastID := s.updateIdleState(delay <= 0 && s.queue.IsEmpty()), s.inFlight.lastID
+		c.mutex.Unlock()
+
+		if len(batch) > 0 {
+			message := encoder.encodeBatch(batch, now)
+			clear(batch)
+			s.encodedID.Store(lastID)
+			err := rpc.SendMsg(message)
+			message.Free()
+			// gRPC accepts all of a message or none. Of a frame, the node may have received the first appends.
+			if err == nil || s.framed != nil {
+				s.writtenID, sendTime = lastID, now
+			}
+			if err != nil {
+				return
+			}
+		}
+		var timeout <-chan time.Time
+		if !isIdle {
+			if delay <= 0 {
+				continue
+			}
+			timer.Reset(delay)
+			timeout = timer.C
+		}
+		select {
+		case <-s.wake:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// updateIdleState closes the inbox if the sender has no other work, and opens it otherwise. It returns isIdle.
+func (s *appendStream) updateIdleState(hasNoWork bool) bool {
+	c := s.client
+	if hasNoWork {
+		s.isIdle = s.inbox.setOpen(false)
+	} else if !s.inbox.isOpen && !c.isClosed && !s.node.isDown {
+		s.inbox.setOpen(true)
+		c.scheduleSweep(c.now + c.getSweepInterval())
+	}
+	return s.isIdle
+}
+
+// getBatchDelay returns how long the queue should wait for more appends. Each message of results
+// releases the next batch, so batches follow the node's commits. A stream with few appends in flight,
+// such as that of a sequential caller, never waits.
+func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration {
+	c := s.client
+	isClientLoaded := c.activeCalls.getCount() >= minBatchingCallCount
+	isLoaded := s.inFlight.getCount() >= minBatchingInFlight || s.inFlight.getCount() > 0 && isClientLoaded
+	if s.hasResult || !isLoaded || s.queue.SizeBytes >= fullBatchBytes {
+		return 0
+	}
+	defaultInterval := min(max(time.Duration(c.streamCount)*intervalPerStream, minDefaultInterval), maxDefaultInterval)
+	return cmp.Or(c.config.BatchInterval, defaultInterval) - timeSinceSend
+}
+
+// takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.
+func (s *appendStream) takeBatch(batch []*call) []*call {
+	for batchBytes := 0; !s.queue.IsEmpty() && batchBytes < fullBatchBytes; {
+		call := s.queue.GetFirst()
+		s.queue.removeCall(call)
+		if call.writer != nil && !call.namePredecessor(s) {
+			continue
+		}
+		call.state, call.stream = stateInFlight, s
+		call.sendDeadline = call.getDeadline()
+		s.inFlight.addCall(call)
+		batch = append(batch, call)
+		batchBytes += call.costBytes + len(call.request.Tenant) + len(call.request.Key) + len(call.request.AfterKey)
+	}
+	return batch
+}
+
+// receiveResults returns the error that ends the stream, which was opened with token.
+func (s *appendStream) receiveResults(rpc messageStream, token string) error {
+	c := s.client
+	var batch resultBatch
+	for {
+		if err := rpc.RecvMsg(&batch); err != nil {
+			return err
+		}
+		for _, result := range batch.Results {
+			if dependsOnToken(result.Failure) && c.config.getCurrentToken() != token {
+				s.isRotating.Store(true)
+				s.wakeSender()
+			}
+		}
+		c.lock()
+		s.node.recordResponse(laneAppend, c.now)
+		s.prefetchCalls(batch.Results)
+		for _, result := range batch.Results {
+			// The result of an attempt that has timed out has no call.
+			if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
+				if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {
+					continue // closeStream sends the call again.
+				}
+				s.node.limitRoundTrip(c.now - call.dispatchTime)
+				call.detach()
+				call.tenant.window.applyResult(call, result)
+				if failure := call.applyResult(result); failure != nil {
+					c.handleFailure(call, failure)
+				} else {
+					c.finishCall(call, nil, nil)
+				}
+			}
+		}
+		if !s.hasResult && !s.isIdle {
+			c.wakeStream(s)
+		}
+		s.hasResult = true
+		c.unlockAndDeliver()
+	}
+}
+
+// dependsOnToken reports whether failure refuses an append that a stream with another token might store. A
+// token for a deleted tenant stays valid, so the node never ends its stream.
+func dependsOnToken(failure *fairlogv1.Failure) bool {
+	return failure != nil && failure.Outcome == fairlogv1.Outcome_NOT_STORED &&
+		(isCredentialFailure(failure) || failure.Reason == fairlogv1.Reason_TENANT_NOT_FOUND)
+}
+
+// applyResult records a stored result in the call, or returns the result's failure.
+func (c *call) applyResult(result *fairlogv1.AppendResult) *fairlogv1.Failure {
+	if result.RecordCount > 0 {
+		c.result = AppendResult{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate, LogEpoch: result.LogEpoch}
+		return nil
+	}
+	if result.Failure == nil {
+		return fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the result has neither a record_count nor a failure")
+	}
+	return result.Failure
+}
+
+// closeStream ends the attempts of a stream that has failed.
+func (s *appendStream) closeStream(failure *fairlogv1.Failure) {
+	c := s.client
+	c.lock()
+	defer c.unlockAndDeliver()
+	c.closeInbox(&s.inbox)
+	s.node.stream = nil
+	c.streamCount--
+	if failure.Reason == fairlogv1.Reason_TIMEOUT { // The stream has no deadline, so its connection was closed.
+		failure = fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", failure.Message)
+	}
+	if failure.Reason == fairlogv1.Reason_CONNECTION_LOST {
+		c.markNodeDown(s.node, failure)
+	}
+	unsentFailure := newUnsentFailure(failure)
+	for _, call := range s.inFlight.getCalls() {
+		call.detach()
+		if call.requestID <= s.writtenID {
+			c.handleFailure(call, failure)
+		} else {
+			c.handleFailure(call, unsentFailure)
+		}
+	}
+	s.queue.drainCalls(func(call *call) { c.handleFailure(call, unsentFailure) })
+}

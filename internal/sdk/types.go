@@ -1,0 +1,161 @@
+package sdk
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// AppendRequest is one atomic append. Records, Headers and the values behind pointers are not
+// copied, and must not be modified until the call has finished.
+type AppendRequest struct {
+	Tenant string
+	// Key is the idempotency key: 1 to 255 bytes of any content. The default is NewKey().
+	Key string
+	// Records has 1 to 65,536 records, of at most 16 MiB in total.
+	Records [][]byte
+	// Headers has at most 16 entries, of at most 4 KiB in total.
+	Headers map[string]string
+	// ExpectedOffset, if set, must equal the log's end offset.
+	ExpectedOffset *uint64
+	// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
+	AfterKey string
+	// After, if set, is the NextPosition of an earlier append. If a recovery or a restore has discarded a record
+	// before it, this append fails with a *PositionDiscardedError. A Writer sets it itself after its first append.
+	After Position
+	// FenceToken is the token from ResolveKey, if that fenced Key.
+	FenceToken uint64
+	// FirstSentTime is when Key was first sent. The default is the time in a Key that is a UUIDv7, and otherwise now.
+	// Set it when repeating an old append.
+	FirstSentTime time.Time
+	// Bulk asks for the bulk class whatever the size.
+	Bulk bool
+	// TenantID, if not 0, must be the ID of Tenant.
+	TenantID uint64
+	// LogEpoch is that of the Position or error from which ExpectedOffset was taken. 0 counts as the first epoch.
+	LogEpoch uint64
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+	// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
+	OnProgress func(sentBytes, totalBytes int)
+}
+
+// AppendResult describes a stored append. The fields from TenantID on are also set with an error.
+type AppendResult struct {
+	FirstOffset uint64
+	RecordCount uint32
+	// Duplicate reports that an earlier attempt or call stored the append.
+	Duplicate bool
+	LogEpoch  uint64 // Of FirstOffset. 0 if the leader runs an earlier release.
+
+	TenantID      uint64 // 0 if the append was never sent.
+	Key           string
+	FirstSentTime time.Time
+	AttemptCount  int
+}
+
+// NextPosition returns the position after a stored append, or the zero value if its LogEpoch is unknown.
+func (r AppendResult) NextPosition() Position {
+	if r.LogEpoch == 0 {
+		return Position{}
+	}
+	return Position{TenantID: r.TenantID, LogEpoch: r.LogEpoch, Offset: r.FirstOffset + uint64(r.RecordCount)}
+}
+
+// KeyRequest names an idempotency key.
+type KeyRequest struct {
+	Tenant string
+	Key    string
+	// TenantID, if not 0, must be the ID of Tenant. Take it from the append's result.
+	TenantID uint64
+	// FirstSentTime is when Key was first sent. Without it, a key that has expired looks like one that was never stored,
+	// unless it is a UUIDv7.
+	FirstSentTime time.Time
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+}
+
+// KeyState is the answer to a key query.
+type KeyState = fairlogv1.KeyResponse_State
+
+// The states of a key.
+const (
+	KeyStored    = fairlogv1.KeyResponse_STORED
+	KeyNotStored = fairlogv1.KeyResponse_NOT_STORED // ResolveKey only.
+	KeyExpired   = fairlogv1.KeyResponse_EXPIRED
+	KeyNotFound  = fairlogv1.KeyResponse_NOT_FOUND // LookupKey only.
+)
+
+// KeyResult has the offsets of a key that is KeyStored, or the fence token of one that is KeyNotStored.
+type KeyResult struct {
+	State       KeyState
+	FirstOffset uint64
+	RecordCount uint32
+	FenceToken  uint64
+	TenantID    uint64 // Of the tenant that answered.
+}
+
+// ReadRequest asks for the records from Position on.
+type ReadRequest struct {
+	Tenant string
+	// Position is the zero value, or the NextPosition of an earlier result.
+	Position Position
+	// Offset replaces Position for random access to the log that has the name now. It is refused above the offset
+	// from which a recovery or a restore discarded records.
+	Offset uint64
+	// Since replaces both by the first retained record that was committed at this time or later.
+	Since time.Time
+	// MaxBytes is exceeded only by a single append. The default is 1 MiB, and the maximum 16 MiB.
+	MaxBytes int
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+}
+
+// ReadResult is a page of a log that ends on an append boundary.
+type ReadResult struct {
+	Records      []Record
+	NextPosition Position
+	NextOffset   uint64
+	StartOffset  uint64
+	EndOffset    uint64
+}
+
+// Record is one committed record. Data and Key share memory with the other records of their response.
+type Record struct {
+	Offset     uint64
+	Data       []byte
+	CommitTime time.Time
+
+	// The append that the record belongs to.
+	Key               string
+	Headers           map[string]string
+	AppendFirstOffset uint64
+	AppendRecordCount uint32
+}
+
+// TailRequest names the tenants to follow.
+type TailRequest struct {
+	// Positions has the position of the first record to deliver, by tenant.
+	Positions map[string]Position
+	// Offsets replaces Positions for random access to the logs that have the names now.
+	Offsets map[string]uint64
+	// MaxBytes limits a batch, as in ReadRequest.
+	MaxBytes int
+}
+
+// TailBatch has whole appends of one tenant, or the error that ends that tenant's part of the tail.
+type TailBatch struct {
+	Tenant       string
+	Records      []Record
+	NextPosition Position
+	NextOffset   uint64
+	Err          error
+}
+
+// WriterOptions configures a Writer.
+type WriterOptions struct {
+	// MaxPendingAppends limits the unfinished appends. At the limit, appends block. The default is 1,024.
+	MaxPendingAppends int
+	// Retry, if set, replaces the client's policy. Its TotalTimeout starts when an append's predecessor is stored.
+	Retry *RetryPolicy
+}

@@ -1,0 +1,159 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	grpcmetadata "google.golang.org/grpc/metadata"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+// handshakeWork is the processor time of a new connection, which its first call pays.
+const handshakeWork = time.Millisecond
+
+// callHeader is what is known of a call before its request is read.
+type callHeader struct {
+	authorization string
+	source        *connection
+	isLogCall     bool // A method of LogService, or its HTTP route.
+	isMultiplexed bool // Its connection can have other calls at the same time.
+	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
+	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
+
+	forwardedTokenID string // The value of forwardedTokenHeader.
+}
+
+// admitCall authenticates a call, waits for its account's processor time, and counts it until ctx ends.
+// A gRPC call is counted until its trackedStream ends.
+func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
+	c, failure := s.authenticateCall(header)
+	if failure != nil {
+		s.counters.authenticationFailures.Inc()
+		if header.isMultiplexed {
+			// tenantlimit.CallWork covers them.
+			header.source.freeFrameCount = min(header.source.freeFrameCount+handshakeFrameCount, handshakeFrameCount)
+		}
+		if !header.isMultiplexed || header.source.payer.Load() != s.limiter.GetAccount(0) {
+			s.limiter.GetAnonymousAccount().AwaitWork(s.selectWaitEnd(header.source), tenantlimit.CallWork)
+		} else {
+			header.source.unattributed.addWork(tenantlimit.CallWork)
+		}
+		return nil, failure
+	}
+	if c.NodeID == 0 {
+		c.connection.unattributed.payer.Store(s.limiter.GetUnattributedAccount())
+	}
+	if !c.account.IsShared() { // The shared account has paid for the headers of an HTTP request.
+		c.addAllowance(callAllowance, 0)
+	}
+	s.payForCall(c, header.isMultiplexed)
+	if c.NodeID != 0 {
+		c.connection.markPeer()
+	}
+	callContext, abort := context.WithCancel(ctx)
+	c.abort = abort
+	if failure = c.connection.addCall(c); failure == nil {
+		failure = c.account.TryAcquire(tenantlimit.Calls, 1)
+	}
+	// An operator can see and end the cause of a full pool.
+	if isAdministration := c.account.IsShared() && !header.isLogCall && !header.isUnbounded; failure != nil && !isAdministration {
+		c.connection.markRefused()
+		c.finish()
+		return nil, failure
+	}
+	if failure == nil {
+		c.callHolder.Store(c.account)
+	}
+	if header.isMultiplexed {
+		c.connection.streams.Load().addStream(c)
+	} else {
+		context.AfterFunc(ctx, c.finish)
+	}
+	callContext = grpcmetadata.AppendToOutgoingContext(callContext, forwardedTokenHeader, c.getClientTokenID())
+	return context.WithValue(callContext, callerKey{}, c), nil
+}
+
+// finish releases what admitCall has reserved for the call.
+func (c *caller) finish() {
+	c.abort()
+	c.server.limiter.GetAccount(c.TenantID).ChargeWork(time.Duration(c.unpaidWork.Swap(0)))
+	c.connection.removeCall(c)
+	if holder := c.callHolder.Swap(nil); holder != nil {
+		holder.Release(tenantlimit.Calls, 1)
+	}
+}
+
+// payForCall makes the caller's account the payer of its connection, and stops that connection while the account is
+// in debt. If the connection multiplexes the calls of several accounts, the call waits instead, in awaitUnpaidWork.
+func (s *Server) payForCall(c *caller, isMultiplexed bool) {
+	work, previousPayer := tenantlimit.CallWork, c.connection.payer.Swap(c.account)
+	if previousPayer == nil {
+		work += handshakeWork
+	} else if isMultiplexed && previousPayer != c.account {
+		c.connection.hasSeveralPayers.Store(true)
+	}
+	if c.connection.hasSeveralPayers.Load() {
+		c.unpaidWork.Store(int64(work))
+		work = 0
+	}
+	c.connection.awaitWork(c.account, s.selectWaitEnd(c.connection), work)
+}
+
+// awaitUnpaidWork precedes the handler of a gRPC call. It charges the call even if ctx ends first.
+func (c *caller) awaitUnpaidWork(ctx context.Context) {
+	if work := time.Duration(c.unpaidWork.Swap(0)); work > 0 {
+		if c.account.AwaitWork(ctx.Done(), work); ctx.Err() != nil {
+			c.account.ChargeWork(work)
+		}
+	}
+}
+
+// selectWaitEnd returns what ends a call's wait for processor time. A connection that the table replaces
+// must stop waiting, or its buffers would outlive the limit on connections.
+func (s *Server) selectWaitEnd(source *connection) <-chan struct{} {
+	if source.isKept.Load() {
+		return s.stopping.Done()
+	}
+	return source.closed
+}
+
+// chargeTenant moves a call from the shared account to that of its tenant. The call's connection does
+// not wait for that tenant's processor time, so the call does.
+func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.Failure {
+	c := getCaller(ctx)
+	if previous := c.account; previous.IsShared() {
+		c.addAllowance(callAllowance, 0)
+		account := s.limiter.GetAccount(tenantID)
+		if failure := account.TryAcquire(tenantlimit.Calls, 1); failure != nil {
+			return failure
+		}
+		if c.callHolder.CompareAndSwap(previous, account) {
+			previous.Release(tenantlimit.Calls, 1)
+		} else { // The call has ended, or is not counted.
+			account.Release(tenantlimit.Calls, 1)
+		}
+		c.account = account
+		account.AwaitWork(ctx.Done(), tenantlimit.CallWork)
+	}
+	return nil
+}
+
+// awaitWork precedes work of the call of ctx. Hundreds of a tenant's calls can be admitted before any of them is
+// charged, so more work than that of a socket read waits, even if the call is canceled, until the node stops.
+func awaitWork(ctx context.Context, work time.Duration) {
+	if c := getCaller(ctx); work > tenantlimit.SocketReadWork {
+		c.account.AwaitWork(c.server.stopping.Done(), work)
+	} else {
+		c.account.ChargeWork(work)
+	}
+}
+
+// getAccount returns the account that pays for the call of ctx, or the shared one outside a call.
+func (s *Server) getAccount(ctx context.Context) *tenantlimit.Account {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return c.account
+	}
+	return s.limiter.GetAccount(0)
+}

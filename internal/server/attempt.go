@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+// maxAttemptTimeout exceeds the engine's own timeouts, and keeps sums and multiples of a far deadline from overflowing.
+const maxAttemptTimeout = 24 * time.Hour
+
+// attempt is an append that one goroutine waits for, and its own sink.
+type attempt struct {
+	tenantlimit.Append
+	server       *Server
+	account      *tenantlimit.Account
+	grantedBytes atomic.Uint32
+	grantWakeup  chan struct{}
+	completion   chan nodeapi.AppendResult
+}
+
+func (s *Server) newAttempt() *attempt {
+	created := &attempt{server: s, grantWakeup: make(chan struct{}, 1), completion: make(chan nodeapi.AppendResult, 1)}
+	created.Sink = created
+	return created
+}
+
+func (a *attempt) getRequest() *nodeapi.Append { return &a.Append.Append }
+
+func (a *attempt) isBulk() bool { return a.Records == nil }
+
+// GrantBytes implements nodeapi.AppendSink.
+func (a *attempt) GrantBytes(_ *nodeapi.Append, grantedBytes uint32) {
+	a.grantedBytes.Store(grantedBytes)
+	signalWakeup(a.grantWakeup)
+}
+
+// CompleteAppend implements nodeapi.AppendSink.
+func (a *attempt) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResult) {
+	if !a.isBulk() {
+		a.Finish(result.Failure, tenantlimit.ReadClock())
+	}
+	a.completion <- result
+}
+
+// submit starts the attempt. Its timeout ends before the deadline of ctx, so that a refusal or the
+// commit of a last-moment proposal still reaches the client.
+func (a *attempt) submit(ctx context.Context) {
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout := max(min(time.Until(deadline), maxAttemptTimeout)*9/10, time.Microsecond)
+		if a.Timeout == 0 || timeout < a.Timeout {
+			a.Timeout = timeout
+		}
+	}
+	a.account = a.server.limiter.GetAccount(a.TenantID)
+	if a.isBulk() {
+		a.account.Post(func() { a.server.engine.SubmitAppends(a.getRequest()) })
+		return
+	}
+	costBytes := fairlogv1.ComputeCost(int(a.BodyBytes)+len(a.Headers), int(a.RecordCount))
+	if failure := a.account.AwaitAdmission(ctx, &a.Append, costBytes); failure != nil {
+		a.completion <- nodeapi.AppendResult{Failure: failure}
+		return
+	}
+	a.server.limiter.SubmitAppends(&a.Append)
+}
+
+func (a *attempt) addChunk(chunk *bufferpool.Buffer) {
+	a.account.Post(func() { a.server.engine.AddChunk(a.getRequest(), chunk) })
+}
+
+func (a *attempt) cancel() {
+	if a.isBulk() {
+		a.account.Post(func() { a.server.engine.CancelAppend(a.getRequest()) })
+	}
+}

@@ -1,0 +1,164 @@
+// Package auth mints and verifies tokens.
+//
+// A token is a JWT signed with HS256 by the cluster key's token secret. Its claims are "iss"
+// ("fairlog/v1"), "jti" (the token ID), "iat", "exp", "scopes", and "sub": "all", "tenant:ID" or "node:ID".
+// Tenant IDs are never reused, so a token does not apply to a later tenant with the same name.
+package auth
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
+)
+
+const (
+	// DefaultLifetime applies when a Grant has no Lifetime.
+	DefaultLifetime = 90 * 24 * time.Hour
+	// MaxLifetime is the limit of Grant.Lifetime.
+	MaxLifetime = 100 * 365 * 24 * time.Hour
+
+	maxRenewalTime = 14 * 24 * time.Hour
+	maxTokenBytes  = 1024
+	issuer         = "fairlog/v1"
+)
+
+// ErrExpired is the error of a token that was valid.
+var ErrExpired = errors.New("token expired")
+
+// Grant describes a token to mint.
+type Grant struct {
+	TenantID  uint64 // 0 for all tenants.
+	Scopes    Scopes
+	Lifetime  time.Duration // 0 for DefaultLifetime.
+	IssueTime time.Time     // The zero value selects the system's clock.
+}
+
+// Claims is the content of a token.
+type Claims struct {
+	TokenID    string
+	TenantID   uint64 // 0 for all tenants.
+	NodeID     uint32 // Nonzero in the credential with which a node calls other nodes.
+	Scopes     Scopes
+	IssueTime  time.Time
+	ExpireTime time.Time
+	// RenewTime starts the last quarter of the lifetime, or its last 14 days if that is shorter.
+	RenewTime time.Time
+}
+
+func (c *Claims) setLifetime(issueTime, expireTime time.Time) {
+	c.IssueTime, c.ExpireTime = issueTime, expireTime
+	c.RenewTime = expireTime.Add(-min(expireTime.Sub(issueTime)/4, maxRenewalTime))
+}
+
+// HasScope reports whether the token has at least one of scopes.
+func (c *Claims) HasScope(scopes Scopes) bool { return c.Scopes&(scopes|ScopeAdmin) != 0 }
+
+// IsClusterAdmin reports whether the token may manage the cluster.
+func (c *Claims) IsClusterAdmin() bool { return c.TenantID == 0 && c.Scopes&ScopeAdmin != 0 }
+
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Scopes []string `json:"scopes"`
+}
+
+// Mint returns a new token and its claims.
+func Mint(key clusterkey.Key, grant Grant) (string, *Claims, error) {
+	if grant.Lifetime == 0 {
+		grant.Lifetime = DefaultLifetime
+	}
+	if grant.Lifetime < time.Second || grant.Lifetime > MaxLifetime {
+		return "", nil, fmt.Errorf("lifetime is %v: expected 1 second to 100 years", grant.Lifetime)
+	}
+	if grant.Scopes == 0 || grant.Scopes&^AllScopes != 0 {
+		return "", nil, fmt.Errorf("scopes is %#x: expected one or more of append, read, trim and admin", grant.Scopes)
+	}
+	claims := &Claims{TenantID: grant.TenantID, Scopes: grant.Scopes}
+	token, err := signClaims(key, claims, cmp.Or(grant.IssueTime, time.Now()), grant.Lifetime)
+	return token, claims, err
+}
+
+// MintAdminToken returns a token with every scope for all tenants, valid for DefaultLifetime.
+func MintAdminToken(key clusterkey.Key) (string, error) {
+	token, _, err := Mint(key, Grant{Scopes: AllScopes})
+	return token, err
+}
+
+// MintNodeToken returns the credential with which a node forwards the requests that it has authorized.
+func MintNodeToken(key clusterkey.Key, nodeID uint32) (string, error) {
+	return signClaims(key, &Claims{NodeID: nodeID, Scopes: AllScopes}, time.Now(), MaxLifetime)
+}
+
+// signClaims sets the TokenID and ExpireTime of claims, and returns the token.
+func signClaims(key clusterkey.Key, claims *Claims, now time.Time, lifetime time.Duration) (string, error) {
+	claims.TokenID = newTokenID(key)
+	claims.setLifetime(now.Truncate(time.Second), now.Add(lifetime).Truncate(time.Second))
+	subject := "all"
+	if claims.NodeID != 0 {
+		subject = fmt.Sprintf("node:%d", claims.NodeID)
+	} else if claims.TenantID != 0 {
+		subject = fmt.Sprintf("tenant:%d", claims.TenantID)
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Issuer: issuer, Subject: subject, ID: claims.TokenID,
+			IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(claims.ExpireTime),
+		},
+		Scopes: claims.Scopes.GetNames(),
+	}).SignedString(key.GetTokenSecret())
+}
+
+// Verifier checks tokens. It is safe for concurrent use.
+type Verifier struct {
+	secret []byte
+	parser *jwt.Parser
+}
+
+// NewVerifier returns a Verifier for the tokens of key's cluster. getTime decides their expiry.
+func NewVerifier(key clusterkey.Key, getTime func() time.Time) *Verifier {
+	return &Verifier{
+		secret: key.GetTokenSecret(),
+		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+			jwt.WithIssuer(issuer), jwt.WithExpirationRequired(), jwt.WithTimeFunc(getTime)),
+	}
+}
+
+// Verify checks the signature and expiry of token. The caller checks revocation.
+func (v *Verifier) Verify(token string) (*Claims, error) {
+	if len(token) > maxTokenBytes {
+		return nil, fmt.Errorf("token has %d bytes, above the limit of %d", len(token), maxTokenBytes)
+	}
+	var parsed jwtClaims
+	_, err := v.parser.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return v.secret, nil })
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return nil, fmt.Errorf("%w at %s", ErrExpired, parsed.ExpiresAt.UTC().Format(time.RFC3339))
+	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
+		return nil, errors.New("token was not signed by this cluster")
+	case err != nil:
+		return nil, errors.New("token is malformed")
+	}
+	claims := &Claims{TokenID: parsed.ID}
+	claims.setLifetime(cmp.Or(parsed.IssuedAt, &jwt.NumericDate{}).Time, parsed.ExpiresAt.Time)
+	if claims.Scopes, err = ParseScopes(parsed.Scopes); err != nil {
+		return nil, fmt.Errorf("token: %w", err)
+	}
+	kind, idText, _ := strings.Cut(parsed.Subject, ":")
+	id, err := strconv.ParseUint(idText, 10, 64)
+	switch {
+	case parsed.Subject == "all":
+	case kind == "tenant" && err == nil && id != 0:
+		claims.TenantID = id
+	case kind == "node" && err == nil && id != 0:
+		claims.NodeID = uint32(id)
+	default:
+		return nil, fmt.Errorf("token has the unknown subject %.40q", parsed.Subject)
+	}
+	return claims, nil
+}

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/server/auth"
+)
+
+func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.CreateTokenRequest) (*fairlogv1.CreateTokenResponse, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	scopes, err := auth.ParseScopes(request.Scopes)
+	if err != nil {
+		return nil, newStatusError(newInvalidArgument("%v", err))
+	}
+	// The caller's token may be revoked, and the name may have passed to a new tenant.
+	if failure := s.awaitCurrentMetadata(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
+	if request.Tenant != "" {
+		tenant, failure := s.authorizeTenant(ctx, auth.ScopeAdmin, request.Tenant, 0)
+		if failure != nil {
+			return nil, newStatusError(failure)
+		}
+		grant.TenantID = tenant.Id
+	}
+	token, claims, err := auth.Mint(s.options.Key, grant)
+	if err != nil {
+		return nil, newStatusError(newInvalidArgument("%v", err))
+	}
+	s.writeAudit(ctx, auditEntry{operation: "create_token", tenant: request.Tenant, newValues: auditValues{
+		"token_id": claims.TokenID, "scopes": scopes.GetNames(), "expire_time": claims.ExpireTime.UTC(),
+	}}, nil)
+	return &fairlogv1.CreateTokenResponse{Token: token, TokenId: claims.TokenID, ExpireTime: timestamppb.New(claims.ExpireTime)}, nil
+}
+
+func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.RevokeTokenRequest) (*fairlogv1.Empty, error) {
+	if failure := requireAdmin(ctx); failure != nil {
+		return answerEmpty(failure)
+	}
+	if getCaller(ctx).NodeID != 0 { // From spreadRevocation.
+		failure := s.syncMetadata(ctx)
+		s.awaitSavedRevocations(ctx)
+		return answerEmpty(failure)
+	}
+	if err := auth.ValidateTokenID(request.TokenId); err != nil {
+		return answerEmpty(newInvalidArgument("%v", err))
+	}
+	if !request.Force && !auth.IsIssuedTokenID(s.options.Key, request.TokenId) {
+		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS,
+			"nothing was revoked: token_id %s is mistyped or from another cluster; "+
+				"if a node of format version 1 created the token, repeat with force", request.TokenId))
+	}
+	failure := s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}})
+	if failure == nil {
+		s.spreadRevocation(ctx, request)
+	}
+	return answerEmpty(failure)
+}

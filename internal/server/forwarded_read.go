@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"math"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// A forwarding node cannot know the size of a page before it has it. So it states the memory that it has reserved,
+// and the leader answers with a page that fits, or with the memory that the page needs.
+const (
+	// freeForwardedBytes is the memory of a forwarded read without a reservation. tenantlimit.ForwardedReads bounds their count.
+	freeForwardedBytes = 256 << 10
+	// usualForwardedFactor times max_bytes is the memory of a full page whose records are not tiny.
+	usualForwardedFactor = 3
+	// The memory of a decoded Record without its fields, and the most that a map of headers has beyond their text.
+	decodedRecordBytes  = 256
+	decodedHeadersBytes = 1400
+)
+
+// estimateForwardedMemory returns the memory in which another node receives and decodes the records of appends.
+// It has the encoding twice: in gRPC's frames, and in one piece.
+func estimateForwardedMemory(appends []record.Append) (memoryBytes int) {
+	for index := range appends {
+		stored := &appends[index]
+		memoryBytes += 2*(int(stored.BodyBytes)+len(stored.Key)+len(stored.Headers)) + int(stored.RecordCount)*decodedRecordBytes
+		if len(stored.Headers) > 0 {
+			memoryBytes += decodedHeadersBytes
+		}
+	}
+	return memoryBytes
+}
+
+func (s *Server) selectReadPeers(account *tenantlimit.Account) *peerClient {
+	if account.HasReadLargePage() {
+		return s.largePagePeers
+	}
+	return s.peers
+}
+
+// readFromLeader is readLocally for a tenant that another node leads.
+func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
+	if failure := startRead(ctx, target.account, tenantlimit.ForwardedReads); failure != nil {
+		return 0, failure
+	}
+	defer target.account.Release(tenantlimit.ForwardedReads, 1)
+	peers := s.selectReadPeers(target.account)
+	if peers == s.largePagePeers {
+		usualBytes := usualForwardedFactor * int(request.MaxBytes)
+		if target.reservedBytes == 0 && usualBytes > freeForwardedBytes && target.account.GetHolder(tenantlimit.ResponseBytes).HasHeadroom() {
+			target.tryReserve(usualBytes) // It saves the leader a second read.
+		}
+	}
+	request = request.CloneVT()
+	request.ReservedBytes = uint32(min(max(target.reservedBytes, freeForwardedBytes), math.MaxUint32))
+	request.SkipsArchive = mode.skipsArchive // A leader of an earlier release ignores it.
+	if mode.isSingleAttempt {
+		ctx = sdk.WithoutLeaderSearch(ctx)
+	}
+	response, failure := forwardThrough(ctx, s, peers, (*sdk.Client).ForwardRead, request, mode.isSingleAttempt)
+	if failure != nil {
+		return 0, failure
+	}
+	if response.GetArchiveSkipped() {
+		return 0, nodeapi.ArchiveSkipped
+	}
+	if response.RequiredBytes != nil {
+		target.account.RecordLargePage()
+		target.release()
+		return int(*response.RequiredBytes), nil
+	}
+	restoreRepeatedFields(response.Records)
+	sizeBytes := response.SizeVT()
+	if sizeBytes > smallResponseBytes {
+		target.account.RecordLargePage()
+	}
+	target.account.ChargeWork(time.Duration(sizeBytes) * tenantlimit.ByteWork)
+	memoryBytes := min(sizeBytes, estimateRecordsMemory(response.Records))
+	if target.tryReserve(memoryBytes) {
+		if target.ReadResponse = response; memoryBytes < sizeBytes {
+			compactRecords(response.Records)
+		}
+		target.shrinkReservation(memoryBytes)
+	}
+	return memoryBytes, nil
+}
+
+// restoreRepeatedFields is the inverse of encodePage's omitsRepeats.
+func restoreRepeatedFields(records []*fairlogv1.Record) {
+	for index := 1; index < len(records); index++ {
+		if current, previous := records[index], records[index-1]; current.AppendRecordCount == 0 {
+			current.CommitTime, current.Headers = previous.CommitTime, previous.Headers
+			current.IdempotencyKey, current.BinaryIdempotencyKey = previous.IdempotencyKey, previous.BinaryIdempotencyKey
+			current.AppendFirstOffset, current.AppendRecordCount = previous.AppendFirstOffset, previous.AppendRecordCount
+		}
+	}
+}

@@ -1,0 +1,394 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+const (
+	// maxJSONBytes limits the body of every request but an append.
+	maxJSONBytes = 64 << 10
+	// maxDiscardedBytes limits the body that is skipped before an authenticated request is refused.
+	maxDiscardedBytes = 128 << 20
+	// timeoutParameter is the query parameter that sets a request's deadline.
+	timeoutParameter = "timeout"
+	maxHTTPTimeout   = 10 * time.Minute
+	sendTimeout      = time.Minute
+	idleTimeout      = 2 * time.Minute
+)
+
+var jsonEncoder = protojson.MarshalOptions{EmitUnpopulated: true}
+
+// httpHandler serves an authenticated request. It writes the response, or returns a failure.
+type httpHandler func(http.ResponseWriter, *http.Request) *fairlogv1.Failure
+
+func (s *Server) newHTTPServer() *http.Server {
+	cluster, mux := clusterService{Server: s}, http.NewServeMux()
+	for pattern, handler := range map[string]httpHandler{
+		"POST /v1/tenants/{tenant}/records":      s.handleAppend,
+		"GET /v1/tenants/{tenant}/records":       s.handleRead,
+		"POST /v1/tenants/{tenant}/records:trim": adaptLogMethod(s.trimRecords),
+		"POST /v1/tenants/{tenant}/keys:resolve": adaptLogMethod(s.resolveKey),
+		"POST /v1/tenants/{tenant}/keys:lookup":  adaptLogMethod(s.lookUpKey),
+
+		"POST /v1/tenants":                           adaptMethod(cluster.CreateTenant),
+		"GET /v1/tenants":                            adaptMethod(cluster.ListTenants),
+		"GET /v1/tenants/{name}":                     adaptMethod(cluster.GetTenant),
+		"PATCH /v1/tenants/{name}":                   adaptMethod(cluster.UpdateTenant),
+		"DELETE /v1/tenants/{name}":                  adaptMethod(cluster.DeleteTenant),
+		"DELETE /v1/tenants/{name}/move":             adaptMethod(cluster.CancelMove),
+		"POST /v1/tenants/{name}/move":               adaptMethod(cluster.MoveTenant),
+		"POST /v1/tenants/{name}/check-deletion":     adaptMethod(cluster.CheckDeletion),
+		"GET /v1/tenants/{tenant}/usage":             adaptMethod(cluster.GetUsageHistory),
+		"GET /v1/usage":                              adaptMethod(cluster.GetUsageHistory),
+		"GET /v1/deletions":                          adaptMethod(cluster.ListDeletions),
+		"POST /v1/tokens":                            adaptMethod(cluster.CreateToken),
+		"DELETE /v1/tokens/{token_id}":               adaptMethod(cluster.RevokeToken),
+		"GET /v1/status":                             adaptMethod(cluster.GetStatus),
+		"GET /v1/report":                             adaptMethod(cluster.GetNodeReport),
+		"POST /v1/nodes":                             adaptMethod(cluster.AddNode),
+		"DELETE /v1/nodes/{node_id}":                 adaptMethod(cluster.RemoveNode),
+		"POST /v1/nodes/{node_id}/drain":             adaptMethod(cluster.DrainNode),
+		"POST /v1/nodes/{node_id}/confirm-disk":      adaptMethod(cluster.ConfirmDisk),
+		"GET /v1/nodes/{node_id}/safe-to-stop":       adaptMethod(cluster.CheckSafeToStop),
+		"POST /v1/nodes/{node_id}/recover":           adaptMethod(cluster.RecoverNode),
+		"PATCH /v1/nodes/{node_id}":                  adaptMethod(cluster.UpdateNode),
+		"PATCH /v1/cluster":                          adaptMethod(cluster.UpdateCluster),
+		"POST /v1/groups":                            adaptMethod(cluster.AddGroups),
+		"POST /v1/groups/{group_id}/transfer-leader": adaptMethod(cluster.TransferLeader),
+		"PUT /v1/faults":                             adaptMethod(cluster.SetFaults),
+		"/v1/":                                       handleUnknownRoute,
+
+		"GET /metrics":         guardHandler(requireMonitor, s.newMetricsHandler().ServeHTTP),
+		"/debug/pprof/":        guardHandler(requireAdmin, pprof.Index),
+		"/debug/pprof/profile": guardHandler(requireAdmin, pprof.Profile),
+		"/debug/pprof/symbol":  guardHandler(requireAdmin, pprof.Symbol),
+		"/debug/pprof/trace":   guardHandler(requireAdmin, pprof.Trace),
+	} {
+		mux.Handle(pattern, s.authenticateRequests(handler))
+	}
+	mux.Handle("GET /healthz", s.meterAnonymously(handleLiveness))
+	mux.Handle("GET /readyz", s.meterAnonymously(s.handleReadiness))
+	if s.options.StatusPage != nil {
+		mux.Handle("/", s.meterAnonymously(s.options.StatusPage.ServeHTTP))
+	}
+	return &http.Server{
+		Handler:        mux,
+		ReadTimeout:    handshakeTimeout, // For the headers, and for a body without a valid token.
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes - 4096, // net/http adds the size of its buffer.
+		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		source := getHTTPConnection(request)
+		ctx, failure := s.admitCall(request.Context(), callHeader{
+			authorization: request.Header.Get("Authorization"),
+			source:        source,
+			isLogCall:     strings.Contains(request.Pattern, "/records") || strings.Contains(request.Pattern, "/keys"),
+		})
+		if source.payer.Load() != nil {
+			defer source.payer.Store(s.limiter.GetAccount(0)) // Behind a proxy, the next request can be another tenant's.
+		}
+		if failure != nil {
+			writeFailure(writer, failure)
+			return
+		}
+		awaitWork(ctx, estimateHeaderWork(request))
+		c := getCaller(ctx)
+		c.mayForward = c.mayForward && request.Header.Get(sdk.NoForwardHeader) != "1"
+		if text := request.URL.Query().Get(timeoutParameter); text != "" {
+			timeout, err := time.ParseDuration(text)
+			if err != nil || timeout <= 0 || timeout > maxHTTPTimeout {
+				writeFailure(writer, newInvalidArgument("timeout is %.32q: expected a duration such as 500ms, of at most %v", text, maxHTTPTimeout))
+				return
+			}
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // startHTTPReceive has its own timeout.
+		request = request.WithContext(ctx)
+		if failure := handler(writer, request); failure != nil {
+			// Many clients read no response before they have sent the whole body.
+			if request.Header.Get("Expect") == "" {
+				receiver := startHTTPReceive(writer, request)
+				_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
+				_ = receiver.finish(nil)
+			}
+			writeFailure(writer, failure)
+		}
+	}
+}
+
+func getHTTPConnection(request *http.Request) *connection {
+	return request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection
+}
+
+// estimateHeaderWork returns the work of parsing the path, the query and the headers of request.
+func estimateHeaderWork(request *http.Request) time.Duration {
+	work := time.Duration(len(request.RequestURI)) * tenantlimit.TextByteWork * 2
+	for _, values := range request.Header {
+		work += time.Duration(len(values)) * 2 * tenantlimit.FieldWork
+	}
+	return work
+}
+
+// meterAnonymously limits the processor time of a route that needs no token.
+func (s *Server) meterAnonymously(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		waitEnd := s.selectWaitEnd(getHTTPConnection(request))
+		s.limiter.GetAnonymousAccount().AwaitWork(waitEnd, tenantlimit.CallWork+estimateHeaderWork(request))
+		handler(writer, request)
+	}
+}
+
+func handleLiveness(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, "ok\n")
+}
+
+func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if !s.isReady() {
+		text := "not ready"
+		for _, problem := range s.getRecentReport().GetProblems() {
+			text += "\n" + problem.Message
+		}
+		http.Error(writer, text, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(writer, "ready\n")
+}
+
+func handleUnknownRoute(_ http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "there is no route for the method %.16q and the path %.256q", request.Method, request.URL.Path)
+}
+
+func guardHandler(authorize func(context.Context) *fairlogv1.Failure, handler http.HandlerFunc) httpHandler {
+	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+		failure := authorize(request.Context())
+		if failure == nil {
+			handler(writer, request)
+		}
+		return failure
+	}
+}
+
+// messagePointer is a pointer to the protobuf message T.
+type messagePointer[T any] interface {
+	*T
+	proto.Message
+}
+
+func adaptMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, error)) httpHandler {
+	return adaptLogMethod(func(ctx context.Context, request Request) (Response, *fairlogv1.Failure) {
+		response, err := method(ctx, request)
+		return response, sdk.GetFailure(err)
+	})
+}
+
+func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, *fairlogv1.Failure)) httpHandler {
+	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+		body, memory, failure := readBody(writer, request)
+		defer memory.release()
+		if failure != nil {
+			return failure
+		}
+		message := Request(new(T))
+		c := getCaller(request.Context())
+		if failure := cmp.Or(decodeRequest(request, body, message), c.server.checkToken(c)); failure != nil {
+			return failure
+		}
+		ctx, cancel := withDefaultTimeout(request.Context(), defaultTimeout)
+		defer cancel()
+		response, failure := method(ctx, message)
+		if failure == nil {
+			writeMessage(writer, http.StatusOK, response)
+		}
+		return failure
+	}
+}
+
+// startHTTPReceive is startReceive for the body of an HTTP request. After an interruption, every read of it fails.
+func startHTTPReceive(writer http.ResponseWriter, request *http.Request) *requestReceiver {
+	return getCaller(request.Context()).startReceive(func(*fairlogv1.Failure) {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now())
+	})
+}
+
+// readBody reads a body of at most maxJSONBytes. The caller releases memory, even after a failure.
+func readBody(writer http.ResponseWriter, request *http.Request) (body []byte, memory *requestMemory, failure *fairlogv1.Failure) {
+	sizeBytes := int(request.ContentLength)
+	if sizeBytes > maxJSONBytes {
+		return nil, nil, newTooLarge("the body has %d bytes, above the limit of %d", sizeBytes, maxJSONBytes)
+	} else if sizeBytes < 0 {
+		sizeBytes = maxJSONBytes + 1
+	}
+	if account := getCaller(request.Context()).account; !account.IsShared() { // An operator can end the cause of a full pool.
+		memory = newMessageMemory(account, sizeBytes)
+	}
+	receiver := startHTTPReceive(writer, request)
+	body, failure = receiver.receiveBytes(request.Body, sizeBytes, memory)
+	return body, memory, checkBody(body, maxJSONBytes, receiver.finish(failure))
+}
+
+// checkBody returns the refusal of a body whose receipt has ended with failure, which may be nil.
+func checkBody(body []byte, maxBytes int, failure *fairlogv1.Failure) *fairlogv1.Failure {
+	switch {
+	case failure.GetReason() == fairlogv1.Reason_CONNECTION_LOST:
+		return newInvalidArgument("%s", failure.Message)
+	case len(body) > maxBytes:
+		return newTooLarge("the body is above the limit of %d bytes", maxBytes)
+	}
+	return failure
+}
+
+// decodeRequest fills message from the JSON body, the query parameters and the path's wildcards,
+// which are named after its fields. The path takes precedence.
+func decodeRequest(request *http.Request, body []byte, message proto.Message) *fairlogv1.Failure {
+	if len(body) > 0 {
+		if err := unmarshalJSON(request.Context(), body, message); err != nil {
+			return newInvalidArgument("invalid JSON body: %s", formatError(err))
+		}
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newInvalidArgument("invalid query: %s", formatError(err))
+	}
+	query.Del(timeoutParameter)
+	reflected := message.ProtoReflect()
+	fields := reflected.Descriptor().Fields()
+	for name, values := range query {
+		field := fields.ByJSONName(name)
+		if field == nil {
+			field = fields.ByTextName(name)
+		}
+		if field == nil {
+			return newInvalidArgument("unknown query parameter %.64q", name)
+		}
+		if failure := setField(reflected, field, values[len(values)-1]); failure != nil {
+			return failure
+		}
+	}
+	for index := range fields.Len() {
+		if text := request.PathValue(fields.Get(index).TextName()); text != "" {
+			if failure := setField(reflected, fields.Get(index), text); failure != nil {
+				return failure
+			}
+		}
+	}
+	return nil
+}
+
+func unmarshalJSON(ctx context.Context, body []byte, message proto.Message) error {
+	unmarshal := func(text []byte, message proto.Message) error {
+		awaitWork(ctx, time.Duration(len(text))*tenantlimit.TextByteWork)
+		return protojson.Unmarshal(text, message)
+	}
+	if request, ok := message.(*fairlogv1.AppendRequest); ok {
+		return unmarshalAppendJSON(body, request, unmarshal)
+	}
+	return unmarshal(body, message)
+}
+
+func setField(message protoreflect.Message, field protoreflect.FieldDescriptor, text string) *fairlogv1.Failure {
+	kind := field.Kind()
+	switch {
+	case kind == protoreflect.BoolKind:
+		value, err := strconv.ParseBool(text)
+		if err != nil {
+			return newInvalidArgument("%s is %.32q: expected true or false", field.JSONName(), text)
+		}
+		message.Set(field, protoreflect.ValueOfBool(value))
+		return nil
+	case kind == protoreflect.MessageKind && field.Message().FullName() == "google.protobuf.Timestamp":
+		value, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			return newInvalidArgument("%s is %.40q: expected a time such as 2027-01-08T14:02:00Z", field.JSONName(), text)
+		}
+		message.Set(field, protoreflect.ValueOfMessage(timestamppb.New(value).ProtoReflect()))
+		return nil
+	case field.IsList() || kind != protoreflect.StringKind && kind != protoreflect.Uint32Kind && kind != protoreflect.Uint64Kind:
+		return newInvalidArgument("%s must be in the JSON body", field.JSONName())
+	case kind == protoreflect.StringKind:
+		message.Set(field, protoreflect.ValueOfString(text))
+		return nil
+	}
+	number, err := strconv.ParseUint(text, 10, 64)
+	switch {
+	case err != nil || kind == protoreflect.Uint32Kind && number > math.MaxUint32:
+		return newInvalidArgument("%s is %.32q: expected a %s in decimal", field.JSONName(), text, kind)
+	case kind == protoreflect.Uint32Kind:
+		message.Set(field, protoreflect.ValueOfUint32(uint32(number)))
+	default:
+		message.Set(field, protoreflect.ValueOfUint64(number))
+	}
+	return nil
+}
+
+func writeFailure(writer http.ResponseWriter, failure *fairlogv1.Failure) {
+	if failure.RetryAfter != nil {
+		seconds := max(1, int64(math.Ceil(failure.RetryAfter.AsDuration().Seconds())))
+		writer.Header().Set("Retry-After", strconv.FormatInt(seconds, 10))
+	}
+	if failure.Reason == fairlogv1.Reason_UNAUTHENTICATED {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeMessage(writer, getStatusCodes(failure).http, failure)
+}
+
+func writeMessage(writer http.ResponseWriter, statusCode int, message proto.Message) {
+	writeJSON(writer, statusCode, encodeJSON(message))
+}
+
+// encodeJSON returns nil if message has a string that is not UTF-8.
+func encodeJSON(message proto.Message) []byte {
+	body, err := jsonEncoder.Marshal(message)
+	if err != nil {
+		return nil
+	}
+	return append(body, '\n')
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
+	if body == nil {
+		statusCode = http.StatusInternalServerError
+		body = encodeJSON(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the response has no JSON encoding"))
+	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	startJSON(writer, statusCode)
+	_, _ = writer.Write(body)
+}
+
+func startJSON(writer http.ResponseWriter, statusCode int) {
+	header := writer.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	extendWriteDeadline(writer)
+	writer.WriteHeader(statusCode)
+}
+
+// extendWriteDeadline sets a deadline that net/http clears when the response is complete.
+func extendWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
+}

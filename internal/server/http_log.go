@@ -1,0 +1,105 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"io"
+	"net/http"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+const (
+	// maxAppendJSONBytes has room for the largest append in base64.
+	maxAppendJSONBytes = 24 << 20
+	// maxAppendCommaCount has room for the records' separators, and for keys and headers of commas.
+	maxAppendCommaCount = fairlogv1.MaxRecordCount + 2*fairlogv1.MaxHeaderBytes
+)
+
+func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+	ctx := request.Context()
+	if _, failure := s.authorizeTenant(ctx, auth.ScopeAppend, request.PathValue("tenant"), 0); failure != nil {
+		return failure
+	}
+	body, memory, failure := receiveAppendBody(writer, request)
+	defer memory.release()
+	if failure != nil {
+		return failure
+	}
+	// An empty record takes 3 bytes of JSON and 24 bytes decoded, so the count is checked first.
+	commaCount := bytes.Count(body, []byte{','})
+	awaitWork(ctx, time.Duration(min(commaCount, maxAppendCommaCount))*3*tenantlimit.FieldWork)
+	if commaCount > maxAppendCommaCount {
+		return newTooLarge("append has more than %d records", fairlogv1.MaxRecordCount)
+	}
+	message := new(fairlogv1.AppendRequest)
+	if failure := decodeRequest(request, body, message); failure != nil {
+		return failure
+	}
+	response, failure := s.appendRecords(ctx, message, memory)
+	if failure == nil {
+		writeMessage(writer, http.StatusOK, response)
+	}
+	return failure
+}
+
+// receiveAppendBody reads a body once its memory is reserved. The caller releases that, even after a failure.
+func receiveAppendBody(writer http.ResponseWriter, request *http.Request) (body []byte, memory *requestMemory, failure *fairlogv1.Failure) {
+	if request.ContentLength > maxAppendJSONBytes {
+		return nil, nil, newTooLarge("the body has %d bytes, above the limit of %d: an append has at most %d bytes of records",
+			request.ContentLength, maxAppendJSONBytes, fairlogv1.MaxPayloadBytes)
+	}
+	receiver := startHTTPReceive(writer, request)
+	receive := func(source io.Reader, maxBytes int) {
+		if memory, failure = receiver.reserveAppendMemory(request.Context(), getCaller(request.Context()).account, maxBytes); failure == nil {
+			body, failure = receiver.receiveBytes(source, maxBytes, memory)
+		}
+	}
+	// Without a Content-Length it reads ahead, so that a point append does not reserve the memory of the largest append.
+	if request.ContentLength >= 0 {
+		receive(request.Body, int(request.ContentLength))
+	} else if receive(request.Body, maxPointRequestBytes); len(body) == maxPointRequestBytes {
+		defer memory.release()
+		memory = reserveUnknownAppendMemory(request.Context(), getCaller(request.Context()).account, maxAppendJSONBytes+1)
+		body, failure = receiver.receiveBytes(io.MultiReader(bytes.NewReader(body), request.Body), maxAppendJSONBytes+1, memory)
+	}
+	return body, memory, checkBody(body, maxAppendJSONBytes, receiver.finish(failure))
+}
+
+func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
+	message := new(fairlogv1.ReadRequest)
+	if failure := decodeRequest(request, nil, message); failure != nil {
+		return failure
+	}
+	result, failure := s.readRecords(request.Context(), message)
+	if failure != nil {
+		return failure
+	}
+	defer result.release()
+	receiver := getCaller(request.Context()).connection
+	defer result.watchForEviction(receiver, base64.StdEncoding.EncodedLen(min(result.reservedBytes, maxResponseBytes)))()
+	startJSON(writer, http.StatusOK)
+	_ = writeReadJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result.ReadResponse)
+	return nil
+}
+
+// meteredWriter waits for the caller's processor time before each write but the first.
+// Each write has sendTimeout, so that a slow client can read the largest append.
+type meteredWriter struct {
+	http.ResponseWriter
+	ctx        context.Context
+	hasWritten bool
+}
+
+func (w *meteredWriter) Write(data []byte) (int, error) {
+	if w.hasWritten {
+		awaitWork(w.ctx, time.Duration(len(data))*tenantlimit.ByteWork/2)
+		extendWriteDeadline(w.ResponseWriter)
+	}
+	w.hasWritten = true
+	return w.ResponseWriter.Write(data)
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"net"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+func TestLeaderWithoutCurrentMetadataRefusesARevokedToken(t *testing.T) {
+	f := startFixture(t)
+	token := f.createToken("alpha", "append")
+	f.freezeMetadata(f.follower)
+	f.revokeToken(token)
+	f.runOnLoop(func() { f.cluster.leaderNodeID = 2 })
+	err := getError(f.follower.log.Append(f.withToken(token.Token), newAppend("alpha", "key", "x")))
+	if err != nil {
+		f.expectRefusal("Append", err, unauthenticated)
+	}
+	knownissue.ExpectFailure(t, "known-18-revoked-token-at-isolated-node", err == nil, "error of an append with the revoked token = %v, expected a refusal", err)
+}
+
+func TestHandshakeOutlastsAFloodFromItsAddress(t *testing.T) {
+	s := &Server{connections: &connectionTable{maxCount: 100}, limiter: tenantlimit.New(tenantlimit.Options{CoreCount: 8}), stopped: t.Context()}
+	listener := s.newPacedListener(must(net.Listen("tcp", "127.0.0.1:0")))
+	defer func() { _ = listener.Close() }()
+	port := 0
+	enqueueSocket := func() {
+		socket, _ := net.Pipe()
+		listener.enqueueSocket(addressedSocket{socket, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}})
+		port++
+	}
+	enqueueSocket()
+	isStarted := false
+	for range 1000 { // The flood arrives twice as fast as handshakes start.
+		enqueueSocket()
+		enqueueSocket()
+		started := listener.dequeueConnection()
+		isStarted = isStarted || started.RemoteAddr().(*net.TCPAddr).Port == 0
+		_ = started.Close()
+	}
+	knownissue.ExpectFailure(t, "handshakes-behind-one-address", !isStarted, "the first socket is among 1,000 handshakes = %t, expected true", isStarted)
+}
+
+// The size of the buffer depends on the kernel's settings.
+func TestReceiveBufferOfAConnectionFitsItsMemory(t *testing.T) {
+	f := startFixture(t)
+	bufferBytes := 0
+	for _, accepted := range f.leader.connections.listConnections() {
+		must(0, must(accepted.Conn.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
+			bufferBytes = max(bufferBytes, must(syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF)))
+		}))
+	}
+	if bufferBytes == 0 {
+		t.Fatal("the leader has no connection")
+	}
+	knownissue.AllowFailure(t, "socket-buffers-outside-memory-limit", bufferBytes > connectionBytes,
+		"receive buffer = %d bytes, expected at most %d", bufferBytes, connectionBytes)
+}
+
+func TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.Memory = memorylimit.NewPlan(256 << 20) })
+	f.leader.connections.defersEviction.Store(true)
+	const recordCount, recordBytes = 15, 1 << 20
+	stored := record.Append{RecordCount: recordCount, Key: []byte("key")}
+	stored.Body = record.EncodeBody(nil, slices.Repeat([][]byte{make([]byte, recordBytes)}, recordCount))
+	stored.BodyBytes = uint32(len(stored.Body))
+	f.runOnLoop(func() { f.cluster.logs[f.leader.metadata.GetTenantByName("alpha").Id] = []record.Append{stored} })
+	openTail(f.admin, f.leader.log, "alpha")
+	f.waitUntil("the page is reserved", func() bool { return f.leader.getUsed(tenantlimit.ResponseBytes) > 0 })
+	isReserved := f.getLeaderAccount("beta").GetHolder(tenantlimit.ResponseBytes).TryAcquire(recordCount * recordBytes)
+	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", !isReserved, "another tenant's page is reserved at once = %t, expected true", isReserved)
+}
+
+// Each valid call, for which its tenant pays tenantlimit.CallWork, is followed by frames that take three times as long.
+func TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged(t *testing.T) {
+	payer := startFixture(t).leader.limiter.GetUnattributedAccount()
+	var meter unattributedMeter
+	meter.payer.Store(payer)
+	for range 1000 {
+		meter.addAllowance(callAllowance, 0)
+		meter.addWork(3 * tenantlimit.CallWork)
+		meter.awaitExcess(t.Context().Done())
+	}
+	actual := payer.GetTotalWork()
+	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected most of %v", actual, 3000*tenantlimit.CallWork)
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+// Defaults of Options. The memory limit and the descriptor limit can lower them.
+const (
+	DefaultMaxConnections = 16384
+	DefaultMaxCalls       = 32768
+)
+
+const (
+	// The memory of an open connection and of an open call. See journal/tenant-limiter.md.
+	connectionBytes = 64 << 10
+	callBytes       = 32 << 10
+	// The sockets beyond the pool tenantlimit.Connections are 1/spareSocketDivisor of it, and at least minSpareSockets.
+	spareSocketDivisor = 4
+	minSpareSockets    = 32
+)
+
+// createLimits sizes the limiter and the connection table. Clients get at most half of the process's file
+// descriptors, because a node that cannot open a file must exit.
+func (s *Server) createLimits() error {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return fmt.Errorf("get the file descriptor limit: %w", err)
+	}
+	options := &s.options
+	maxConnections := cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	maxSockets := min(int(min(descriptors.Cur/2, math.MaxInt32)), options.Memory.ConnectionBytes/connectionBytes)
+	connectionCount := max(min(maxConnections, maxSockets*spareSocketDivisor/(spareSocketDivisor+1)), 1)
+	if connectionCount < maxConnections {
+		options.Logger.Info("the memory limit or the file descriptor limit lowers --max-connections",
+			"max_connections", connectionCount, "memory_limit", options.Memory.TotalBytes, "descriptor_limit", descriptors.Cur)
+	}
+	s.connections = &connectionTable{maxCount: connectionCount + max(connectionCount/spareSocketDivisor, minSpareSockets)}
+	growDescriptorTable(min(2*s.connections.maxCount, int(min(descriptors.Cur, math.MaxInt32))))
+	s.limiter = tenantlimit.New(tenantlimit.Options{
+		Loop: options.Loop, Engine: options.Engine, Metadata: options.Metadata,
+		CoreCount:       min(runtime.GOMAXPROCS(0), runtime.NumCPU()),
+		ConnectionCount: connectionCount,
+		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.CallBytes/callBytes),
+		RequestBytes:    options.Memory.RequestBytes,
+	})
+	return nil
+}
+
+// growDescriptorTable sizes the kernel's table for descriptorCount. Linux doubles it on demand, and each doubling
+// blocks every thread that opens a file or a socket for about 25 ms. An error only leaves the table as it is.
+func growDescriptorTable(descriptorCount int) {
+	if highest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, descriptorCount-1); err == nil {
+		_ = unix.Close(highest)
+	}
+}
+
+// addPools adds the pools to report, and a problem for each that clients hold for long and that is nearly full.
+func (s *Server) addPools(report *fairlogv1.NodeReport) {
+	report.Pools = s.limiter.DescribePools()
+	for _, resource := range []tenantlimit.Resource{tenantlimit.Connections, tenantlimit.Calls, tenantlimit.TailPositions} {
+		if pool := report.Pools[resource]; pool.Used*5 >= pool.Capacity*4 {
+			report.Problems = append(report.Problems, newProblem("client_limit", severityWarning,
+				"Node %d is at or near its limit of %s: %d of %d are in use, and it has refused %d requests.",
+				report.NodeId, pool.Name, pool.Used, pool.Capacity, pool.RefusalCount))
+		}
+	}
+}

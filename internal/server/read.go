@@ -1,0 +1,354 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+const (
+	defaultReadBytes = 1 << 20
+	maxReadBytes     = 16 << 20
+	maxResponseBytes = 100 << 20 // Of the largest append.
+	// smallResponseBytes is the size up to which a response needs no reservation, so that clients
+	// that do not read never stop the others. The limit on calls bounds these responses.
+	smallResponseBytes = 32 << 10
+	// recordOverheadBytes is the largest encoding of a Record without its data, key and headers.
+	recordOverheadBytes = 64
+	// maxRepeatedHeaderBytes limits the copies of an append's headers in its records. Above it, only
+	// the first record in the response has them.
+	maxRepeatedHeaderBytes = 16 << 20
+	// evictionDelay is how long a client may hold a reservation while other reads wait for it.
+	evictionDelay = 5 * time.Second
+)
+
+// page is a ReadResponse with the reservation of its memory.
+type page struct {
+	*fairlogv1.ReadResponse
+	account       *tenantlimit.Account
+	reservedBytes int
+	isForwarded   bool
+	isArchived    bool
+	omitsRepeats  bool // It is for a node that forwards the read.
+}
+
+// readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
+type readMode struct {
+	isTailing, skipsArchive bool
+	isSingleAttempt         bool // A forwarded read is not repeated until the deadline, and can fail with sdk.LeaderUnknown.
+	isLocalOnly             bool // The read is not forwarded.
+}
+
+func (p *page) release() {
+	if p.reservedBytes > 0 {
+		p.account.Release(tenantlimit.ResponseBytes, p.reservedBytes)
+		p.reservedBytes = 0
+	}
+}
+
+// tryReserve reports whether the page may hold a response of sizeBytes. If not, it has no reservation.
+func (p *page) tryReserve(sizeBytes int) bool {
+	if sizeBytes <= max(smallResponseBytes, p.reservedBytes) {
+		return true
+	}
+	p.release()
+	if p.account.GetHolder(tenantlimit.ResponseBytes).TryAcquire(sizeBytes) {
+		p.reservedBytes = sizeBytes
+	}
+	return p.reservedBytes > 0
+}
+
+// shrinkReservation releases what a response of sizeBytes does not need.
+func (p *page) shrinkReservation(sizeBytes int) {
+	if sizeBytes <= smallResponseBytes {
+		p.release()
+	} else if sizeBytes < p.reservedBytes {
+		p.account.GetHolder(tenantlimit.ResponseBytes).Shrink(p.reservedBytes, sizeBytes)
+		p.reservedBytes = sizeBytes
+	}
+}
+
+func (s *Server) serveRead(call grpc.ServerStream) error {
+	request := new(fairlogv1.ReadRequest)
+	if err := call.RecvMsg(request); err != nil {
+		return err
+	}
+	result, failure := s.readRecords(call.Context(), request)
+	if failure != nil {
+		return newStatusError(failure)
+	}
+	return sendPage(call, result, readRecordsField, result.ReadResponse)
+}
+
+// readRecords serves a unary or HTTP read. The caller releases the page.
+func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest) (*page, *fairlogv1.Failure) {
+	ctx, cancel := withDefaultTimeout(ctx, defaultTimeout)
+	defer cancel()
+	tenant, failure := s.authorizeTenant(ctx, auth.ScopeRead, request.Tenant, request.TenantId)
+	if failure != nil {
+		return nil, failure
+	}
+	if request.Since != nil && (request.Offset != 0 || !request.Since.IsValid()) {
+		return nil, newInvalidArgument("since is %v and offset is %d: expected a valid time and no offset", request.Since, request.Offset)
+	}
+	if request.Since != nil { // A leader with format version 1 would ignore it.
+		if failure := s.metadata.CheckFormatVersion(metadata.FormatVersion2, "since"); failure != nil {
+			return nil, failure
+		}
+	}
+	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
+	request.TenantId = tenant.Id
+	request.MaxBytes = limitReadBytes(request.MaxBytes)
+	result, failure := s.readPage(ctx, request, readMode{skipsArchive: request.SkipsArchive && getCaller(ctx).NodeID != 0})
+	if failure == nodeapi.ArchiveSkipped {
+		return &page{ReadResponse: &fairlogv1.ReadResponse{ArchiveSkipped: new(true)}}, nil
+	}
+	if failure == nil {
+		getCaller(ctx).addPageAllowance(estimatePageWork(result.Records))
+	}
+	return result, s.convertLocalFailure(ctx, request.Tenant, failure)
+}
+
+func limitReadBytes(maxBytes uint32) uint32 {
+	return min(cmp.Or(maxBytes, defaultReadBytes), maxReadBytes)
+}
+
+// readPage reads with the caller's part of the node's reads and response memory. The size of a
+// response is known only after the read, so one that does not fit is dropped, and read again with a
+// lower request.MaxBytes, or once its memory is reserved.
+func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode) (*page, *fairlogv1.Failure) {
+	if failure := s.checkBareOffset(ctx, request.TenantId, request.LogEpoch, request.Offset); failure != nil {
+		return nil, failure
+	}
+	result := &page{account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
+	holder := result.account.GetHolder(tenantlimit.ResponseBytes)
+	fullPageBytes := min(request.MaxBytes, defaultReadBytes)
+	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
+	for previousBytes := math.MaxInt; ; {
+		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
+		if result.isForwarded = !mode.isLocalOnly && shouldForward(ctx, failure); result.isForwarded {
+			sizeBytes, failure = s.readFromLeader(ctx, request, mode, result)
+		}
+		// The page can have records that were appended after the token had ended.
+		failure = cmp.Or(s.checkCallToken(ctx), failure)
+		if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED {
+			s.recordPage(ctx, request.TenantId, pageBounds{nextOffset: failure.StartOffset})
+		}
+		if failure != nil {
+			result.release()
+			return nil, failure
+		}
+		if result.ReadResponse != nil {
+			if request.MaxBytes < fullPageBytes && result.NextOffset < result.EndOffset {
+				s.connections.shortenedPageCount.Add(1)
+			}
+			s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
+			return result, nil
+		}
+		// The log can grow during the wait, so the reservation covers max_bytes.
+		requiredBytes := max(sizeBytes+recordOverheadBytes, int(request.MaxBytes))
+		if result.isForwarded {
+			requiredBytes = max(requiredBytes, usualForwardedFactor*int(request.MaxBytes))
+		}
+		if result.tryReserve(requiredBytes) {
+			continue
+		}
+		if maxBytes := reduceReadBytes(holder, request.MaxBytes, sizeBytes); maxBytes > 0 && sizeBytes < previousBytes {
+			request.MaxBytes, previousBytes = maxBytes, sizeBytes
+			continue
+		}
+		if failure := result.account.Acquire(ctx, tenantlimit.ResponseBytes, requiredBytes); failure != nil {
+			return nil, failure
+		}
+		result.reservedBytes = requiredBytes
+	}
+}
+
+// readLocally returns the memory of the engine's response, and puts it in target if it fits.
+func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
+	query := nodeapi.ReadRequest{
+		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
+		MaxBytes: int(request.MaxBytes), Tailing: mode.isTailing, SkipsArchive: mode.skipsArchive, ReadAccount: target.account,
+	}
+	if request.Since != nil {
+		query.SinceTime = max(int64(request.Since.AsTime().Sub(time.Unix(0, 0))), 1) // Sub saturates.
+	}
+	if failure := startRead(ctx, target.account, tenantlimit.Reads); failure != nil {
+		return 0, failure
+	}
+	result, failure := s.readFromEngine(ctx, target.account, query)
+	if failure != nil {
+		return 0, failure
+	}
+	paidBytes := sumBodyBytes(result.Appends)
+	sizeBytes := limitResponse(&result, query.MaxBytes)
+	target.account.ChargeWork(time.Duration(max(min(sizeBytes, maxResponseBytes)-paidBytes, 0)) * tenantlimit.ByteWork)
+	if requiredBytes := estimateForwardedMemory(result.Appends); target.omitsRepeats && requiredBytes > int(request.ReservedBytes) {
+		target.release()
+		target.ReadResponse = &fairlogv1.ReadResponse{RequiredBytes: new(uint32(requiredBytes))}
+		return 0, nil
+	}
+	if sizeBytes = min(sizeBytes, estimateAppendsMemory(result.Appends)); target.tryReserve(sizeBytes) {
+		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
+		target.TenantId, target.LogEpoch, target.isArchived = query.TenantID, result.LogEpoch, result.IsArchived
+	}
+	return sizeBytes, nil
+}
+
+// readFromEngine takes over a reservation of tenantlimit.Reads. The engine cannot cancel a read, so it is the engine's answer,
+// even after ctx has ended, that releases the reservation and charges for what was read.
+func (s *Server) readFromEngine(
+	ctx context.Context, account *tenantlimit.Account, query nodeapi.ReadRequest,
+) (nodeapi.ReadResult, *fairlogv1.Failure) {
+	var isClaimed atomic.Bool // By the side that releases the reservation.
+	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+		if isClaimed.Swap(true) {
+			return
+		}
+		s.engine.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
+			byteCount := sumBodyBytes(result.Appends)
+			account.ChargeWork(time.Duration(len(result.Appends))*tenantlimit.ReadAppendWork + time.Duration(byteCount)*tenantlimit.ByteWork)
+			account.Release(tenantlimit.Reads, 1)
+			done(result, failure)
+		})
+	})
+	if !isClaimed.Swap(true) {
+		account.Release(tenantlimit.Reads, 1)
+	}
+	return result, failure
+}
+
+// AwaitDownload implements archiver.Options.AwaitDownload with the tenant's processor time.
+func (s *Server) AwaitDownload(tenantID uint64, decodedBytes int) {
+	s.limiter.GetAccount(tenantID).AwaitWork(s.stopping.Done(), tenantlimit.CallWork+time.Duration(decodedBytes)*tenantlimit.ByteWork)
+}
+
+func sumBodyBytes(appends []record.Append) (bodyBytes int) {
+	for index := range appends {
+		bodyBytes += int(appends[index].BodyBytes)
+	}
+	return bodyBytes
+}
+
+// startRead acquires one of resource, and then waits until the account has paid for its earlier reads.
+func startRead(ctx context.Context, account *tenantlimit.Account, resource tenantlimit.Resource) *fairlogv1.Failure {
+	failure := account.Acquire(ctx, resource, 1)
+	if failure == nil {
+		account.AwaitWork(ctx.Done(), tenantlimit.CallWork)
+	}
+	return failure
+}
+
+// limitResponse ends result before the append that would take the encoded response above maxBytes,
+// unless that append is the first. It returns an upper bound of the response's size.
+func limitResponse(result *nodeapi.ReadResult, maxBytes int) int {
+	sizeBytes := recordOverheadBytes
+	for index := range result.Appends {
+		stored := &result.Appends[index]
+		// A header's encoding has at most 3 times its stored size.
+		appendBytes := int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
+		if sizeBytes+appendBytes > maxBytes && index > 0 {
+			result.Appends = result.Appends[:index]
+			break
+		}
+		sizeBytes += appendBytes
+	}
+	return sizeBytes
+}
+
+// buildReadResponse converts the records from offset on.
+func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.ReadResponse {
+	appends, recordCount := result.Appends, 0
+	for index := range appends {
+		recordCount += int(appends[index].RecordCount)
+	}
+	response := &fairlogv1.ReadResponse{
+		Records:    make([]*fairlogv1.Record, 0, recordCount),
+		NextOffset: offset, StartOffset: result.StartOffset, EndOffset: result.EndOffset,
+	}
+	records := make([]fairlogv1.Record, recordCount)
+	commitTimes := make([]timestamppb.Timestamp, len(appends))
+	for index := range appends {
+		stored, commitTime := &appends[index], &commitTimes[index]
+		date := result.TimeCuts.FindDate(stored.CommitTime)
+		commitTime.Seconds, commitTime.Nanos = date/int64(time.Second), int32(date%int64(time.Second))
+		textKey, binaryKey := "", stored.Key
+		if utf8.Valid(stored.Key) {
+			textKey, binaryKey = string(stored.Key), nil
+		}
+		headers := record.DecodeHeaders(stored.Headers)
+		for recordOffset, data := range stored.IterateRecords() {
+			if recordOffset < offset {
+				continue
+			}
+			converted := &records[len(response.Records)]
+			converted.Offset, converted.Data, converted.CommitTime, converted.Headers = recordOffset, data, commitTime, headers
+			converted.IdempotencyKey, converted.BinaryIdempotencyKey = textKey, binaryKey
+			converted.AppendFirstOffset, converted.AppendRecordCount = stored.FirstOffset, stored.RecordCount
+			response.Records, response.NextOffset = append(response.Records, converted), recordOffset+1
+			if int(stored.RecordCount)*len(stored.Headers) > maxRepeatedHeaderBytes {
+				headers = nil
+			}
+		}
+	}
+	return response
+}
+
+// sendPage sends envelope with the records of result in recordsField, and releases result once gRPC has written it.
+func sendPage(call grpc.ServerStream, result *page, recordsField protowire.Number, envelope sizedMessage) error {
+	defer result.release()
+	records := result.Records
+	result.Records = nil
+	ctx, tracked := call.Context(), encodePage(records, recordsField, envelope, result.omitsRepeats)
+	defer result.watchForEviction(getCaller(ctx).connection, tracked.prefix.Len()+len(tracked.data))()
+	if err := call.SendMsg(tracked); err != nil {
+		return err
+	}
+	select {
+	case <-tracked.written:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// watchForEviction closes the connection of a client that receives p at under 1 MB/s while other
+// reads wait for its memory or get shortened pages. gRPC has no other way to discard a queued message.
+func (p *page) watchForEviction(receiver *connection, encodedBytes int) (stop func()) {
+	if p.reservedBytes == 0 {
+		return func() {}
+	}
+	ticker := time.NewTicker(evictionDelay + time.Duration(encodedBytes)*time.Microsecond)
+	stopped := make(chan struct{})
+	holder, shortenedCount := p.account.GetHolder(tenantlimit.ResponseBytes), receiver.table.shortenedPageCount.Load()
+	go func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-ticker.C:
+				previousCount := shortenedCount
+				shortenedCount = receiver.table.shortenedPageCount.Load()
+				isShorteningPages := shortenedCount > previousCount && computePageLimit(holder.Pool) < defaultReadBytes
+				if (holder.IsDelayingOthers() || isShorteningPages) && !receiver.table.defersEviction.Load() {
+					_ = receiver.Close()
+				}
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}

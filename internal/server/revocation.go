@@ -1,0 +1,108 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/server/auth"
+)
+
+const (
+	// forwardedTokenHeader has the ID of the client's token in each call that a node makes for that client.
+	forwardedTokenHeader = "fairlog-token-id"
+	// revocationSaveTimeout limits how long RevokeToken waits for one node.
+	revocationSaveTimeout      = 2 * time.Second
+	revocationSavePollInterval = 5 * time.Millisecond
+
+	suspensionAdvice = "an operator must repeat the last revocations, holds and retention changes, and then run 'fairlog token accept-earlier'"
+)
+
+func describeRevocation(tokenID string) string { return fmt.Sprintf("token %s is revoked", tokenID) }
+
+// checkRevocation returns UNAUTHENTICATED only for a revocation that survives a restart, and until then UNAVAILABLE.
+func (s *Server) checkRevocation(tokenID string) *fairlogv1.Failure {
+	if !s.metadata.IsTokenRevoked(tokenID) {
+		if _, isReported := s.reportedRevocations.Load(tokenID); !isReported {
+			return nil
+		}
+	} else if s.options.HasUnsavedRevocation() {
+		return newUnavailable("%s, and node %d is saving its revocations", describeRevocation(tokenID), s.options.NodeID)
+	}
+	return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%s", describeRevocation(tokenID))
+}
+
+// newTokenSuspension covers every existing token but that of the call of ctx.
+func (s *Server) newTokenSuspension(ctx context.Context) *metadatapb.TokenSuspension {
+	return &metadatapb.TokenSuspension{IssuedBefore: s.options.GetClusterTime().Unix(), ExemptTokenId: getCaller(ctx).getClientTokenID()}
+}
+
+// checkSuspension refuses a token whose revocation a recovery or a restore may have lost. Its client can retry until an operator accepts it.
+func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
+	if claims.NodeID != 0 || !s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
+		return nil
+	}
+	s.lastSuspendedToken.Store(claims)
+	return newUnavailable("token %s is suspended, because a recovery or a restore may have lost its revocation: %s", claims.TokenID, suspensionAdvice)
+}
+
+func (s *Server) listSuspensionProblems() (problems problemList) {
+	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
+		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
+	}
+	if s.metadata.HasSuspendedTokens() {
+		problems.add("retention_suspended", severityWarning, "No record or key has expired since a recovery of group 0 or a restore: %s.", suspensionAdvice)
+	} else if s.metadata.HasTokenSuspension() {
+		problems.add("retention_suspended", severityWarning, "The records and keys of restored tenants expire only while disk space is low: "+
+			"an operator must repeat the last holds and retention changes, and then run 'fairlog token accept-earlier'.")
+	}
+	return problems
+}
+
+// recordRemoteRevocation remembers the token of the call of ctx if failure, which another node returned, reports its revocation.
+func (s *Server) recordRemoteRevocation(ctx context.Context, failure *fairlogv1.Failure) {
+	c, ok := ctx.Value(callerKey{}).(*caller)
+	if ok && failure != nil && strings.HasPrefix(failure.Message, describeRevocation(c.getClientTokenID())) {
+		s.reportedRevocations.Store(c.getClientTokenID(), struct{}{})
+	}
+}
+
+// awaitSavedRevocations waits until this node has saved the revocations of its metadata, or ctx ends.
+func (s *Server) awaitSavedRevocations(ctx context.Context) {
+	for s.options.HasUnsavedRevocation() && ctx.Err() == nil {
+		time.Sleep(revocationSavePollInterval)
+	}
+}
+
+// spreadRevocation waits until each node that answers in time has saved a committed revocation.
+// The others fetch it once they reach a peer.
+func (s *Server) spreadRevocation(ctx context.Context, request *fairlogv1.RevokeTokenRequest) {
+	// The calls do not name the caller's token, which may be the revoked one.
+	spreadContext, cancel := context.WithTimeout(context.Background(), revocationSaveTimeout)
+	defer cancel()
+	if deadline, ok := ctx.Deadline(); ok {
+		defer time.AfterFunc(time.Until(deadline)/2, cancel).Stop()
+	}
+	var calls sync.WaitGroup
+	for _, node := range s.listRegisteredNodes() {
+		if node.Id != s.options.NodeID {
+			calls.Go(func() {
+				if connection, failure := s.peers.connectNode(spreadContext, node.Id); failure == nil {
+					// Below format version 3, a node may propose RevokeToken again. ListTenants only updates its metadata.
+					if !s.metadata.HasFormatVersion(metadata.FormatVersion3) {
+						_, _ = fairlogv1.NewClusterServiceClient(connection).ListTenants(spreadContext, &fairlogv1.ListTenantsRequest{PageSize: 1})
+						return
+					}
+					_, _ = fairlogv1.NewClusterServiceClient(connection).RevokeToken(spreadContext, request)
+				}
+			})
+		}
+	}
+	s.awaitSavedRevocations(spreadContext)
+	calls.Wait()
+}

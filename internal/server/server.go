@@ -1,0 +1,261 @@
+// Package server serves the gRPC and HTTP APIs of one node. It authenticates, authorizes and
+// validates each request off the event loop, passes it through its tenant's tenantlimit.Account to a
+// nodeapi.Engine, and forwards it if another node leads the tenant's group.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
+	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/server/usagehistory"
+)
+
+const (
+	defaultTimeout        = 10 * time.Second // Of a request without a deadline.
+	defaultBulkTimeout    = 2 * time.Minute
+	receiveTimeout        = time.Minute // For a client to send the next piece of a request.
+	tokenCheckInterval    = 500 * time.Millisecond
+	throttledRetryDelay   = 500 * time.Millisecond
+	unavailableRetryDelay = 100 * time.Millisecond
+)
+
+// MaxShutdownOverrun is how long Shutdown waits for the handlers of the connections that it has closed.
+const MaxShutdownOverrun = 100 * time.Millisecond
+
+// Options configures a Server.
+type Options struct {
+	NodeID   uint32
+	Loop     eventloop.Loop
+	Engine   nodeapi.Engine
+	Metadata *metadata.State
+	Key      clusterkey.Key
+	Logger   *slog.Logger
+	Usage    *usagehistory.History
+
+	// ServerTLS and ClientTLS are nil for plaintext. ClientTLS is for calls to other nodes.
+	ServerTLS, ClientTLS *tls.Config
+	Memory               memorylimit.Plan
+	// MaxConnections limits the gRPC and HTTP connections together; 0 for DefaultMaxConnections.
+	MaxConnections int
+	// MaxCalls limits the open streams and running requests; 0 for DefaultMaxCalls.
+	MaxCalls int
+
+	// GetClusterTime decides the expiry of tokens. The default is time.Now.
+	GetClusterTime func() time.Time
+	// HasClusterTime is false while GetClusterTime has only this node's clock. The default is true.
+	HasClusterTime func() bool
+	// HasUnsavedRevocation reports whether Metadata has a revocation that a restart would lose. The default is never.
+	HasUnsavedRevocation func() bool
+	// GetProcessReport may be nil.
+	GetProcessReport func() *fairlogv1.ProcessReport
+	// GetCertificateExpireTime is nil without TLS.
+	GetCertificateExpireTime func() time.Time
+	// SetFaults is nil unless fault injection is enabled.
+	SetFaults func(*fairlogv1.SetFaultsRequest)
+	// StatusPage serves the paths outside the API without authentication. It may be nil.
+	StatusPage http.Handler
+}
+
+// Server is the API of one node.
+type Server struct {
+	options  Options
+	loop     eventloop.Loop
+	engine   nodeapi.Engine
+	metadata *metadata.State
+	verifier *auth.Verifier
+	peers    *peerClient
+	counters *counters
+	// largePagePeers forwards the reads of tenants with large pages, so that no small response queues behind one.
+	largePagePeers *peerClient
+
+	connections *connectionTable
+	limiter     *tenantlimit.Limiter
+
+	expiringTokens expiringTokens
+	usageQueries   usageQueryTable
+	// reportedRevocations has the IDs of the tokens that another node has refused as revoked.
+	reportedRevocations sync.Map
+	// lastSuspendedToken is the last one that checkSuspension has refused.
+	lastSuspendedToken atomic.Pointer[auth.Claims]
+	sweepMutex         sync.Mutex
+
+	readiness struct {
+		sync.Mutex
+		report    *fairlogv1.NodeReport
+		checkTime time.Time
+	}
+
+	grpcServer    *grpc.Server
+	httpServer    *http.Server
+	draining      atomic.Bool
+	stopping      context.Context // Canceled when streams must end.
+	stop          context.CancelFunc
+	stopped       context.Context // Canceled when the connections of framed streams must close.
+	markStopped   context.CancelFunc
+	framedStreams sync.WaitGroup
+}
+
+// New returns a Server that is not yet listening.
+func New(options Options) (*Server, error) {
+	if options.GetClusterTime == nil {
+		options.GetClusterTime = time.Now
+	}
+	if options.HasClusterTime == nil {
+		options.HasClusterTime = func() bool { return true }
+	}
+	if options.HasUnsavedRevocation == nil {
+		options.HasUnsavedRevocation = func() bool { return false }
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	s := &Server{
+		options:  options,
+		loop:     options.Loop,
+		engine:   options.Engine,
+		metadata: options.Metadata,
+		verifier: auth.NewVerifier(options.Key, options.GetClusterTime),
+		counters: newCounters(),
+	}
+	err := s.createLimits()
+	if err != nil {
+		return nil, err
+	}
+	if s.peers, err = newPeerClient(options); err != nil {
+		return nil, err
+	}
+	s.largePagePeers = &peerClient{config: s.peers.config, metadata: s.metadata}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.stopped, s.markStopped = context.WithCancel(context.Background())
+	s.grpcServer = s.newGRPCServer()
+	s.httpServer = s.newHTTPServer()
+	go s.runSweeps()
+	return s, nil
+}
+
+// ServeGRPC accepts connections until Shutdown, and then returns nil.
+func (s *Server) ServeGRPC(listener net.Listener) error {
+	if err := s.grpcServer.Serve(s.newPacedListener(listener)); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+		return fmt.Errorf("serve gRPC on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// ServeHTTP1 accepts HTTP/1.1 connections until Shutdown, and then returns nil.
+func (s *Server) ServeHTTP1(listener net.Listener) error {
+	var limited net.Listener = s.newPacedListener(listener)
+	if s.options.ServerTLS != nil {
+		limited = tls.NewListener(limited, s.options.ServerTLS)
+	}
+	if err := s.httpServer.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// StartDraining makes the node report that it is not ready. It still serves every request.
+func (s *Server) StartDraining() { s.draining.Store(true) }
+
+// Shutdown stops accepting requests, answers those in flight and ends the streams. When ctx ends,
+// it closes the remaining connections, and returns within MaxShutdownOverrun. The event loop must run until Shutdown returns.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.StartDraining()
+	s.stop()
+	grpcStopped := make(chan struct{})
+	go func() {
+		s.grpcServer.GracefulStop()
+		s.framedStreams.Wait()
+		close(grpcStopped)
+	}()
+	if s.httpServer.Shutdown(ctx) != nil {
+		_ = s.httpServer.Close()
+	}
+	select {
+	case <-grpcStopped:
+	case <-ctx.Done():
+		// Stop waits for each handshake, and for each handler.
+		for _, remaining := range s.connections.listConnections() {
+			_ = remaining.Close()
+		}
+		go s.grpcServer.Stop()
+		s.markStopped()
+		select {
+		case <-grpcStopped:
+		case <-time.After(MaxShutdownOverrun):
+		}
+	}
+	s.markStopped()
+	s.peers.close()
+	s.largePagePeers.close()
+}
+
+// callEngine runs start on the event loop, in the turn of the caller's account, and waits
+// until it calls done, unless the caller's token has ended by then. If ctx ends first, the outcome is UNKNOWN, because the engine continues.
+func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *fairlogv1.Failure))) (T, *fairlogv1.Failure) {
+	var zero T
+	if ctx.Err() != nil {
+		return zero, newTimeoutRefusal()
+	}
+	type answer struct {
+		value   T
+		failure *fairlogv1.Failure
+	}
+	answers := make(chan answer, 1)
+	s.getAccount(ctx).Post(func() {
+		if ctx.Err() != nil {
+			return
+		}
+		if failure := s.checkCallToken(ctx); failure != nil {
+			answers <- answer{zero, failure}
+			return
+		}
+		start(func(value T, failure *fairlogv1.Failure) { answers <- answer{value, failure} })
+	})
+	select {
+	case received := <-answers:
+		return received.value, received.failure
+	case <-ctx.Done():
+		return zero, newTimeoutUnknown()
+	}
+}
+
+// runEngine is callEngine for a method without a result.
+func (s *Server) runEngine(ctx context.Context, start func(done func(*fairlogv1.Failure))) *fairlogv1.Failure {
+	_, failure := callEngine(ctx, s, func(done func(struct{}, *fairlogv1.Failure)) {
+		start(func(failure *fairlogv1.Failure) { done(struct{}{}, failure) })
+	})
+	return failure
+}
+
+// withDefaultTimeout applies timeout if ctx has no deadline.
+func withDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+// signalWakeup wakes the receiver of a channel with capacity 1, without blocking.
+func signalWakeup(wakeup chan struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,279 @@
+package server
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+const (
+	// freeUnreadBytes is what gRPC buffers for a call without a reservation. It has room for one more frame of 16 KiB
+	// while a handler waits for pieceBytes, so a handler that reads always gets its data.
+	freeUnreadBytes = 2 * pieceBytes
+	// unreadTimeout is how long a connection may be stopped by a frame that has no room.
+	unreadTimeout       = 5 * time.Second
+	unreadRetryInterval = 20 * time.Millisecond
+)
+
+var errUnreadBytes = errors.New("a call has more unread data than its part of unread_bytes")
+
+// streamTable is the socket of a gRPC connection. It follows each call from its first frame to its last, because gRPC
+// keeps a call, and buffers a window of data for it, until its trailers are written: even if the handler has returned.
+//
+// A read returns at most one frame, so that gRPC has handled each earlier one.
+type streamTable struct {
+	net.Conn
+	source *connection
+	wakeup chan struct{}
+
+	// Of the goroutine that reads.
+	reader         *bufio.Reader
+	remainingBytes int    // Of the current frame.
+	lastHeadersID  uint32 // The stream of the last HEADERS frame.
+	endsHeaders    bool   // The current frame is the last of a call's headers.
+
+	headersStartTime atomic.Pointer[time.Time] // Set while headers are unfinished that precede a valid token.
+
+	written frameScanner
+
+	mutex   sync.Mutex
+	streams map[uint32]*trackedStream // Those that gRPC still has.
+}
+
+// trackedStream is a gRPC call. It holds the call's reservations until both gRPC and the handler have ended it.
+// table.mutex protects its fields.
+type trackedStream struct {
+	table   *streamTable
+	caller  *caller
+	account *tenantlimit.Account // Of the token.
+
+	isClosed       bool // gRPC has dropped it.
+	hasHandler     bool
+	isReleased     bool
+	handlerEndTime time.Time
+
+	unreadBytes   int
+	reservedBytes int // Of tenantlimit.UnreadBytes, for the unreadBytes above freeUnreadBytes and windowBytes.
+	windowBytes   int // Reserved by reserveWindow.
+}
+
+func newStreamTable(meter *frameMeter, bufferBytes int) *streamTable {
+	table := &streamTable{
+		Conn: meter, source: meter.source, wakeup: make(chan struct{}, 1), streams: map[uint32]*trackedStream{},
+		reader: bufio.NewReaderSize(meter, bufferBytes), remainingBytes: len(http2.ClientPreface),
+	}
+	meter.source.streams.Store(table)
+	return table
+}
+
+func (t *streamTable) Read(buffer []byte) (int, error) {
+	if t.remainingBytes == 0 {
+		if err := t.startFrame(); err != nil {
+			return 0, err
+		}
+	}
+	byteCount, err := t.reader.Read(buffer[:min(len(buffer), t.remainingBytes)])
+	if t.remainingBytes -= byteCount; t.remainingBytes == 0 && t.endsHeaders {
+		t.headersStartTime.Store(nil)
+	}
+	return byteCount, err
+}
+
+func (t *streamTable) startFrame() error {
+	peeked, err := t.reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	header := frameHeader(peeked)
+	dataBytes := header.getLength()
+	t.remainingBytes = frameHeaderBytes + dataBytes
+	t.endsHeaders = header.hasFlag(http2.FlagHeadersEndHeaders) // Only CONTINUATION, which has the same flag, can follow unfinished headers.
+	switch header.getType() {
+	case http2.FrameHeaders:
+		t.lastHeadersID = header.getStreamID()
+		if t.source.payer.Load() == nil { // A payer's debt can stop the reads for longer than handshakeTimeout.
+			t.headersStartTime.Store(new(time.Now()))
+		}
+	case http2.FrameRSTStream:
+		t.closeStream(header.getStreamID())
+	case http2.FrameData:
+		if header.hasFlag(http2.FlagDataPadded) && dataBytes > 0 {
+			if peeked, err = t.reader.Peek(frameHeaderBytes + 1); err != nil {
+				return err
+			}
+			dataBytes -= 1 + int(peeked[frameHeaderBytes])
+		}
+		return t.awaitRoom(header.getStreamID(), max(dataBytes, 0))
+	default:
+	}
+	return nil
+}
+
+// awaitRoom stops the connection until dataBytes are counted for a stream.
+func (t *streamTable) awaitRoom(streamID uint32, dataBytes int) error {
+	var deadline time.Time
+	for blocked := t.addData(streamID, dataBytes); blocked != nil; blocked = t.addData(streamID, dataBytes) {
+		// A handler that waits for processor time will read again.
+		if now := time.Now(); deadline.IsZero() || blocked.account.GetDelay() > 0 {
+			deadline = now.Add(unreadTimeout)
+		} else if now.After(deadline) {
+			return errUnreadBytes
+		}
+		select {
+		case <-t.wakeup:
+		case <-time.After(unreadRetryInterval):
+		case <-t.source.closed:
+			return net.ErrClosed
+		}
+	}
+	return nil
+}
+
+// addData returns the stream if it has no room for dataBytes, and otherwise nil.
+func (t *streamTable) addData(streamID uint32, dataBytes int) (blocked *trackedStream) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s := t.streams[streamID]
+	if s == nil { // gRPC discards the frame.
+		return nil
+	}
+	if missingBytes := s.unreadBytes + dataBytes - s.getCoveredBytes() - s.reservedBytes; missingBytes > 0 {
+		if !s.account.GetHolder(tenantlimit.UnreadBytes).TryAcquire(missingBytes) {
+			return s
+		}
+		s.reservedBytes += missingBytes
+	}
+	s.unreadBytes += dataBytes
+	return nil
+}
+
+// Write ends a stream before its client can see that, so that the client's next call finds the reservations free.
+func (t *streamTable) Write(data []byte) (int, error) {
+	t.written.scanFrames(data, func(header *frameHeader) {
+		isTrailer := header.getType() == http2.FrameHeaders && header.hasFlag(http2.FlagHeadersEndStream)
+		if isTrailer || header.getType() == http2.FrameRSTStream {
+			t.closeStream(header.getStreamID())
+		}
+	})
+	return t.Conn.Write(data)
+}
+
+func (t *streamTable) Close() error {
+	err := t.Conn.Close()
+	t.mutex.Lock()
+	streams := t.streams
+	t.streams = nil
+	t.mutex.Unlock()
+	for _, s := range streams {
+		s.changeState(func() { s.isClosed = true })
+	}
+	return err
+}
+
+// addStream tracks the call of the last HEADERS frame. It runs on the goroutine that reads.
+func (t *streamTable) addStream(c *caller) {
+	s := &trackedStream{table: t, caller: c, account: c.account}
+	s.changeState(func() {
+		c.stream = s
+		if s.isClosed = t.streams == nil; !s.isClosed {
+			t.streams[t.lastHeadersID] = s
+		}
+	})
+}
+
+func (t *streamTable) closeStream(streamID uint32) {
+	t.mutex.Lock()
+	s := t.streams[streamID]
+	delete(t.streams, streamID)
+	t.mutex.Unlock()
+	if s != nil {
+		s.changeState(func() { s.isClosed = true })
+	}
+}
+
+func (t *streamTable) hasExpiredHeaders(now time.Time) bool {
+	startTime := t.headersStartTime.Load()
+	return startTime != nil && now.Sub(*startTime) >= handshakeTimeout
+}
+
+// hasStalledStream reports whether the client has not accepted the end of a call whose handler returned before endTime.
+func (t *streamTable) hasStalledStream(endTime time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range t.streams {
+		if !s.handlerEndTime.IsZero() && s.handlerEndTime.Before(endTime) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *trackedStream) getCoveredBytes() int { return freeUnreadBytes + s.windowBytes }
+
+// changeState runs change under table.mutex, and then releases what the stream no longer needs.
+func (s *trackedStream) changeState(change func()) {
+	s.table.mutex.Lock()
+	change()
+	isEnding := s.isClosed && !s.hasHandler && !s.isReleased
+	if s.isReleased = s.isReleased || isEnding; s.isReleased {
+		s.unreadBytes = 0
+	}
+	if excessBytes := s.reservedBytes - max(s.unreadBytes-s.getCoveredBytes(), 0); excessBytes > 0 {
+		s.account.Release(tenantlimit.UnreadBytes, excessBytes)
+		s.reservedBytes -= excessBytes
+	}
+	s.table.mutex.Unlock()
+	signalWakeup(s.table.wakeup)
+	if isEnding {
+		s.caller.finish()
+	}
+}
+
+// startHandler reports whether the call is still open. If so, the caller must call endHandler.
+func (s *trackedStream) startHandler() (isOpen bool) {
+	s.changeState(func() { s.hasHandler, isOpen = !s.isReleased, !s.isReleased })
+	return isOpen
+}
+
+func (s *trackedStream) endHandler() {
+	s.changeState(func() { s.hasHandler, s.handlerEndTime = false, time.Now() })
+}
+
+// recordRead follows each read of the handler.
+func (s *trackedStream) recordRead(byteCount int) {
+	s.changeState(func() { s.unreadBytes -= byteCount })
+}
+
+// reserveWindow lets the handler wait while windowBytes arrive, without stopping the connection's other calls.
+// s is nil for a call that gRPC does not serve.
+func (s *trackedStream) reserveWindow(account *tenantlimit.Account, windowBytes int) (release func(), failure *fairlogv1.Failure) {
+	if s == nil {
+		return func() { account.Release(tenantlimit.UnreadBytes, windowBytes) }, account.TryAcquire(tenantlimit.UnreadBytes, windowBytes)
+	}
+	s.changeState(func() {
+		ownBytes := 0
+		if account == s.account {
+			ownBytes = s.reservedBytes
+		}
+		if failure = account.TryGrow(tenantlimit.UnreadBytes, ownBytes, ownBytes+windowBytes); failure == nil {
+			s.windowBytes += windowBytes
+		}
+	})
+	return func() {
+		s.changeState(func() {
+			if s.windowBytes -= windowBytes; account == s.account {
+				s.reservedBytes += windowBytes // What has arrived meanwhile keeps its part.
+			} else {
+				account.Release(tenantlimit.UnreadBytes, windowBytes)
+			}
+		})
+	}, failure
+}

@@ -1,0 +1,232 @@
+package tenantlimit
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// Work on the event loop is counted in small appends.
+const (
+	// roundWork bounds one event. A commit takes several rounds of the loop, so each must be short.
+	roundWork = 512
+	// keyCheckWork is the part of a full round that goes to appends which are already throttled.
+	keyCheckWork = roundWork / 16
+	eventWork    = 8
+	bytesPerWork = 4 << 10
+
+	// maxInboxTime is the wait at which a tenant that is above its share is throttled.
+	maxInboxTime = 500 * time.Millisecond
+)
+
+var inboxRefusal = newThrottled(maxInboxTime/4, "the tenant is over its share of the node's event loop")
+
+// inbox passes the tenants' work to the event loop, at most roundWork in one round and in order for each
+// tenant. What does not fit waits in the accounts' queues, which are served by start-time fair queuing
+// in proportion to the guaranteed rates.
+type inbox struct {
+	loop       eventloop.Loop
+	engine     Engine
+	roundEvent func() // runRound.
+
+	mutex       sync.Mutex
+	next        []entry // The next round, as far as it was filled while no account had a queue.
+	nextWork    int
+	backlogged  accountHeap
+	virtualTime float64
+	keyChecks   []entry // Bounded by the pool KeyChecks.
+	isPosted    bool
+
+	// Used on the loop only.
+	spare    []entry
+	requests []*nodeapi.Append
+}
+
+// entry is an append or else an event.
+type entry struct {
+	request *Append
+	event   func()
+	work    int
+}
+
+type accountQueue struct {
+	entries     []entry
+	startTime   float64 // The virtual time of the first entry.
+	isScheduled bool    // The account is in inbox.backlogged.
+	isPaused    bool    // Until the tenant has paid its debt of processor time.
+}
+
+func (b *inbox) initialize(loop eventloop.Loop, engine Engine) {
+	b.loop, b.engine, b.roundEvent = loop, engine, b.runRound
+}
+
+// SubmitAppends passes admitted appends to the engine. If the loop is idle, the caller runs it briefly.
+func (l *Limiter) SubmitAppends(requests ...*Append) {
+	for _, request := range requests {
+		l.inbox.engine.PrepareAppend(&request.Append)
+	}
+	b := &l.inbox
+	b.mutex.Lock()
+	for _, request := range requests {
+		if request.Refusal != nil {
+			b.keyChecks = append(b.keyChecks, entry{request: request, work: 1})
+		} else {
+			b.addEntry(request.account, entry{request: request, work: 1 + request.chargedBytes/bytesPerWork})
+		}
+	}
+	b.unlockAndPost()
+}
+
+// Post runs event on the loop, after the tenant's earlier events and appends, as SubmitAppends does.
+// The caller holds a reservation, such as its call, that bounds the number of its events.
+func (a *Account) Post(event func()) {
+	b := &a.limiter.inbox
+	if a.IsShared() {
+		b.loop.Post(event)
+		return
+	}
+	b.mutex.Lock()
+	b.addEntry(a, entry{event: event, work: eventWork})
+	b.unlockAndPost()
+}
+
+func (b *inbox) addEntry(account *Account, added entry) {
+	if len(b.backlogged) == 0 && b.nextWork < roundWork && !account.queue.isPaused {
+		b.next = append(b.next, added)
+		b.nextWork += added.work
+		return
+	}
+	account.queue.entries = append(account.queue.entries, added)
+	b.scheduleAccount(account)
+}
+
+func (b *inbox) scheduleAccount(account *Account) {
+	if queue := &account.queue; len(queue.entries) > 0 && !queue.isScheduled && !queue.isPaused {
+		queue.startTime, queue.isScheduled = max(queue.startTime, b.virtualTime), true
+		heap.Push(&b.backlogged, account)
+	}
+}
+
+// ChargeSharedStreamWork is ChargeWork for appends on a stream that other tenants use too, and that therefore cannot
+// wait. While the tenant is in debt, its appends wait in the inbox instead, and so in its clients' windows.
+func (a *Account) ChargeSharedStreamWork(work time.Duration) {
+	if a.ChargeWork(work); a.meter.getDelay() <= maxStartedWorkDelay {
+		return
+	}
+	b := &a.limiter.inbox
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if a.queue.isPaused {
+		return
+	}
+	a.queue.isPaused = true
+	go func() {
+		a.AwaitWork(nil, 0) // In turn with the tenant's other calls, which would otherwise never see it without debt.
+		b.mutex.Lock()
+		a.queue.isPaused = false
+		b.scheduleAccount(a)
+		b.unlockAndPost()
+	}()
+}
+
+func (b *inbox) unlockAndPost() {
+	wasPosted := b.isPosted
+	b.isPosted = true
+	b.mutex.Unlock()
+	if !wasPosted {
+		b.loop.PostAndRun(b.roundEvent)
+	}
+}
+
+func (b *inbox) runRound() {
+	now := ReadClock()
+	round, hasMore := b.takeRound()
+	if hasMore {
+		b.loop.Post(b.roundEvent)
+	}
+	for _, taken := range round {
+		if request := taken.request; request != nil {
+			request.recordInboxTime(now)
+			b.requests = append(b.requests, &request.Append)
+		} else {
+			b.submitRequests()
+			taken.event()
+		}
+	}
+	b.submitRequests()
+	clear(round)
+	b.spare = round[:0]
+}
+
+func (b *inbox) submitRequests() {
+	if len(b.requests) > 0 {
+		b.engine.SubmitAppends(b.requests...)
+		clear(b.requests)
+		b.requests = b.requests[:0]
+	}
+}
+
+// recordInboxTime also throttles a tenant whose clients ignore their windows, before its appends expire in the inbox.
+func (r *Append) recordInboxTime(now time.Duration) {
+	r.InboxTime = max(now-r.arrivalTime, 0)
+	if a := r.account; r.InboxTime > maxInboxTime {
+		if float64(a.holders[AppendBytes].GetUsed()) > 2*a.getShareBytes(r.InboxTime) {
+			r.startThrottle(inboxRefusal, now)
+		}
+	}
+}
+
+func (b *inbox) takeRound() (round []entry, hasMore bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	round, work := b.next, b.nextWork
+	b.next, b.nextWork = b.spare, 0
+	for work < roundWork && len(b.backlogged) > 0 {
+		taken := b.takeEntry()
+		round = append(round, taken)
+		work += taken.work
+	}
+	checkCount := min(max(roundWork-work, keyCheckWork), len(b.keyChecks))
+	round = append(round, b.keyChecks[:checkCount]...)
+	clear(b.keyChecks[:checkCount])
+	b.keyChecks = b.keyChecks[checkCount:]
+	b.isPosted = len(b.backlogged) > 0 || len(b.keyChecks) > 0
+	return round, b.isPosted
+}
+
+// takeEntry removes the entry with the earliest virtual start time.
+func (b *inbox) takeEntry() entry {
+	account := b.backlogged[0]
+	queue := &account.queue
+	taken := queue.entries[0]
+	queue.entries[0] = entry{}
+	b.virtualTime = queue.startTime
+	queue.startTime += float64(taken.work) / float64(account.weight.Load())
+	if queue.entries = queue.entries[1:]; len(queue.entries) == 0 {
+		queue.entries = nil
+	}
+	if queue.isScheduled = len(queue.entries) > 0 && !queue.isPaused; queue.isScheduled {
+		heap.Fix(&b.backlogged, 0)
+	} else {
+		heap.Pop(&b.backlogged)
+	}
+	return taken
+}
+
+// accountHeap implements heap.Interface, ordered by the start times of the accounts' queues.
+type accountHeap []*Account
+
+func (h accountHeap) Len() int           { return len(h) }
+func (h accountHeap) Less(i, j int) bool { return h[i].queue.startTime < h[j].queue.startTime }
+func (h accountHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *accountHeap) Push(account any)  { *h = append(*h, account.(*Account)) }
+
+func (h *accountHeap) Pop() any {
+	last := len(*h) - 1
+	account := (*h)[last]
+	*h = (*h)[:last]
+	return account
+}

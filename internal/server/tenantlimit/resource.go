@@ -1,0 +1,116 @@
+package tenantlimit
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
+)
+
+// Resource names a pool.
+type Resource uint8
+
+// The resources. Those that end in Bytes divide Options.RequestBytes.
+const (
+	AppendBytes   Resource = iota // Point appends from their arrival until their result.
+	KeyChecks                     // Throttled appends whose key is looked up.
+	MessageBytes                  // Received messages, other than bulk appends.
+	BulkBytes                     // Unary and HTTP bulk appends.
+	UnreadBytes                   // What gRPC buffers, or may buffer, for calls that do not read.
+	ResponseBytes                 // Large Read and Tail responses that the client has not received.
+	Connections
+	Calls
+	Reads          // Running reads, whose size is not yet known.
+	ForwardedReads // They can wait for an election, or for a node that is forwarding to this one.
+	TailPositions
+	RemoteWatches
+	resourceCount
+)
+
+// poolRetryDelay is the retry hint of a request that a pool refuses.
+const poolRetryDelay = 250 * time.Millisecond
+
+type pool struct {
+	*fairpool.Pool
+	name         string
+	refusal      *fairlogv1.Failure
+	refusalCount atomic.Uint64
+}
+
+func (l *Limiter) createPools() {
+	tenthBytes := l.options.RequestBytes / 10
+	for resource, described := range [resourceCount]struct {
+		name     string
+		capacity int
+	}{
+		AppendBytes:    {"append_bytes", 2 * tenthBytes},
+		KeyChecks:      {"key_checks", 8 * roundWork},
+		MessageBytes:   {"message_bytes", 2 * tenthBytes},
+		BulkBytes:      {"bulk_bytes", 3 * tenthBytes},
+		UnreadBytes:    {"unread_bytes", tenthBytes},
+		ResponseBytes:  {"response_bytes", 2 * tenthBytes},
+		Connections:    {"connections", l.options.ConnectionCount},
+		Calls:          {"calls", l.options.CallCount},
+		Reads:          {"reads", 256},
+		ForwardedReads: {"forwarded_reads", 32},
+		TailPositions:  {"tail_positions", 1 << 18},
+		RemoteWatches:  {"remote_watches", 1024},
+	} {
+		created := &l.pools[resource]
+		created.Pool, created.name = fairpool.New(described.capacity), described.name
+		created.refusal = newThrottled(poolRetryDelay, "the tenant or token holds all of its part of the node's "+described.name+", or too little of that pool is free")
+	}
+}
+
+func newThrottled(retryAfter time.Duration, message string) *fairlogv1.Failure {
+	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "%s", message).WithRetryAfter(retryAfter)
+}
+
+// DescribePools returns a report of each pool, indexed by Resource.
+func (l *Limiter) DescribePools() []*fairlogv1.PoolReport {
+	reports := make([]*fairlogv1.PoolReport, resourceCount)
+	for resource := range l.pools {
+		p := &l.pools[resource]
+		reports[resource] = &fairlogv1.PoolReport{
+			Name: p.name, Used: uint64(p.GetUsed()), Capacity: uint64(p.GetCapacity()), RefusalCount: p.refusalCount.Load(),
+		}
+	}
+	return reports
+}
+
+// GetHolder returns the account's part of a pool.
+func (a *Account) GetHolder(resource Resource) *fairpool.Holder { return &a.holders[resource] }
+
+// TryAcquire reserves amount of resource, or returns THROTTLED.
+func (a *Account) TryAcquire(resource Resource, amount int) *fairlogv1.Failure {
+	if a.holders[resource].TryAcquire(amount) {
+		return nil
+	}
+	return a.limiter.pools[resource].countRefusal()
+}
+
+// TryGrow turns a reservation of amount, which may be 0, into one of newAmount, or returns THROTTLED.
+func (a *Account) TryGrow(resource Resource, amount, newAmount int) *fairlogv1.Failure {
+	if a.holders[resource].TryGrow(amount, newAmount) {
+		return nil
+	}
+	return a.limiter.pools[resource].countRefusal()
+}
+
+// Acquire waits for amount of resource, and returns THROTTLED if ctx ends first.
+func (a *Account) Acquire(ctx context.Context, resource Resource, amount int) *fairlogv1.Failure {
+	if a.holders[resource].Acquire(ctx, amount) == nil {
+		return nil
+	}
+	return a.limiter.pools[resource].countRefusal()
+}
+
+// Release ends one reservation.
+func (a *Account) Release(resource Resource, amount int) { a.holders[resource].Release(amount) }
+
+func (p *pool) countRefusal() *fairlogv1.Failure {
+	p.refusalCount.Add(1)
+	return p.refusal
+}

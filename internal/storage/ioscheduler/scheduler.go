@@ -1,0 +1,238 @@
+// Package ioscheduler schedules background I/O and cold reads so that they do not delay WAL flushes.
+//
+// A flush waits for the operations that are in the device's queue, so the I/O scheduler limits those, by a window that
+// shrinks while flushes are delayed (window.go). The rate follows from the device's own speed. Work that something
+// waits for always keeps one large operation in the queue, so delay of another cause cannot stop it.
+//
+// A volume that refills a token bucket in slices stalls without any queue. Only there does the I/O scheduler learn and limit
+// rates (token_bucket.go). While the WAL is idle, only maxJobCount applies. See journal/disk-budget.md.
+package ioscheduler
+
+import (
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/diskmonitor"
+)
+
+// Priority is a class of jobs. Jobs of one priority start in FIFO order.
+type Priority int
+
+const (
+	// SmallRead is for the cold reads of a few records, which should not queue behind large transfers.
+	SmallRead Priority = iota
+	// Read is for the other cold reads of tenants.
+	Read
+	// CatchUp is for entries, snapshots and moves, at their source and at their receiver.
+	CatchUp
+	// OverdueMerge is for merges and compactions that have fallen behind, which slows appends or reads.
+	OverdueMerge
+	// Checkpoint is for index flushes, which bound memory and restart time.
+	Checkpoint
+	// Removal is for freeing the blocks of files.
+	Removal
+	// Sort is for writing recent appends in log order.
+	Sort
+	// Maintenance is for merges, compaction and erasure.
+	Maintenance
+	priorityCount
+)
+
+// isProportional reports whether the work only has to keep up with the WAL, so that a burst gains nothing.
+func (s Priority) isProportional() bool { return s >= Checkpoint }
+
+// isPostponable reports whether nothing waits for the work.
+func (s Priority) isPostponable() bool { return s >= Sort }
+
+const (
+	// OperationBytes is the largest transfer that cloud volumes count as one operation.
+	OperationBytes = 256 << 10
+	// OperationCostBytes is the transfer size that costs a cloud volume about as much as one more operation.
+	OperationCostBytes = 32 << 10
+	// minOperationBytes is the size that a smaller operation counts as.
+	minOperationBytes = OperationBytes / 4
+	// maxJobCount bounds the running jobs of one priority.
+	maxJobCount = 8
+	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second.
+	minReferenceRate = 32e6
+	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
+	loneSortFactor = 1.25
+)
+
+// Cost is the I/O of a job, which performs one operation at a time.
+type Cost struct{ Bytes, OperationCount int }
+
+// GetSequentialCost returns the cost of transferring sizeBytes in the fewest operations.
+func GetSequentialCost(sizeBytes int) Cost {
+	return Cost{sizeBytes, (sizeBytes + OperationBytes - 1) / OperationBytes}
+}
+
+// getQueuedBytes returns what a running job adds to the device's queue.
+func (c Cost) getQueuedBytes() int { return max(c.Bytes/max(c.OperationCount, 1), minOperationBytes) }
+
+// Job is the argument of Submit.
+type Job struct {
+	Cost Cost
+	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
+	Prepare    func()
+	Work, Done func()
+}
+
+type class struct {
+	queue        []Job
+	runningCount int
+	queuedBytes  int           // The sum of Cost.getQueuedBytes over the running jobs.
+	nextStart    time.Duration // When the class's rate has paid for the jobs that have started.
+}
+
+// Scheduler schedules the background jobs of one disk. All methods run on the loop.
+type Scheduler struct {
+	loop    eventloop.Loop
+	classes [priorityCount]class
+	window  window
+	bucket  tokenBucket
+
+	queuedBytes  int           // Of all classes.
+	writeRate    float64       // Of the WAL, in bytes per second over about a second.
+	transferRate float64       // Likewise, of the WAL and the jobs.
+	lastFlush    time.Duration // When it ended.
+	wasDelayed   bool          // The last flush.
+	busyUntil    time.Duration // The WAL is idle from this time on.
+	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
+}
+
+// New returns a Scheduler that runs its jobs on loop.
+func New(loop eventloop.Loop) *Scheduler {
+	s := &Scheduler{loop: loop, window: window{size: 1}, bucket: newTokenBucket()}
+	s.SetLatencyTarget(diskmonitor.DefaultLatencyTarget)
+	return s
+}
+
+// Go is like eventloop.Loop.Go, but starts work when the disk has room. costBytes estimates the
+// bytes that work reads and writes sequentially. The caller bounds the number of its jobs.
+func (s *Scheduler) Go(priority Priority, costBytes int, work, done func()) {
+	s.Submit(priority, Job{Cost: GetSequentialCost(costBytes), Work: work, Done: done})
+}
+
+// Submit is Go with the options of Job.
+func (s *Scheduler) Submit(priority Priority, job Job) {
+	s.classes[priority].queue = append(s.classes[priority].queue, job)
+	s.startJobs()
+}
+
+// Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
+func (s *Scheduler) Charge(priority Priority, cost Cost) {
+	if s.IsIdle() {
+		return
+	}
+	class, now := &s.classes[priority], s.loop.Now()
+	earliest := now - s.window.delayTarget // The unused time that is kept absorbs late timers.
+	class.nextStart = max(class.nextStart, earliest) + s.getCostTime(priority, cost)
+	s.transferRate += float64(cost.Bytes)
+	s.bucket.recordUsage(now, cost)
+}
+
+func divideByRate(amount int, rate float64) time.Duration {
+	return time.Duration(float64(amount) / rate * float64(time.Second))
+}
+
+// getCostTime returns the time in which the rate of priority pays for cost. It is 0 if only the window limits priority.
+func (s *Scheduler) getCostTime(priority Priority, cost Cost) time.Duration {
+	// Twice the WAL's rate keeps up with it, and ends a backlog in the time that it took to form.
+	sizeBytes, fullRate := max(cost.Bytes, cost.OperationCount*minOperationBytes), 2*s.getReferenceRate()
+	costTime := time.Duration(s.countActiveClasses()) * s.bucket.getCostTime(cost, s.writeRate)
+	costTime = min(costTime, divideByRate(sizeBytes, minWindowSize*fullRate))
+	if !priority.isProportional() {
+		return costTime
+	}
+	rate := min(s.window.size, 1) * fullRate
+	if class := &s.classes[priority]; priority == Sort && class.runningCount+len(class.queue) <= 1 {
+		rate = min(rate, loneSortFactor*s.getReferenceRate())
+	}
+	if !priority.isPostponable() {
+		rate = max(rate, s.getReferenceRate())
+	}
+	return max(costTime, divideByRate(sizeBytes, rate))
+}
+
+// getReferenceRate returns the bytes per second with which a priority keeps up with the WAL.
+func (s *Scheduler) getReferenceRate() float64 { return max(s.writeRate, minReferenceRate) }
+
+// countActiveClasses returns the number of priorities that have jobs, and at least 1.
+func (s *Scheduler) countActiveClasses() (count int) {
+	for index := range s.classes {
+		if class := &s.classes[index]; class.runningCount+len(class.queue) > 0 {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
+// getWindowBytes returns the room in the device's queue. Whatever delays the flushes, the device has shown that it
+// serves transferRate, and a flush passes the queue twice: for its write and for its sync.
+func (s *Scheduler) getWindowBytes() float64 {
+	return max(s.window.size*OperationBytes, s.transferRate*s.window.delayTarget.Seconds()/operationsPerFlush)
+}
+
+// isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
+func (s *Scheduler) isBlockedByWindow(class *class) bool {
+	if len(class.queue) == 0 || class.runningCount == 0 || s.IsIdle() {
+		return false
+	}
+	addedBytes := class.queue[0].Cost.getQueuedBytes()
+	return class.queuedBytes+addedBytes > OperationBytes && float64(s.queuedBytes+addedBytes) > s.getWindowBytes()
+}
+
+// selectPriority returns the priority whose job is next, and when that job may start.
+func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start time.Duration, found bool) {
+	for priority := range priorityCount {
+		class := &s.classes[priority]
+		if len(class.queue) == 0 || class.runningCount >= maxJobCount || s.isBlockedByWindow(class) {
+			continue
+		}
+		classStart := max(now, min(class.nextStart, s.busyUntil))
+		if !found || classStart < start || classStart == start && class.queuedBytes < s.classes[selected].queuedBytes {
+			selected, start, found = priority, classStart, true
+		}
+	}
+	return selected, start, found
+}
+
+func (s *Scheduler) startJobs() {
+	for now := s.loop.Now(); ; {
+		priority, start, found := s.selectPriority(now)
+		if !found {
+			return
+		}
+		if start > now {
+			if s.timerEnd <= now || start < s.timerEnd {
+				s.timerEnd = start
+				s.loop.After(start-now, s.startJobs)
+			}
+			return
+		}
+		s.startJob(priority)
+	}
+}
+
+func (s *Scheduler) startJob(priority Priority) {
+	class := &s.classes[priority]
+	next := class.queue[0]
+	class.queue[0] = Job{}
+	class.queue = class.queue[1:]
+	queuedBytes := next.Cost.getQueuedBytes()
+	class.runningCount++
+	class.queuedBytes += queuedBytes
+	s.queuedBytes += queuedBytes
+	s.Charge(priority, next.Cost)
+	if next.Prepare != nil {
+		next.Prepare()
+	}
+	s.loop.Go(next.Work, func() {
+		class.runningCount--
+		class.queuedBytes -= queuedBytes
+		s.queuedBytes -= queuedBytes
+		next.Done()
+		s.startJobs()
+	})
+}

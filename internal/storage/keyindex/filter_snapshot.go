@@ -1,0 +1,92 @@
+package keyindex
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// minSummaryLookups is the number of lookups, since the runs last changed, from which a log is worth a runSummary.
+const minSummaryLookups = 4
+
+// FilterSnapshot checks the filters of one log's runs off the loop, which is most of the work of looking up a new key.
+// It is safe for concurrent use.
+type FilterSnapshot struct {
+	summary atomic.Pointer[runSummary] // Nil unless it describes the current runs.
+}
+
+// runSummary is an immutable copy of what a lookup needs from a log's sections.
+type runSummary struct {
+	// omitted is the newest of the log's first sections whose runs have no filters in memory, or nil. They are most
+	// of the history of time-ordered keys, and the summary says nothing about a key that they can hold.
+	omitted  *probe
+	probes   []probe
+	sections []sectionSummary // For each probe.
+}
+
+type sectionSummary struct {
+	filters []filter // Of the partitions that the section spans. Nil if its run has none in memory.
+	spans   []hashSpan
+}
+
+// GetFilterSnapshot returns the FilterSnapshot of a log. It has no effect after the log has been dropped.
+func (x *Index) GetFilterSnapshot(logID uint64) *FilterSnapshot {
+	return &x.getLog(logID).filterSnapshot
+}
+
+// MarkIfAbsent records in key that no run holds it, if that is certain. Get then skips the runs, unless they
+// have changed meanwhile. No result of Get depends on this call.
+func (s *FilterSnapshot) MarkIfAbsent(key *Key) {
+	summary := s.summary.Load()
+	if summary == nil || summary.omitted != nil && !summary.omitted.greatestPrefix.isBelow(key.Prefix) {
+		return
+	}
+	var buffer [16]selectedProbe
+	selected := selectProbes(buffer[:0], summary.probes, key, func(probeIndex int) (*filter, uint32) {
+		p, section := &summary.probes[probeIndex], &summary.sections[probeIndex]
+		slot := getSpanSlot(section.spans, p.firstSlot, p.slotCount, key.Hash)
+		if section.filters == nil {
+			return &absentFilter, slot
+		}
+		return &section.filters[slot/partitionSlots-p.firstSlot/partitionSlots], slot
+	})
+	if len(keepMatches(selected, key.Hash)) == 0 {
+		key.absentFrom = summary
+	}
+}
+
+// countRunSearch publishes the log's summary once its runs have been searched often enough.
+func (x *Index) countRunSearch(log *logState) {
+	if log.runSearchCount++; log.runSearchCount == 1 {
+		x.searchedLogs = append(x.searchedLogs, log)
+	}
+	if log.runSearchCount != minSummaryLookups {
+		return
+	}
+	omittedCount := 0
+	for omittedCount < len(log.probes) && x.runs[log.probes[omittedCount].runIndex].filters == nil {
+		omittedCount++
+	}
+	summary := &runSummary{probes: slices.Clone(log.probes[omittedCount:]), sections: make([]sectionSummary, len(log.probes)-omittedCount)}
+	if omittedCount > 0 {
+		summary.omitted = new(log.probes[omittedCount-1])
+	}
+	filters := make([]filter, 0, len(summary.probes))
+	for index, p := range summary.probes {
+		r, start := x.runs[p.runIndex], len(filters)
+		if summary.sections[index].spans = r.spans[p.sectionIndex]; r.filters != nil {
+			filters = append(filters, r.filters[p.firstSlot/partitionSlots:(p.firstSlot+p.slotCount-1)/partitionSlots+1]...)
+			summary.sections[index].filters = filters[start:]
+		}
+	}
+	log.filterSnapshot.summary.Store(summary)
+}
+
+// withdrawSummaries follows each change of the runs, and each release of a filter's memory.
+func (x *Index) withdrawSummaries() {
+	for _, log := range x.searchedLogs {
+		log.runSearchCount = 0
+		log.filterSnapshot.summary.Store(nil)
+	}
+	clear(x.searchedLogs)
+	x.searchedLogs = x.searchedLogs[:0]
+}

@@ -1,0 +1,55 @@
+package keyindex
+
+import "testing"
+
+// markKey marks a key after enough lookups for the log to have a summary.
+func markKey(f *fixture, logID uint64, number int) Key {
+	key := makeTestKey(number)
+	for range minSummaryLookups {
+		f.Get(logID, key)
+	}
+	f.GetFilterSnapshot(logID).MarkIfAbsent(&key)
+	return key
+}
+
+func TestFilterSnapshotMarksOnlyKeysThatNoRunHolds(t *testing.T) {
+	const storedCount = 3 * partitionSlots
+	f := newFixture(t, Options{})
+	f.putKeys(1, 0, partitionSlots*3/2) // The section of log 2 then starts inside a partition.
+	for _, first := range []int{0, storedCount / 2} {
+		f.putKeys(2, first, first+storedCount/2)
+		f.checkpointAndMerge()
+	}
+	markedCount := 0
+	for number := 0; number < 2*storedCount; number += 10 {
+		if markKey(f, 2, number).absentFrom == nil {
+			continue
+		}
+		if markedCount++; number < storedCount {
+			t.Fatalf("stored key %d is marked as absent", number)
+		}
+	}
+	if expected := storedCount / 10 * 99 / 100; markedCount < expected {
+		t.Fatalf("%d new keys are marked, expected at least %d", markedCount, expected)
+	}
+}
+
+func TestOutdatedMarkHidesNoKey(t *testing.T) {
+	f := newFixture(t, Options{})
+	key := markKey(f, 1, 7)
+	if key.absentFrom == nil {
+		t.Fatal("the key of an empty log is not marked")
+	}
+	expectNotAbsent := func(stage string, logID uint64) {
+		markKey(f, logID, 8)
+		if _, found, final := f.Get(logID, key); final && !found {
+			t.Fatalf("%s: Get reports the stored key as absent", stage)
+		}
+	}
+	f.putKeys(1, 7, 8)
+	f.putKeys(2, 7, 8)
+	expectNotAbsent("in the memtable", 1)
+	f.checkpointAndMerge()
+	expectNotAbsent("in a new run", 1)
+	expectNotAbsent("in another log", 2)
+}

@@ -1,24 +1,0 @@
-# A restore read a bucket that the cluster had left
-
-**Found by** a model that tested restores on real processes.
-
-**Symptom.** After a rolling change of `--archive-url`, a restore with the earlier URL exited with 0. It had 1 of 10 records, no hold, and a deleted tenant.
-
-**Cause.** Only [a recovery](bug-recovery-reads-abandoned-bucket.md) read `url-changes/`.
-
-**Fix.** A restore fails if the bucket lacks the location of the latest change that it records. As for a recovery, a change that no node has recorded there cannot be detected.
-
-**Cost.** If the new bucket is lost, the operator first deletes the object that the error names, which takes write access.
-
-**Test.** `TestRestoreRefusesABucketThatTheClusterHasLeft`.
-
-## A change that the old bucket does not record
-
-**Found by** a model that left a read-only S3 bucket in a rolling restart. A restore from it exited with 0 and had 2 of 8 records.
-
-**Inherent.** A restore reads only the bucket. If that is read-only, or no node with its URL learns of the change, its content equals that of a cluster which was lost before the change, and that restore must succeed.
-Waiting for the record would keep a cluster from leaving a failed bucket. `TestReadOnlyBucketRecordsThatTheClusterHasLeftIt` is expected to fail.
-
-**Fix of the report.** A node discarded the error of the put. Its `archive_failing` now has that error and the consequence, until it gets the new URL.
-
-**Test.** `TestNodeReportsAChangeOfTheURLThatItCannotRecord`.

@@ -1,14 +1,0 @@
-# A superseded import continues once the takeover's keys have expired
-
-**Found by** a model that tested the import markers.
-
-**Symptom.** A pipe stored three lines and was idle. Another process resumed and completed the import. After that one's keys and markers had expired, the pipe stored its
-other three lines again, and exited with 0. That takes 2 hours with a `max_key_age` of 1 hour, and otherwise 25 hours and a trim. It was shown on three nodes, whose keys were aged in format version 1.
-
-**Cause.** An import whose last key has expired takes the absence of a marker as proof that no process has resumed it. [The earlier fix](bug-idle-import-outlives-its-fence.md) lasts only as long as that marker.
-
-**Fix.** Without a marker, a named import continues only if the log ends with its last append, or if the next append is another writer's and still has its key. `TestOwnershipOfAnIdleImportWithoutMarkers` shows it.
-
-**Cost.** After a trim, a takeover cannot be told from another writer's appends. So a named import that is idle until those have lost their keys ends too, as does one beside another writer whose token cannot read.
-
-**Open.** A pipe with a random ID is rarely resumed while it runs, so it ends only if the log's next append is that of a takeover. `TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired` is expected to fail.

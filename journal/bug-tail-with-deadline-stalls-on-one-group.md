@@ -1,22 +1,0 @@
-# A forwarded Tail with a deadline stalled on one group
-
-**Found by** a model that reviewed forwarding. While one tenant had no leader, the stream delivered nothing of the others. Release 77f9a9b delayed them by 5 s at a time.
-
-**Cause.** A forwarded read is [repeated until its deadline](bug-forwarded-timeout-ignored.md), which was the stream's, and it occupied the stream's worker.
-
-**First fix.** A Tail's read makes one attempt, and its retries run on other workers. The first attempt for each tenant still occupied a worker for 5 s, and retries shared one queue:
-a model that reviewed it saw a tenant wait 33 s behind eight others after its own outage.
-
-**Second fix.** A read that may be forwarded goes through a queue of its group, with its own workers and one for the retries. Each worker reserves one of the node's `calls`, which bounds its page.
-On six nodes, a new stream's first record of the healthy tenant took under 0.1 s instead of 5 s.
-
-**Rejected.** A goroutine for each forwarded read: the tenants of one group without a leader would take all 32 `forwarded_reads`.
-
-**Tests.** `TestForwardedTailServesOtherTenantsBesideOneWithoutALeader`, `TestFirstAttemptOfAForwardedTailDelaysNoOtherTenant`, `TestRetriesOfOneGroupDelayNoOtherGroup`.
-
-**Cost.** A forwarded Tail of several tenants holds up to 16 more calls and concurrent reads.
-
-**Third fix.** A position [waits for a leader without a worker](bug-tail-retries-exhaust-forwarded-reads.md).
-
-**Limit.** Reads that have been sent to the silent leaders of eight groups can occupy all 16 workers until the silence is detected, which took about 0.5 s. None starts while half of the node's `calls` are in use: the reads then share the stream's workers, as after the first fix.
-`TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` and `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` are expected to fail.
