@@ -12,8 +12,9 @@ const (
 	FormatVersion1 uint32 = 1
 	FormatVersion2 uint32 = 2
 	FormatVersion3 uint32 = 3
+	FormatVersion4 uint32 = 4
 	// MaxFormatVersion is the highest version that this program supports, and the version of a new cluster.
-	MaxFormatVersion = FormatVersion3
+	MaxFormatVersion = FormatVersion4
 )
 
 // GetFormatVersion returns the format version that every registered node supports. It takes no lock.

@@ -15,7 +15,7 @@ func ExpectFailure(t testing.TB, slug string, isReproduced bool, format string, 
 	t.Helper()
 	AllowFailure(t, slug, isReproduced, format, arguments...)
 	t.Fatalf("the bug of journal/bugs/%s.md is not reproduced (%s): if it is fixed, replace this mark by an assertion, "+
-		"and remove it from the known issues in README.md", slug, fmt.Sprintf(format, arguments...))
+		"and remove it from docs/known-issues.md", slug, fmt.Sprintf(format, arguments...))
 }
 
 // AllowFailure is ExpectFailure for a bug that depends on a race or a seed. It returns unless isReproduced.
