@@ -39,10 +39,10 @@ const (
 )
 
 // isProportional reports whether the work only has to keep up with the WAL, so that a burst gains nothing.
-func (s Priority) isProportional() bool { return s >= Checkpoint }
+func (p Priority) isProportional() bool { return p >= Checkpoint }
 
 // isPostponable reports whether nothing waits for the work.
-func (s Priority) isPostponable() bool { return s >= Sort }
+func (p Priority) isPostponable() bool { return p >= Sort }
 
 const (
 	// OperationBytes is the largest transfer that cloud volumes count as one operation.
