@@ -98,6 +98,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.DurationVar(&config.DiskModel.FsyncLatency, "model-fsync-latency", 0, "modelled latency of each fsync")
 	flags.Var((*byteCountValue)(&config.DiskModel.BandwidthBytes), "model-disk-bandwidth", "modelled disk bandwidth per second")
 	flags.Uint32Var(&config.DiskModel.OperationsPerSecond, "model-disk-iops", 0, "modelled disk operations per second")
+	flags.DurationVar(&config.DiskModel.RefillInterval, "model-disk-refill-interval", 0, "modelled disk limits grant each such interval's budget at once, and then stall")
 	flags.DurationVar(&config.ZoneRoundTrip, "model-zone-rtt", 0, "modelled round-trip time between zones")
 	flags.DurationVar(&config.ClockOffset, "inject-clock-offset", 0, "error of the wall clock, until SetFaults replaces it")
 	return command

@@ -87,6 +87,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--scrub-period is %v: expected at least 1s", c.ScrubPeriod)
 	case c.DiskModel.FsyncLatency < 0 || c.ZoneRoundTrip < 0:
 		return fmt.Errorf("--model-fsync-latency is %v and --model-zone-rtt is %v: expected 0 or more", c.DiskModel.FsyncLatency, c.ZoneRoundTrip)
+	case c.DiskModel.RefillInterval < 0:
+		return fmt.Errorf("--model-disk-refill-interval is %v: expected 0 or more", c.DiskModel.RefillInterval)
 	case !c.EnableFaultInjection && (c.DiskModel != vfs.DiskModel{} || c.ZoneRoundTrip != 0 || c.ClockOffset != 0):
 		return errors.New("--inject-clock-offset and the --model flags require --enable-fault-injection")
 	}

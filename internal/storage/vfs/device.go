@@ -24,11 +24,13 @@ type DeviceUsage struct {
 // device counts operations, and schedules them under DiskModel.OperationsPerSecond. Its methods take the
 // current time and return a deadline, so it never sleeps. It is safe for concurrent use.
 type device struct {
-	model DiskModel
+	model     DiskModel
+	startTime time.Time // The origin of the refill intervals.
 
 	mutex          sync.Mutex
 	usage          DeviceUsage
-	bucketFullTime time.Time // When the token bucket will have refilled.
+	bucketFullTime time.Time // When the token bucket will have refilled, without DiskModel.RefillInterval.
+	operations     Throttle  // With DiskModel.RefillInterval.
 	flushStartTime time.Time // Of the last flush that was scheduled.
 	files          map[string]*deviceFile
 }
@@ -77,8 +79,15 @@ func (d *device) takeTokensLocked(now time.Time, operationCount int64) time.Time
 		return now
 	}
 	cost := time.Duration(operationCount) * time.Second / time.Duration(d.model.OperationsPerSecond)
+	if d.model.RefillInterval > 0 {
+		return d.reserve(&d.operations, now, cost)
+	}
 	d.bucketFullTime = getLaterTime(d.bucketFullTime, now).Add(cost)
 	return getLaterTime(d.bucketFullTime.Add(-operationBurst), now)
+}
+
+func (d *device) reserve(throttle *Throttle, now time.Time, cost time.Duration) time.Time {
+	return d.startTime.Add(throttle.Reserve(now.Sub(d.startTime), cost, d.model.RefillInterval))
 }
 
 func getLaterTime(first, second time.Time) time.Time {

@@ -65,3 +65,33 @@ func TestSyncCostsMoreForAllocatedBlocksThanForRecycledOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestRefillIntervalServesItsBudgetAtOnceAndThenStalls(t *testing.T) {
+	d := &NewFaulty(nil, DiskModel{OperationsPerSecond: 1000, RefillInterval: 100 * time.Millisecond}).device
+	for _, step := range []struct{ arrivalMs, operationCount, expectedMs int }{
+		{10, 100, 10},     // The whole budget has no delay.
+		{20, 1, 100},      // The next operation waits for the refill.
+		{30, 200, 300},    // A large read takes several refills.
+		{40, 1, 300},      // Later work does not pass it.
+		{1090, 101, 1100}, // An idle device saves no budget.
+	} {
+		arrival := d.startTime.Add(time.Duration(step.arrivalMs) * time.Millisecond)
+		actual := d.scheduleRead(arrival, step.operationCount*maxOperationBytes).Sub(d.startTime)
+		if expected := time.Duration(step.expectedMs) * time.Millisecond; actual != expected {
+			t.Errorf("end of %d operations at %d ms = %v, expected %v", step.operationCount, step.arrivalMs, actual, expected)
+		}
+	}
+}
+
+func TestRefillIntervalAppliesToBandwidthAndItsFault(t *testing.T) {
+	disk := NewFaulty(nil, DiskModel{BandwidthBytes: 1000, RefillInterval: time.Hour})
+	for _, bandwidthBytes := range []int{1000, 400} {
+		disk.SetFaults(Faults{BandwidthBytes: uint64(bandwidthBytes)})
+		if delay := time.Until(disk.reserveBandwidth(3600 * bandwidthBytes)); delay > 0 {
+			t.Errorf("delay of one interval's bytes at %d bytes/s = %v, expected none", bandwidthBytes, delay)
+		}
+		if actual := disk.reserveBandwidth(1).Sub(disk.device.startTime); actual != time.Hour {
+			t.Errorf("end of a further byte at %d bytes/s = %v, expected 1h", bandwidthBytes, actual)
+		}
+	}
+}

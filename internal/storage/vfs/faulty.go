@@ -22,6 +22,8 @@ type DiskModel struct {
 	BandwidthBytes uint64 // Bytes per second, shared by reads and writes in FIFO order.
 	// OperationsPerSecond is the rate of a token bucket that reads, writes and cache flushes share.
 	OperationsPerSecond uint32
+	// RefillInterval, if not 0, makes both limits token buckets that are refilled at this interval. See Throttle.
+	RefillInterval time.Duration
 }
 
 // Faults is the set of active faults. The zero value has none.
@@ -46,8 +48,8 @@ type Faulty struct {
 	mutex       sync.Mutex
 	faults      Faults
 	changed     chan struct{} // Closed and replaced when faults changes.
-	queueEnd    time.Time     // When the last queued transfer ends.
-	freedBytes  int64         // Space that is usable during DiskFull.
+	bandwidth   Throttle
+	freedBytes  int64 // Space that is usable during DiskFull.
 	syncSamples [syncSampleCount]time.Duration
 	syncCount   int
 }
@@ -56,7 +58,7 @@ type Faulty struct {
 func NewFaulty(inner FS, model DiskModel) *Faulty {
 	return &Faulty{
 		FS: inner, model: model, changed: make(chan struct{}),
-		device: device{model: model, files: map[string]*deviceFile{}},
+		device: device{model: model, startTime: time.Now(), files: map[string]*deviceFile{}},
 	}
 }
 
@@ -65,7 +67,7 @@ func (f *Faulty) SetFaults(faults Faults) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if faults.BandwidthBytes != f.faults.BandwidthBytes {
-		f.queueEnd = time.Time{}
+		f.bandwidth = Throttle{}
 	}
 	if !f.faults.DiskFull {
 		f.freedBytes = 0
@@ -148,11 +150,7 @@ func (f *Faulty) reserveBandwidth(sizeBytes int) time.Time {
 	if bandwidth == 0 || sizeBytes == 0 {
 		return time.Time{}
 	}
-	if now := time.Now(); f.queueEnd.Before(now) {
-		f.queueEnd = now
-	}
-	f.queueEnd = f.queueEnd.Add(time.Duration(float64(sizeBytes) / float64(bandwidth) * float64(time.Second)))
-	return f.queueEnd
+	return f.device.reserve(&f.bandwidth, time.Now(), time.Duration(float64(sizeBytes)/float64(bandwidth)*float64(time.Second)))
 }
 
 // delaySync applies the model and the faults to one sync. It runs before the inner sync, so a

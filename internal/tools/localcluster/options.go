@@ -64,6 +64,7 @@ type Model struct {
 	FsyncLatency        time.Duration
 	BandwidthBytes      uint64 // Per second.
 	OperationsPerSecond uint32
+	RefillInterval      time.Duration
 	ZoneRoundTrip       time.Duration
 }
 

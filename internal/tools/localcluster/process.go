@@ -109,6 +109,7 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	addIf(model.FsyncLatency > 0, "--model-fsync-latency", model.FsyncLatency.String())
 	addIf(model.BandwidthBytes > 0, "--model-disk-bandwidth", strconv.FormatUint(model.BandwidthBytes, 10))
 	addIf(model.OperationsPerSecond > 0, "--model-disk-iops", fmt.Sprint(model.OperationsPerSecond))
+	addIf(model.RefillInterval > 0, "--model-disk-refill-interval", model.RefillInterval.String())
 	addIf(model.ZoneRoundTrip > 0, "--model-zone-rtt", model.ZoneRoundTrip.String())
 	if c.options.ArchiveURL != "" {
 		command = append(command, "--archive-url", c.options.ArchiveURL)

@@ -26,6 +26,7 @@ var errProcessDead = errors.New("the simulated process has ended")
 type disk struct {
 	machine   *machine
 	memory    *vfs.Memory
+	bandwidth vfs.Throttle
 	busyUntil time.Duration // End of the queued transfers.
 	// nextReadTime is the earliest start of the next read under settings.diskReadTime.
 	nextReadTime time.Duration
@@ -128,7 +129,8 @@ func (d *disk) delayOperation(operation vfs.Operation, _ string) error {
 func (d *disk) queueTransfer(sizeBytes int) {
 	s := d.machine.simulation
 	if s.jobs.current != nil {
-		d.busyUntil = max(d.busyUntil, s.now) + time.Duration(float64(sizeBytes)/s.settings.diskBandwidth*float64(time.Second))
+		cost := time.Duration(float64(sizeBytes) / s.settings.diskBandwidth * float64(time.Second))
+		d.busyUntil = d.bandwidth.Reserve(s.now, cost, s.settings.diskRefillInterval)
 	}
 }
 

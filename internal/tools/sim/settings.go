@@ -25,6 +25,8 @@ type settings struct {
 	syncTime      time.Duration // Of a healthy disk, between half and all of this.
 	diskBandwidth float64       // Bytes per second.
 	diskReadTime  time.Duration // The least time between the starts of two reads. 0 is no limit.
+	// diskRefillInterval, if not 0, makes diskBandwidth a token bucket that is refilled at this interval.
+	diskRefillInterval time.Duration
 
 	requestInterval time.Duration // Mean time between client operations.
 	faultInterval   time.Duration // Mean time between faults.
