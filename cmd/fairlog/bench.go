@@ -29,10 +29,11 @@ func init() { rootCommand.AddCommand(newBenchCommand()) }
 
 func newBenchCommand() *cobra.Command {
 	var (
-		options bench.Options
-		outputs reportOutputs
-		scale   float64
-		startAt string
+		options   bench.Options
+		outputs   reportOutputs
+		scale     float64
+		startAt   string
+		overrides workload.Overrides
 	)
 	command := &cobra.Command{
 		Use:   "bench WORKLOAD.yaml",
@@ -45,7 +46,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
   fairlog bench workloads/imports.yaml --scale 0.5 --json imports.json --html imports.html`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			w, err := workload.Load(arguments[0], scale)
+			w, err := workload.Load(arguments[0], scale, overrides)
 			if err != nil {
 				return newUsageError("%w", err)
 			}
@@ -75,6 +76,10 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 	flags := command.Flags()
 	outputs.addFlags(command)
 	flags.Float64Var(&scale, "scale", 1, "factor for rates, concurrency and goodput floors")
+	flags.StringSliceVar(&overrides.Variants, "variant", nil, "apply these variants of the workload file, in order")
+	flags.StringArrayVar(&overrides.Assignments, "set", nil, "override a key of the workload file, as `PATH=YAML`; repeatable")
+	flags.StringVar(&options.DiskBandwidthCommand, "disk-bandwidth-command", "",
+		"shell command of an external disk throttle, which disk_bandwidth faults run with a node ID and bytes per second")
 	flags.StringVar(&options.Local.Directory, "data-dir", "", "directory under which the nodes' data is created and then deleted (default: the temporary directory)")
 	flags.StringVar(&options.Local.Binary, "server-binary", "", "fairlog executable of the nodes (default: this one)")
 	flags.StringVar(&options.Local.LogDirectory, "log-dir", "", "directory in which the nodes' logs are kept")

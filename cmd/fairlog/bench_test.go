@@ -57,6 +57,22 @@ faults:
 	runner.checkCommand("bench plot first=report.json report.json", "", 0, "payments: p99")
 }
 
+func TestBenchRunsPairsOnAnExternalThrottle(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, "PATH="+os.Getenv("PATH"))
+	runner.writeFile("paired.yaml", "pairs: {count: 1, period: 1s, drain: 1s, neighbors: [capped]}"+benchPopulations+`
+variants:
+  degraded: {faults+: [{pair: 1, at: 0s, duration: 500ms, kind: disk_bandwidth, rate: 1MB/s, target: all}]}
+`)
+	runner.checkCommand("bench paired.yaml --variant degraded --set cluster.nodes=1 --set cluster.point_capacity=9MB/s "+
+		"--set cluster.node_arguments=[--log-format=json] --log-dir logs --disk-bandwidth-command echo>>throttle", "", 0, "payments beside, p99 ms")
+	for name, expected := range map[string]string{"throttle": "1 1000000\n1 0\n", "logs/node-1.log": `"level":`} {
+		if actual, err := os.ReadFile(filepath.Join(runner.directory, name)); err != nil || !strings.Contains(string(actual), expected) {
+			t.Errorf("%s = %q, %v, expected it to contain %q", name, actual, err, expected)
+		}
+	}
+}
+
 func TestBenchFailsIfANodeExitsByItself(t *testing.T) {
 	t.Parallel()
 	runner := newCommandRunner(t, "PATH="+os.Getenv("PATH"))

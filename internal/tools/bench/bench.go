@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,9 @@ type Options struct {
 	External *client.Config
 	// ExternalFaults ignores the workload's faults and permits nodes to restart.
 	ExternalFaults bool
+	// DiskBandwidthCommand, if set, is a shell command that controls an external throttle, which replaces the disk
+	// model. A disk_bandwidth fault runs it with a node's ID and the bytes per second, or 0 at the fault's end.
+	DiskBandwidthCommand string
 	// KeepTenants leaves the tenants in an external cluster.
 	KeepTenants bool
 	// The generator offers the load of shard ShardIndex, from 0, of ShardCount. Shard 0 also injects
@@ -57,6 +61,11 @@ func (o *Options) Validate(w *workload.Workload) error {
 		return errors.New("several shards need --endpoints and a common --start-at")
 	case o.SendInterval < 0 || o.SendInterval > time.Second:
 		return fmt.Errorf("send interval is %v, expected 0 to 1s", o.SendInterval)
+	}
+	for _, p := range w.Populations {
+		if o.ShardCount > 1 && len(p.Shards) > 0 && slices.Max(p.Shards) >= o.ShardCount {
+			return fmt.Errorf("population %q has shards %v, expected indexes below the shard count %d", p.Name, p.Shards, o.ShardCount)
+		}
 	}
 	for index, fault := range w.Faults {
 		if o.External != nil && !o.ExternalFaults && fault.NeedsProcessControl() {

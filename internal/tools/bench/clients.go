@@ -37,7 +37,7 @@ func (g *generator) planClients(p *population) []clientSet {
 	for index := range sets {
 		clientCount := getPartSize(p.Clients, index, setCount)
 		if p.Tokens == workload.TokensPerTenant { // Shards divide the clients with their tenants.
-			clientCount = getPartSize(p.Clients, g.measurement.ShardIndex+index*g.measurement.ShardCount, p.Tenants)
+			clientCount = getPartSize(p.Clients, p.shardIndex+index*p.shardCount, p.Tenants)
 		}
 		members := p.members[index*len(p.members)/setCount : (index+1)*len(p.members)/setCount]
 		sets[index] = clientSet{members: members, clients: make([]logClient, clientCount)}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +52,7 @@ func openCluster(ctx context.Context, w *workload.Workload, options Options) (*c
 	if options.External != nil {
 		c.config, c.setup.IsExternal = *options.External, true
 		c.tenantPrefix = "bench-" + strings.ToLower(rand.Text()[:8]) + "-"
-	} else if err := c.startLocal(ctx, w.Cluster, options.Local); err != nil {
+	} else if err := c.startLocal(ctx, w.Cluster, options); err != nil {
 		return nil, err
 	}
 	if err := c.connect(ctx); err != nil {
@@ -60,12 +61,18 @@ func openCluster(ctx context.Context, w *workload.Workload, options Options) (*c
 	return c, nil
 }
 
-func (c *cluster) startLocal(ctx context.Context, spec workload.Cluster, options localcluster.Options) (err error) {
+func (c *cluster) startLocal(ctx context.Context, spec workload.Cluster, benchOptions Options) (err error) {
+	options := benchOptions.Local
+	options.PointCapacity = uint64(spec.PointCapacity)
+	options.ExtraArguments = slices.Concat(spec.NodeArguments, options.ExtraArguments) // The last value of a flag applies.
+	if benchOptions.DiskBandwidthCommand != "" {
+		spec.Disk = workload.Disk{}
+	}
 	options.NodeCount, options.ZoneCount, options.GroupCount = spec.Nodes, spec.Zones, spec.Groups
 	options.Temporary, options.EnableFaultInjection = true, true
 	options.Model = localcluster.Model{
 		FsyncLatency: spec.Disk.FsyncLatency, BandwidthBytes: uint64(spec.Disk.Bandwidth), ZoneRoundTrip: spec.ZoneRTT,
-		OperationsPerSecond: spec.Disk.IOPS,
+		OperationsPerSecond: spec.Disk.IOPS, RefillInterval: spec.Disk.RefillInterval,
 	}
 	if c.local, err = localcluster.Start(ctx, options); err != nil {
 		return err
@@ -81,12 +88,19 @@ func (c *cluster) startLocal(ctx context.Context, spec workload.Cluster, options
 		if spec.Disk.IOPS > 0 {
 			bandwidth += fmt.Sprintf(", %d IOPS", spec.Disk.IOPS)
 		}
+		if spec.Disk.RefillInterval > 0 {
+			bandwidth += fmt.Sprintf(", refilled every %v", spec.Disk.RefillInterval)
+		}
 		models = append(models, fmt.Sprintf("modelled disks (fsync %v, %s)", spec.Disk.FsyncLatency, bandwidth))
+	}
+	if benchOptions.DiskBandwidthCommand != "" {
+		models = append(models, "externally throttled disks")
 	}
 	if spec.ZoneRTT > 0 {
 		models = append(models, fmt.Sprintf("modelled zone round trip %v", spec.ZoneRTT))
 	}
 	c.setup.Model = strings.Join(models, ", ")
+	c.setup.PointCapacity, c.setup.NodeArguments = options.PointCapacity, options.ExtraArguments
 	return nil
 }
 

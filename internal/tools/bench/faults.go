@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -66,9 +67,10 @@ type nodeInjector struct {
 	run  *run
 	node *node
 
-	mutex   sync.Mutex
-	active  []*workload.Fault
-	applied faultState
+	mutex             sync.Mutex
+	active            []*workload.Fault
+	applied           faultState
+	externalBandwidth uint64 // The last argument of Options.DiskBandwidthCommand.
 }
 
 // setActive starts or ends a fault.
@@ -79,6 +81,12 @@ func (i *nodeInjector) setActive(ctx context.Context, fault *workload.Fault, isA
 		i.active = append(i.active, fault)
 	}
 	expected, local := combineFaults(i.active), i.run.cluster.local
+	if i.run.options.DiskBandwidthCommand != "" {
+		if err := i.setExternalBandwidth(ctx, expected.request.DiskBandwidth); err != nil {
+			return err
+		}
+		expected.request.DiskBandwidth = 0
+	}
 	if expected.isDown {
 		if !i.applied.isDown && !i.applied.isPaused {
 			i.run.monitor.sampleNode(ctx, i.node, faultSampleTimeout) // Its counters end with the process.
@@ -105,6 +113,21 @@ func (i *nodeInjector) setActive(ctx context.Context, fault *workload.Fault, isA
 	}
 	i.applied.request = expected.request
 	return i.node.setFaults(ctx, expected.request)
+}
+
+// setExternalBandwidth ignores the end of ctx, as setFaults does.
+func (i *nodeInjector) setExternalBandwidth(ctx context.Context, bandwidth uint64) error {
+	if bandwidth == i.externalBandwidth {
+		return nil
+	}
+	i.externalBandwidth = bandwidth
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	command := fmt.Sprintf("%s %d %d", i.run.options.DiskBandwidthCommand, i.node.id, bandwidth)
+	if output, err := exec.CommandContext(ctx, "sh", "-c", command).CombinedOutput(); err != nil {
+		return fmt.Errorf("run %q: %w: %s", command, err, output)
+	}
+	return nil
 }
 
 // setFaults ignores the end of ctx, so that an interrupted run still clears its faults.
@@ -150,7 +173,7 @@ func (r *run) resolveTarget(ctx context.Context, target workload.Target) ([]*nod
 	}
 	var nodes []*node
 	for _, n := range r.cluster.nodes {
-		if target.Kind == workload.TargetNode && n.id == target.ID || target.Kind == workload.TargetZone && n.zone == target.Zone {
+		if target.Kind == workload.TargetAll || target.Kind == workload.TargetNode && n.id == target.ID || target.Kind == workload.TargetZone && n.zone == target.Zone {
 			nodes = append(nodes, n)
 		}
 	}

@@ -68,7 +68,8 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 	tenantsByOwner := map[string][]*tenant{}
 	for populationIndex, spec := range w.Populations {
 		label := unsafeNameCharacters.ReplaceAllString(spec.Name, "_")
-		for index := options.ShardIndex; spec.SameTenantsAs == "" && index < spec.Tenants; index += options.ShardCount {
+		shardIndex, shardCount := spec.GetShard(options.ShardIndex, options.ShardCount)
+		for index := shardIndex; spec.SameTenantsAs == "" && index < spec.Tenants; index += shardCount {
 			t := &tenant{
 				name:      fmt.Sprintf("%sp%d-%.64s-%d", tenantPrefix, populationIndex+1, label, index+1),
 				index:     uint32(len(g.tenants)),
@@ -82,7 +83,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 	g.acknowledgedOffsets = make([]atomic.Uint64, len(g.tenants))
 	for index, spec := range w.Populations {
 		tenants := tenantsByOwner[cmp.Or(spec.SameTenantsAs, spec.Name)]
-		if options.ShardIndex < spec.Tenants {
+		if shardIndex, _ := spec.GetShard(options.ShardIndex, options.ShardCount); shardIndex < spec.Tenants {
 			g.addPopulation(spec, tenants, g.measurement.Populations[index])
 		}
 	}
@@ -91,6 +92,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 
 func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, measurement *report.PopulationMeasurement) {
 	p := &population{Population: spec, workload: g.workload, measurement: measurement}
+	p.shardIndex, p.shardCount = spec.GetShard(g.measurement.ShardIndex, g.measurement.ShardCount)
 	if spec.IsWriter() {
 		p.records = newRecordSource(g.pool, *spec.RecordBytes, spec.RecordsPerAppend)
 	}
@@ -98,7 +100,7 @@ func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, 
 	for index := range spec.Tenants {
 		totalShare += spec.GetTenantShare(index)
 	}
-	for index := g.measurement.ShardIndex; index < spec.Tenants; index += g.measurement.ShardCount {
+	for index := p.shardIndex; index < spec.Tenants; index += p.shardCount {
 		t := tenants[len(p.members)]
 		t.hasLastAckReader = t.hasLastAckReader || spec.Class == workload.ClassRead && spec.Read.From == workload.ReadFromLastAck
 		if size := spec.RecordBytes; size != nil {

@@ -68,6 +68,8 @@ type population struct {
 	records  *recordSource // nil for a read population.
 	members  []member
 	tails    []*tail
+	// shardIndex and shardCount are this generator's position among those that carry the population.
+	shardIndex, shardCount int
 	// cumulativeRates has, for each member, the sum of the open-loop rates up to and including its own.
 	cumulativeRates []float64
 	// guideTable has, for each of its equal parts of the total rate, the first member in that part.
@@ -163,7 +165,10 @@ func (p *population) recordFailure(m *member, scheduled, end time.Duration, fail
 
 func (p *population) recordLatency(m *member, scheduled, end, latency time.Duration) {
 	p.measurement.Seconds[scheduled/time.Second].Latency.Record(latency)
-	if w := p.workload; scheduled >= w.Warmup && !w.Expect.Skip.Contains(scheduled) {
+	if busiest := p.measurement.BusiestTenantSeconds; busiest != nil && p.shardIndex == 0 && m == &p.members[0] {
+		busiest[scheduled/time.Second].Record(latency)
+	}
+	if w := p.workload; w.IsLatencyScored(scheduled) {
 		p.measurement.Windows[(scheduled-w.Warmup)/report.WindowDuration].Record(latency)
 		m.latencies.Record(latency)
 	}

@@ -153,7 +153,7 @@ func (s *sender) runClosedLoop(ctx context.Context) {
 	}
 	loadContext, cancel := g.clock.withDeadline(ctx, g.workload.Duration)
 	defer cancel()
-	for p.MaxAppends == 0 || s.history.entryCount*uint64(s.senderCount*g.measurement.ShardCount) < p.MaxAppends {
+	for p.MaxAppends == 0 || s.history.entryCount*uint64(s.senderCount*p.shardCount) < p.MaxAppends {
 		select {
 		case <-loadContext.Done():
 			return

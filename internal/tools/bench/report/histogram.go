@@ -75,6 +75,15 @@ func (h *Histogram) GetInfiniteCount() uint64 {
 	return uint64(atomic.LoadUint32(&h.counts[infiniteBucket]))
 }
 
+// GetPercentAbove returns the percentage of the latencies that may exceed limit, or 0 for an empty histogram.
+func (h *Histogram) GetPercentAbove(limit time.Duration) float64 {
+	var count uint64
+	for bucket := getBucket(limit); bucket < len(h.counts); bucket++ {
+		count += uint64(atomic.LoadUint32(&h.counts[bucket]))
+	}
+	return divideOrZero(100*float64(count), float64(h.GetCount()))
+}
+
 // GetPercentile returns the upper bound of the bucket that holds the nearest-rank percentile, so it
 // never understates a latency. It returns 0 for an empty histogram.
 func (h *Histogram) GetPercentile(percentile float64) Milliseconds {

@@ -53,6 +53,8 @@ type PopulationMeasurement struct {
 	SmallTenants   Histogram    `json:"small_tenants"`
 	// QuietHalf pools the half of the tenants that have the lowest rates.
 	QuietHalf Histogram `json:"quiet_half"`
+	// BusiestTenantSeconds has the latencies of the first tenant in each second, for an in-share population with pairs.
+	BusiestTenantSeconds []Histogram `json:"busiest_tenant_seconds,omitempty"`
 
 	Goodput        Throughput `json:"goodput"` // In the scored window.
 	RecoveryBefore Throughput `json:"recovery_before"`
@@ -94,11 +96,17 @@ func NewMeasurement(w *workload.Workload) *Measurement {
 		if p.Class == workload.ClassTail {
 			catchUps = make([]Milliseconds, len(p.Active))
 		}
+		secondCount := (w.Duration-1)/time.Second + 1
+		var busiestTenantSeconds []Histogram
+		if w.Pairs != nil && p.InShare {
+			busiestTenantSeconds = make([]Histogram, secondCount)
+		}
 		m.Populations = append(m.Populations, &PopulationMeasurement{
-			CatchUps: catchUps,
-			Seconds:  make([]SecondMeasurement, (w.Duration-1)/time.Second+1),
-			Windows:  make([]Histogram, (w.Duration-w.Warmup-1)/WindowDuration+1),
-			Outcomes: Outcomes{RefusalsByReason: map[string]uint64{}, UnknownsByReason: map[string]uint64{}},
+			BusiestTenantSeconds: busiestTenantSeconds,
+			CatchUps:             catchUps,
+			Seconds:              make([]SecondMeasurement, secondCount),
+			Windows:              make([]Histogram, (w.Duration-w.Warmup-1)/WindowDuration+1),
+			Outcomes:             Outcomes{RefusalsByReason: map[string]uint64{}, UnknownsByReason: map[string]uint64{}},
 		})
 	}
 	return m
@@ -114,7 +122,8 @@ func (p *PopulationMeasurement) AddTenant(latencies *Histogram) {
 }
 
 func (p *PopulationMeasurement) merge(other *PopulationMeasurement) error {
-	if other == nil || len(other.Seconds) != len(p.Seconds) || len(other.Windows) != len(p.Windows) {
+	if other == nil || len(other.Seconds) != len(p.Seconds) || len(other.Windows) != len(p.Windows) ||
+		len(other.BusiestTenantSeconds) != len(p.BusiestTenantSeconds) {
 		return errors.New("a population's measurement does not match the workload's duration")
 	}
 	if len(other.CatchUps) != len(p.CatchUps) {
@@ -127,6 +136,9 @@ func (p *PopulationMeasurement) merge(other *PopulationMeasurement) error {
 	for index := range other.Seconds {
 		p.Seconds[index].Latency.Merge(&other.Seconds[index].Latency)
 		p.Seconds[index].Goodput.Add(other.Seconds[index].Goodput)
+	}
+	for index := range other.BusiestTenantSeconds {
+		p.BusiestTenantSeconds[index].Merge(&other.BusiestTenantSeconds[index])
 	}
 	for index := range other.Windows {
 		p.Windows[index].Merge(&other.Windows[index])

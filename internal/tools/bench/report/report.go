@@ -42,8 +42,10 @@ type Report struct {
 	Verification    Verification           `json:"verification"`
 	PopulationNames []string               `json:"population_names"` // In the workload's order.
 	Populations     map[string]*Population `json:"populations"`
-	Nodes           []Node                 `json:"nodes"`
-	Faults          []Fault                `json:"faults"`
+	// Neighbors has each neighbor population's goodput in each pair's period with neighbors.
+	Neighbors map[string][]float64 `json:"neighbor_mb_per_second,omitempty"`
+	Nodes     []Node               `json:"nodes"`
+	Faults    []Fault              `json:"faults"`
 	// StealPercents has, for each second, the part of the CPU time of the generator's machine that a hypervisor withheld.
 	StealPercents []float64 `json:"steal_percent,omitempty"`
 	// Measurement is set in the report of one shard of several, for Merge.
@@ -60,7 +62,9 @@ type Setup struct {
 	TLS           bool   `json:"tls"`
 	ModelledDisks bool   `json:"modelled_disks"`
 	// Model describes the modelled disks and zone round trip.
-	Model string `json:"model,omitempty"`
+	Model         string   `json:"model,omitempty"`
+	PointCapacity uint64   `json:"point_capacity,omitempty"` // If the workload sets it.
+	NodeArguments []string `json:"node_arguments,omitempty"`
 }
 
 // Outcomes counts the final outcomes of the operations that were scheduled after the warmup.
@@ -93,6 +97,8 @@ type Population struct {
 	ReadRecordCount    uint64         `json:"records_read,omitempty"`
 	// CatchUps has, for each active window of a tail, the time until it was within 250 ms of the end.
 	CatchUps []Milliseconds `json:"catch_up_ms,omitempty"`
+	// Paired is set for an in-share population of a workload with pairs.
+	Paired *PairedResult `json:"paired,omitempty"`
 }
 
 // Second is one second of a population, the warmup and skip included. Its percentiles are 0 if Scheduled is.

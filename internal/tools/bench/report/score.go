@@ -59,6 +59,7 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		r.checkCoverage()
 		r.checkLatencies(w)
 		r.checkGoodput(w, m)
+		r.scorePairs(w, m)
 		r.checkCatchUps(w)
 		r.checkRefills(w)
 		r.checkMemory(w)
@@ -96,7 +97,7 @@ func buildPopulation(w *workload.Workload, p *workload.Population, m *Population
 	for index := range m.Seconds {
 		second := &m.Seconds[index]
 		interval := workload.Window{From: time.Duration(index) * time.Second, To: time.Duration(index+1) * time.Second}
-		if interval.From >= w.Warmup && w.Expect.Skip.GetOverlap(interval) == 0 {
+		if w.IsLatencyScored(interval.From) && w.Expect.Skip.GetOverlap(interval) == 0 {
 			result.WorstSecondP99 = max(result.WorstSecondP99, second.Latency.GetPercentile(99))
 		}
 		lengthSeconds := min(1, w.Duration.Seconds()-float64(index))
@@ -208,15 +209,7 @@ func (r *Report) checkGoodput(w *workload.Workload, m *Measurement) {
 		}
 		r.addCheck(actual.PerSecond >= floor.PerSecond, "min_goodput of %s is %v, expected at least %v", name, actual, floor)
 	}
-	// A division by zero gives NaN or infinity, which fails both of the following checks.
-	if expected := w.Expect.GoodputRatio; expected != nil {
-		getTenantGoodput := func(name string) float64 {
-			return r.Populations[name].GoodputMBPerSecond / float64(w.GetPopulation(name).Tenants)
-		}
-		ratio, maximum := getTenantGoodput(expected.Of)/getTenantGoodput(expected.To), cmp.Or(expected.Max, math.Inf(1))
-		r.addCheck(ratio >= expected.Min && ratio <= maximum && !math.IsInf(ratio, 1),
-			"goodput_ratio of %s to %s is %.3f, expected %v to %v", expected.Of, expected.To, ratio, expected.Min, maximum)
-	}
+	r.checkGoodputRatio(w, w.Expect.GoodputRatio)
 	if expected := w.Expect.Recovery; expected != nil {
 		p := m.Populations[slices.Index(r.PopulationNames, expected.Population)]
 		before := float64(p.RecoveryBefore.Count) / (expected.Before.To - expected.Before.From).Seconds()
@@ -225,6 +218,19 @@ func (r *Report) checkGoodput(w *workload.Workload, m *Measurement) {
 			"recovery of %s is %.3f (%.0f/s before, %.0f/s after), expected at least %v",
 			expected.Population, after/before, before, after, expected.MinRatio)
 	}
+}
+
+// checkGoodputRatio does nothing if expected is nil. A division by zero gives NaN or infinity, which fails.
+func (r *Report) checkGoodputRatio(w *workload.Workload, expected *workload.GoodputRatio) {
+	if expected == nil {
+		return
+	}
+	getTenantGoodput := func(name string) float64 {
+		return r.Populations[name].GoodputMBPerSecond / float64(w.GetPopulation(name).Tenants)
+	}
+	ratio, maximum := getTenantGoodput(expected.Of)/getTenantGoodput(expected.To), cmp.Or(expected.Max, math.Inf(1))
+	r.addCheck(ratio >= expected.Min && ratio <= maximum && !math.IsInf(ratio, 1),
+		"goodput_ratio of %s to %s is %.3f, expected %v to %v", expected.Of, expected.To, ratio, expected.Min, maximum)
 }
 
 func (r *Report) checkMemory(w *workload.Workload) {

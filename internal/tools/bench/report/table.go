@@ -29,6 +29,8 @@ func (r *Report) describeSetup() string {
 	addIf(r.Setup.Admission != "", "admission "+r.Setup.Admission)
 	addIf(r.Setup.TLS, "TLS")
 	addIf(r.Setup.Model != "", r.Setup.Model)
+	addIf(r.Setup.PointCapacity > 0, "point_capacity "+humanize.Bytes(r.Setup.PointCapacity)+"/s")
+	addIf(len(r.Setup.NodeArguments) > 0, strings.Join(r.Setup.NodeArguments, " "))
 	if m := r.Measurement; m != nil {
 		parts = append(parts, fmt.Sprintf("shard %d of %d (`fairlog bench merge` checks the expect keys)", m.ShardIndex, m.ShardCount))
 	}
@@ -40,6 +42,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	var text bytes.Buffer
 	fmt.Fprintf(&text, "%s\n\n", r.describeSetup())
 	r.writePopulations(&text)
+	r.writePairs(&text)
 	r.writeDiskUsage(&text)
 	r.writeNodes(&text)
 	r.writeRecoveryTimes(&text)
@@ -88,7 +91,7 @@ func (r *Report) writePopulations(text *bytes.Buffer) {
 			p.WorstTenantP99, p.WorstWindowP99, p.Acknowledged, p.Refused, p.Unknown, p.Unsent, p.GoodputPerSecond, p.GoodputMBPerSecond))
 		writeReasons(&details, name+" refused", p.RefusalsByReason)
 		writeReasons(&details, name+" unknown", p.UnknownsByReason)
-		for index := 0; p.InShare && index < len(p.WindowP99); index += windowsPerLine {
+		for index := 0; p.InShare && p.Paired == nil && index < len(p.WindowP99); index += windowsPerLine {
 			fmt.Fprintf(&details, "%s p99 ms per %v from %3gs:", name, WindowDuration, r.WarmupSeconds+float64(index)*WindowDuration.Seconds())
 			for _, p99 := range p.WindowP99[index:min(index+windowsPerLine, len(p.WindowP99))] {
 				fmt.Fprintf(&details, " %5v", p99)

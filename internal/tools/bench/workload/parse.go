@@ -18,8 +18,8 @@ import (
 
 const maxFileBytes = 1 << 20
 
-// Load reads and parses the file at path.
-func Load(path string, scale float64) (*Workload, error) {
+// Load reads the file at path, applies overrides and parses the result.
+func Load(path string, scale float64, overrides Overrides) (*Workload, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,10 @@ func Load(path string, scale float64) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	w, err := Parse(string(source), scale)
+	w, err := Parse(string(source), scale) // First as it is, so that an error has the file's line number.
+	if err == nil && len(overrides.Variants)+len(overrides.Assignments) > 0 {
+		w, err = w.applyOverrides(overrides)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -135,6 +138,9 @@ func (w *Workload) applyScale() error {
 	for name, goodput := range w.Expect.MinGoodput {
 		goodput.PerSecond *= w.Scale
 		w.Expect.MinGoodput[name] = goodput
+	}
+	if limit := w.Expect.Paired; limit != nil {
+		limit.MinGoodput = ByteRate(float64(limit.MinGoodput) * w.Scale)
 	}
 	return nil
 }

@@ -31,6 +31,9 @@ const (
 	defaultBulkTimeout = 60 * time.Second
 )
 
+// faultSkipLead starts a fault's skip early, to cover the operations that are in flight when the fault begins.
+const faultSkipLead = 100 * time.Millisecond
+
 // checkRange returns an error unless minimum <= value <= maximum.
 func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
 	if minimum <= value && value <= maximum {
@@ -60,6 +63,12 @@ func (w *Workload) normalize() error {
 	cluster := &w.Cluster
 	cluster.Nodes, cluster.Groups = cmp.Or(cluster.Nodes, 3), cmp.Or(cluster.Groups, 8)
 	cluster.Zones = cmp.Or(cluster.Zones, min(3, cluster.Nodes))
+	if slices.Contains(w.Populations, nil) || slices.Contains(w.Faults, nil) {
+		return errors.New("populations or faults has an empty item")
+	}
+	if err := w.schedulePairs(); err != nil {
+		return fmt.Errorf("pairs: %w", err)
+	}
 	if err := cmp.Or(
 		checkRange("duration", w.Duration, time.Millisecond, maxDuration),
 		checkRange("warmup", w.Warmup, 0, w.Duration-time.Millisecond),
@@ -69,12 +78,10 @@ func (w *Workload) normalize() error {
 		checkRange("cluster.zone_rtt", cluster.ZoneRTT, 0, time.Minute),
 		checkRange("cluster.retention_age", cluster.RetentionAge, 0, math.MaxInt64),
 		checkRange("cluster.disk.fsync_latency", cluster.Disk.FsyncLatency, 0, time.Minute),
+		checkRange("cluster.disk.refill_interval", cluster.Disk.RefillInterval, 0, time.Minute),
 		checkRange("the number of populations", len(w.Populations), 1, 1000),
 	); err != nil {
 		return err
-	}
-	if slices.Contains(w.Populations, nil) || slices.Contains(w.Faults, nil) {
-		return errors.New("populations or faults has an empty item")
 	}
 	tenantCount := 0
 	for index, p := range w.Populations {
@@ -114,7 +121,10 @@ func (w *Workload) resolveSharedTenants(p *Population) error {
 		}
 	}
 	if owner != p {
-		p.SameTenantsAs = owner.Name
+		if len(p.Shards) > 0 && !slices.Equal(p.Shards, owner.Shards) {
+			return fmt.Errorf("shards is %v, but population %q creates the tenants and has %v", p.Shards, owner.Name, owner.Shards)
+		}
+		p.SameTenantsAs, p.Shards = owner.Name, owner.Shards
 	}
 	return nil
 }
@@ -162,6 +172,11 @@ func (w *Workload) normalizePopulation(p *Population) error {
 		return err
 	}
 	p.Active = mergeWindows(p.Active, w.Duration)
+	for index, shard := range p.Shards {
+		if shard < 0 || slices.Index(p.Shards, shard) != index {
+			return fmt.Errorf("shards is %v, expected distinct indexes from 0", p.Shards)
+		}
+	}
 	if p.Ramp > 0 && p.Rate == 0 {
 		return fmt.Errorf("ramp is %v, but the population has no rate", p.Ramp)
 	}
@@ -220,13 +235,26 @@ func mergeWindows(windows Windows, end time.Duration) Windows {
 }
 
 func (w *Workload) normalizeFault(f *Fault) error {
+	if f.Pair != 0 {
+		if w.Pairs == nil {
+			return fmt.Errorf("pair is %d, but the workload has no pairs", f.Pair)
+		}
+		if err := cmp.Or(checkRange("pair", f.Pair, 1, w.Pairs.Count), checkRange("at", f.At, 0, w.Pairs.Period)); err != nil {
+			return err
+		}
+		f.At += w.Pairs.Beside[f.Pair-1].From
+	}
 	if err := cmp.Or(
 		checkChoice("kind", f.Kind, FaultFsyncDelay, FaultFsyncStall, FaultDiskStall, FaultDiskBandwidth,
 			FaultKill, FaultPause, FaultPartition, FaultWipe),
 		checkRange("at", f.At, 0, w.Duration),
 		checkRange("duration", f.Duration, 0, maxDuration),
+		checkRange("skip", f.Skip, 0, maxDuration),
 	); err != nil {
 		return err
+	}
+	if f.Skip > 0 {
+		w.Expect.Skip = append(w.Expect.Skip, Window{From: max(0, f.At-faultSkipLead), To: f.At + f.Skip})
 	}
 	if f.Duration == 0 && !f.IsRestart() {
 		f.Duration = w.Duration
@@ -239,6 +267,8 @@ func (w *Workload) normalizeFault(f *Fault) error {
 		return fmt.Errorf("rate is %d and kind is %s: disk_bandwidth needs a positive rate, and no other kind has one", f.Rate, f.Kind)
 	}
 	switch f.Target.Kind {
+	case TargetAll:
+		return nil
 	case TargetNode:
 		return checkRange("the target node", int(f.Target.ID), 1, w.Cluster.Nodes)
 	case TargetLeaderOf:
@@ -266,12 +296,7 @@ func (w *Workload) validateExpect() error {
 	for _, name := range slices.Sorted(maps.Keys(w.Expect.MinGoodput)) {
 		errs = append(errs, checkChoice("a population of min_goodput", name, names...))
 	}
-	if ratio := w.Expect.GoodputRatio; ratio != nil {
-		errs = append(errs,
-			checkChoice("goodput_ratio.of", ratio.Of, names...),
-			checkChoice("goodput_ratio.to", ratio.To, names...),
-			checkRange("goodput_ratio.min", ratio.Min, 0, cmp.Or(ratio.Max, math.Inf(1))))
-	}
+	errs = append(errs, w.Expect.GoodputRatio.validate(names), w.validatePairedLimit())
 	if recovery := w.Expect.Recovery; recovery != nil {
 		errs = append(errs,
 			checkChoice("recovery.population", recovery.Population, names...),
@@ -280,4 +305,15 @@ func (w *Workload) validateExpect() error {
 			checkRange("recovery.min_ratio", recovery.MinRatio, 0, math.Inf(1)))
 	}
 	return cmp.Or(errs...)
+}
+
+// validate accepts a nil ratio.
+func (ratio *GoodputRatio) validate(populationNames []string) error {
+	if ratio == nil {
+		return nil
+	}
+	return cmp.Or(
+		checkChoice("goodput_ratio.of", ratio.Of, populationNames...),
+		checkChoice("goodput_ratio.to", ratio.To, populationNames...),
+		checkRange("goodput_ratio.min", ratio.Min, 0, cmp.Or(ratio.Max, math.Inf(1))))
 }

@@ -24,6 +24,7 @@ type Goodput struct {
 
 // Target kinds.
 const (
+	TargetAll      = "all"
 	TargetNode     = "node"
 	TargetZone     = "zone"
 	TargetLeaderOf = "leader_of"
@@ -85,18 +86,23 @@ func (t *Target) UnmarshalYAML(node *yaml.Node) error {
 	kind, name, _ := strings.Cut(node.Value, ":")
 	id, err := strconv.ParseUint(name, 10, 32)
 	switch {
+	case node.Value == TargetAll:
+		*t = Target{Kind: kind}
 	case kind == TargetZone && name != "":
 		*t = Target{Kind: kind, Zone: name}
 	case (kind == TargetNode || kind == TargetLeaderOf) && err == nil && id > 0:
 		*t = Target{Kind: kind, ID: uint32(id)}
 	default:
-		return newValueError(node, "node:N, zone:Z or leader_of:GROUP, with N and GROUP from 1")
+		return newValueError(node, "all, node:N, zone:Z or leader_of:GROUP, with N and GROUP from 1")
 	}
 	return nil
 }
 
 func (t Target) String() string {
-	if t.Kind == TargetZone {
+	switch t.Kind {
+	case TargetAll:
+		return t.Kind
+	case TargetZone:
 		return t.Kind + ":" + t.Zone
 	}
 	return fmt.Sprintf("%s:%d", t.Kind, t.ID)

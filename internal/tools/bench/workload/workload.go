@@ -56,6 +56,9 @@ type Workload struct {
 	Populations []*Population `yaml:"populations"`
 	Faults      []*Fault      `yaml:"faults"`
 	Expect      Expect        `yaml:"expect"`
+	Pairs       *Pairs        `yaml:"pairs"`
+	// Variants has the overrides of each variant, which Load applies to Source.
+	Variants map[string]map[string]any `yaml:"variants"`
 
 	// Source and Scale are the arguments of Parse.
 	Source string  `yaml:"-"`
@@ -64,19 +67,22 @@ type Workload struct {
 
 // Cluster is the cluster that the workload runs on.
 type Cluster struct {
-	Nodes        int           `yaml:"nodes"`
-	Zones        int           `yaml:"zones"`
-	Groups       int           `yaml:"groups"`
-	ZoneRTT      time.Duration `yaml:"zone_rtt"`
-	RetentionAge time.Duration `yaml:"retention_age"`
-	Disk         Disk          `yaml:"disk"`
+	Nodes         int           `yaml:"nodes"`
+	Zones         int           `yaml:"zones"`
+	Groups        int           `yaml:"groups"`
+	ZoneRTT       time.Duration `yaml:"zone_rtt"`
+	RetentionAge  time.Duration `yaml:"retention_age"`
+	Disk          Disk          `yaml:"disk"`
+	PointCapacity ByteRate      `yaml:"point_capacity"` // 0 is the server's default.
+	NodeArguments []string      `yaml:"node_arguments"` // Of `fairlog serve`.
 }
 
 // Disk is the modelled disk of each node.
 type Disk struct {
-	FsyncLatency time.Duration `yaml:"fsync_latency"`
-	Bandwidth    ByteRate      `yaml:"bandwidth"`
-	IOPS         uint32        `yaml:"iops"`
+	FsyncLatency   time.Duration `yaml:"fsync_latency"`
+	Bandwidth      ByteRate      `yaml:"bandwidth"`
+	IOPS           uint32        `yaml:"iops"`
+	RefillInterval time.Duration `yaml:"refill_interval"`
 }
 
 // Population is a set of tenants and the load that they offer.
@@ -106,6 +112,7 @@ type Population struct {
 	Retry            Retry          `yaml:"retry"`
 	Read             Read           `yaml:"read"`
 	InShare          bool           `yaml:"in_share"`
+	Shards           []int          `yaml:"shards"` // The generators that carry the population, if there are several. Empty is all.
 }
 
 // SyntheticKeys is a history of random keys that one node gets before the load.
@@ -116,6 +123,18 @@ type SyntheticKeys struct {
 
 // IsWriter reports whether the population appends.
 func (p *Population) IsWriter() bool { return p.Class == ClassPoint || p.Class == ClassBulk }
+
+// GetShard returns the position of generator shardIndex of shardCount among those that carry the population.
+// The index is Tenants if it is not among them, so that it gets no tenant.
+func (p *Population) GetShard(shardIndex, shardCount int) (index, count int) {
+	if len(p.Shards) == 0 || shardCount == 1 {
+		return shardIndex, shardCount
+	}
+	if index = slices.Index(p.Shards, shardIndex); index < 0 {
+		index = p.Tenants
+	}
+	return index, len(p.Shards)
+}
 
 // Retention is the retention of a population's tenants. 0 is no limit.
 type Retention struct {
@@ -166,6 +185,10 @@ type Fault struct {
 	Target   Target        `yaml:"target"`
 	Delay    time.Duration `yaml:"delay"`
 	Rate     ByteRate      `yaml:"rate"`
+	// Pair, if not 0, makes the file's At count from the start of that pair's period with neighbors.
+	Pair int `yaml:"pair"`
+	// Skip adds that much time from At to Expect.Skip.
+	Skip time.Duration `yaml:"skip"`
 }
 
 // NeedsProcessControl reports whether the fault signals the node's process, which must then be local.
@@ -192,6 +215,7 @@ type Expect struct {
 	GoodputRatio   *GoodputRatio      `yaml:"goodput_ratio"`
 	Recovery       *Recovery          `yaml:"recovery"`
 	MaxNodeRSS     *ByteCount         `yaml:"max_node_rss"`
+	Paired         *PairedLimit       `yaml:"paired"`
 }
 
 // GoodputRatio bounds the per-tenant goodput of population Of over that of To. Max 0 is no upper bound.
@@ -238,6 +262,11 @@ func (ws Windows) GetOverlap(limit Window) time.Duration {
 
 // GetScoredWindow returns the run without its warmup.
 func (w *Workload) GetScoredWindow() Window { return Window{From: w.Warmup, To: w.Duration} }
+
+// IsLatencyScored reports whether an operation that is scheduled at instant counts in its population's percentiles.
+func (w *Workload) IsLatencyScored(instant time.Duration) bool {
+	return instant >= w.Warmup && !w.Expect.Skip.Contains(instant) && (w.Pairs == nil || w.Pairs.Beside.Contains(instant))
+}
 
 // GetPopulation returns the population with that name, or nil.
 func (w *Workload) GetPopulation(name string) *Population {

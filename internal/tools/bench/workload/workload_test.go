@@ -73,6 +73,10 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{"class: read", "class: read, ramp: 1s", "has no rate"},
 		{"max_node_rss: 1GiB", "max_catch_up: 1s", "no population of class tail"},
 		{"max_node_rss: 1GiB", "max_refill: 1s", "no fault is a kill or a wipe"},
+		{"class: read", "class: read, shards: [1]", `population "writers" creates the tenants`},
+		{"rate: 100\n", "rate: 100\n    shards: [1, 1]\n", "distinct indexes"},
+		{"at: 2s", "at: 2s, pair: 1", "has no pairs"},
+		{"max_node_rss: 1GiB", "paired: {p99: 20ms}", "has no pairs"},
 		{"zone:c", "zone:d", `target zone is "d"`},
 		{"zone:c", "node:7", "target node is 7"},
 		{"zone:c", "leader_of:0", `line 16: value "leader_of:0"`},
@@ -99,8 +103,14 @@ func FuzzParse(f *testing.F) {
 	}
 	for _, path := range paths {
 		source, _ := os.ReadFile(path)
-		if _, err := Load(path, 1); err != nil {
-			f.Error(err)
+		w, err := Load(path, 1, Overrides{})
+		if err != nil {
+			f.Fatal(err)
+		}
+		for name := range w.Variants {
+			if _, err := Load(path, 1, Overrides{Variants: []string{name}}); err != nil {
+				f.Error(err)
+			}
 		}
 		f.Add(string(source))
 	}
