@@ -58,7 +58,7 @@ func (s *Server) listSuspensionProblems() (problems problemList) {
 	if s.metadata.HasSuspendedTokens() {
 		problems.add("retention_suspended", severityWarning, "No record or key has expired since a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	} else if s.metadata.HasTokenSuspension() {
-		problems.add("retention_suspended", severityWarning, "The records and keys of restored tenants expire only while disk space is low: "+
+		problems.add("retention_suspended", severityWarning, "The records and keys of restored tenants do not expire, and their appends stop before a disk is low on space: "+
 			"an operator must repeat the last holds and retention changes, and then run 'fairlog token accept-earlier'.")
 	}
 	return problems

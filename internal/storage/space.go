@@ -24,6 +24,8 @@ const (
 	maxFullBytes = 512 << 20
 	fullDivisor  = 32
 	lowFactor    = 4
+	// nearlyLowFactor is lowFactor for Space.IsNearlyLow.
+	nearlyLowFactor = 2 * lowFactor
 
 	// noSpaceHoldTime is how long the level stays SpaceFull after ENOSPC, whatever the filesystem reports.
 	noSpaceHoldTime = time.Second
@@ -34,6 +36,8 @@ type Space struct {
 	UsedBytes             uint64 // By the WAL, the indexes and the reserve of this directory.
 	FreeBytes, TotalBytes uint64 // Of the filesystem.
 	Level                 SpaceLevel
+	// IsNearlyLow precedes SpaceLow, so that writes which must never cause that level can stop in time.
+	IsNearlyLow bool
 }
 
 type spaceState struct {
@@ -99,6 +103,7 @@ func (s *Store) updateSpace(freeBytes, totalBytes uint64) {
 	} else if isBelow(SpaceLow, lowFactor*s.getFullBytes()) {
 		level = SpaceLow
 	}
+	space.IsNearlyLow = freeBytes < nearlyLowFactor*s.getFullBytes()
 	if level != space.Level {
 		s.options.Logger.Warn("disk space level changed", "space", level.String(), "free_bytes", freeBytes)
 		space.Level = level

@@ -1,6 +1,6 @@
 # After a restore under another key, retention precedes a repeated hold
 
-**Found by** a model that tested restores, from reading. Real processes confirmed it. It is fixed, except on disks that are low on space.
+**Found by** a model that tested restores, from reading. Real processes confirmed it. It is fixed.
 
 **Symptom.** A tenant with a `retention_age` of 20 s got a hold that the archive lacked. Within 30 s of a restore under another cluster key, retention had trimmed all 5 records.
 
@@ -19,7 +19,8 @@ Their leaders still search for the expired records, and omit them from `storage_
 
 **Cost.** Until that command, restored logs keep their expired records and keys, also those of earlier restores. Above its quota, a tenant gets `THROTTLED` after a change of its leader or settings until the next search, which runs each second.
 
-**Remains.** While space is low, retention applies to a restored log that has grown. Otherwise an operator who follows the released procedure would fill the disks of every tenant. The source's bucket still has the restored records.
+**Low space.** At first, retention applied to a restored log that had grown while space was low, so that the disks did not fill. That still deleted held records.
+Now [the tenant's appends are refused](restore-suspension-fills-disks.md) instead.
 
 **Tests.** `TestRestoreUnderAnotherKeyKeepsTheRecordsOfAnUnarchivedHold`, `TestRetentionOfARestoredTenantWaitsForTheOperatorWithoutFillingItsQuota` and `TestAcceptanceUnderTheSameKeyDoesNotCoverATenantThatIsRestoredLater`.
-`TestRetentionOfARestoredTenantWaitsWhileSpaceIsLow` is expected to fail.
+`TestRetentionOfARestoredTenantWaitsWhileSpaceIsLow` covers low space.

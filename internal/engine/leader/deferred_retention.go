@@ -2,16 +2,14 @@ package leader
 
 import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
-	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 // A restored tenant can lack a hold or a higher limit, so its retention waits for the operator. Unless tokens are suspended
-// too, nothing forces the operator to act, so that wait must not stop appends: expired records do not count toward
-// storage_quota, and low space trims them.
+// too, nothing forces the operator to act, so expired records do not count toward storage_quota. They must not
+// take the space of other tenants either, so the tenant's appends stop before any member's disk is low.
 
 // deferredRetention has the result of the last successful search for what a tenant's retention would delete.
 type deferredRetention struct {
@@ -23,10 +21,10 @@ func (t *tenant) defersRetention() bool {
 	return t.record.Origin != nil && t.set.metadata.HasTokenSuspension() && !t.set.metadata.HasSuspendedTokens()
 }
 
-// needsSpace reports whether space is low, and the restored log has grown since its restore.
-func (t *tenant) needsSpace(log *groupstate.Log) bool {
-	restored := metadata.GetRestoredLog(t.record)
-	return t.leadership.spaceLevel != storage.SpaceAvailable && restored != nil && log.EndOffset > restored.EndOffset
+// withholdsExpiredRecords reports whether the end of the suspension can free space of the tenant.
+func (t *tenant) withholdsExpiredRecords() bool {
+	ageNs, sizeBytes := metadata.GetRetention(t.record)
+	return (ageNs > 0 || sizeBytes > 0) && t.defersRetention()
 }
 
 // findExpiredRecords is applyRetention without the trim. Only the quota needs its result.
@@ -59,6 +57,5 @@ func (t *tenant) getQuotaStartByte() uint64 {
 
 // awaitsExpirySearch reports whether getQuotaStartByte can be too low, as after a change of the leader or of the settings.
 func (t *tenant) awaitsExpirySearch() bool {
-	ageNs, sizeBytes := metadata.GetRetention(t.record)
-	return t.defersRetention() && t.deferred.result.settings != t.record && (ageNs > 0 || sizeBytes > 0)
+	return t.withholdsExpiredRecords() && t.deferred.result.settings != t.record
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 const restoredName = "restored"
@@ -89,6 +88,7 @@ func TestRetentionOfARestoredTenantWaitsWhileSpaceIsLow(t *testing.T) {
 	restoreEmptyTenant(f)
 	appendBeyondQuota(t, f)
 	f.Leadership.SetSpaceLevel(storage.SpaceLow)
-	startOffset := runRetention(f)
-	knownissue.ExpectFailure(t, "restore-under-new-key-applies-stale-retention", startOffset > 0, "start offset = %d, expected 0", startOffset)
+	if startOffset := runRetention(f); startOffset != 0 {
+		t.Errorf("start offset = %d, expected 0", startOffset)
+	}
 }

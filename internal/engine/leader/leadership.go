@@ -55,9 +55,10 @@ type Leadership struct {
 
 	startedAt, unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
 
-	isHeld     bool
-	spaceLevel storage.SpaceLevel
-	pointRate  admission.Rate
+	isHeld                   bool
+	spaceLevel               storage.SpaceLevel
+	hasMemberWithLittleSpace bool
+	pointRate                admission.Rate
 
 	inactiveTargets map[uint64]uint64 // By log ID, the SurvivingVersion at which a target was not active; see awaitsTarget.
 }
@@ -135,6 +136,11 @@ func (leadership *Leadership) GetSpaceLevel() storage.SpaceLevel { return leader
 
 // SetSpaceLevel states the level of the disks that a commit needs, which decides the writes that are refused.
 func (leadership *Leadership) SetSpaceLevel(level storage.SpaceLevel) { leadership.spaceLevel = level }
+
+// SetMemberWithLittleSpace states whether any member's disk is at least nearly low, even if no commit needs it.
+func (leadership *Leadership) SetMemberWithLittleSpace(exists bool) {
+	leadership.hasMemberWithLittleSpace = exists
+}
 
 // ExpireRequests answers the requests whose deadline has passed.
 func (leadership *Leadership) ExpireRequests(now time.Duration) {

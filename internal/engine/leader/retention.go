@@ -100,7 +100,7 @@ func (leadership *Leadership) MaintainLogs(largeLogBytes uint64) {
 			// suspended, the operator may not have repeated a hold or a higher limit that the metadata has lost.
 			switch {
 			case logID != record.LogId || leadership.set.metadata.HasSuspendedTokens():
-			case t.defersRetention() && !t.needsSpace(log):
+			case t.defersRetention():
 				t.findExpiredRecords()
 			default:
 				t.expireKeys(log)

@@ -173,6 +173,11 @@ func (t *tenant) refuseAsThrottled(delay time.Duration, message string) *fairlog
 // checkSpace refuses op if it does not fit the tenant's quota or the group's disks.
 func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 	leadership := t.leadership
+	if leadership.hasMemberWithLittleSpace && t.withholdsExpiredRecords() {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "a disk of group %d has little free space, and the retention of restored tenant %q is suspended: "+
+			"an operator must repeat the last holds and retention changes, and then run 'fairlog token accept-earlier'", leadership.groupID, t.record.Name).
+			WithRetryAfter(t.set.addJitter(time.Second))
+	}
 	if leadership.spaceLevel == storage.SpaceFull || leadership.spaceLevel == storage.SpaceLow && (op.upload != nil || t.isLargest) {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are full or nearly full; trim records or add space", leadership.groupID).
 			WithRetryAfter(t.set.addJitter(time.Second))

@@ -42,6 +42,7 @@ func (g *group) startLeadership() {
 	l := &leadership{node: n, group: g, term: g.replica.GetTerm(), startedAt: n.loop.Now()}
 	l.Leadership = n.StartLeadership(g.id, g.replica, l, g.state)
 	l.SetSpaceLevel(g.findSpaceLevel())
+	l.SetMemberWithLittleSpace(g.hasMemberWithLittleSpace())
 	l.moves = move.NewSet(g.id, l.Leadership, n.loop, n.metadata, n)
 	l.archiver = n.archiver.StartGroup(g.id, l.term, l.Leadership, g.state)
 	if g.id == metadata.GroupID {
@@ -107,6 +108,7 @@ func (l *leadership) trackLiveFollowers() {
 func (l *leadership) tick(now time.Duration) {
 	n := l.node
 	l.SetSpaceLevel(l.group.findSpaceLevel())
+	l.SetMemberWithLittleSpace(l.group.hasMemberWithLittleSpace())
 	if n.self.GetSpaceLevel() == storage.SpaceFull && now-n.balance.hasSpaceAt > time.Second {
 		l.SetSpaceLevel(storage.SpaceFull) // The leadership could not be handed off, and the reserve must last.
 	}

@@ -150,6 +150,19 @@ func (g *group) hasQuorumWithSpace(level storage.SpaceLevel) bool {
 	})
 }
 
+// hasMemberWithLittleSpace reports whether the disk of any reachable member is nearly low, low or full.
+func (g *group) hasMemberWithLittleSpace() bool {
+	hasLittleSpace := func(p *peers.Peer) bool {
+		return p.Status.SpaceNearlyLow || p.GetSpaceLevel() != storage.SpaceAvailable
+	}
+	for _, follower := range g.replica.GetFollowers() {
+		if follower.IsReachable() && hasLittleSpace(g.node.getPeer(metadata.GetNodeID(follower.ID))) {
+			return true
+		}
+	}
+	return hasLittleSpace(g.node.self)
+}
+
 // findSpaceLevel returns the level at which the group refuses writes: that of the disks which a commit needs.
 func (g *group) findSpaceLevel() storage.SpaceLevel {
 	worst := g.node.self.GetSpaceLevel()

@@ -55,7 +55,7 @@ func (n *Node) announceChanges(now time.Duration) {
 // between the metadata group and the other nodes.
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
-	status.SpaceLevel = uint32(n.store.GetSpace().Level)
+	status.SpaceLevel, status.SpaceNearlyLow = uint32(n.store.GetSpace().Level), n.store.GetSpace().IsNearlyLow
 	status.FairRate, status.BulkRate = n.scheduler.GetFairRate(), n.scheduler.GetBulkRate()
 	status.CatchUpStarved = n.detectStarvedCatchUp(now)
 	feederCount := 0

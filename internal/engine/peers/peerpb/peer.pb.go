@@ -239,7 +239,9 @@ type Status struct {
 	Slow            bool   `protobuf:"varint,9,opt,name=slow,proto3" json:"slow,omitempty"`
 	// A storage.SpaceLevel.
 	SpaceLevel uint32 `protobuf:"varint,10,opt,name=space_level,json=spaceLevel,proto3" json:"space_level,omitempty"`
-	Stopping   bool   `protobuf:"varint,11,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// storage.Space.IsNearlyLow. A program of format version 3 leaves it false.
+	SpaceNearlyLow bool `protobuf:"varint,140,opt,name=space_nearly_low,json=spaceNearlyLow,proto3" json:"space_nearly_low,omitempty"`
+	Stopping       bool `protobuf:"varint,11,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender is ready, and has not been slow recently, so it may be given load.
 	Stable      bool   `protobuf:"varint,12,opt,name=stable,proto3" json:"stable,omitempty"`
 	Load        uint64 `protobuf:"varint,13,opt,name=load,proto3" json:"load,omitempty"`
@@ -379,6 +381,13 @@ func (x *Status) GetSpaceLevel() uint32 {
 		return x.SpaceLevel
 	}
 	return 0
+}
+
+func (x *Status) GetSpaceNearlyLow() bool {
+	if x != nil {
+		return x.SpaceNearlyLow
+	}
+	return false
 }
 
 func (x *Status) GetStopping() bool {
@@ -1434,7 +1443,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x8c\b\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xb7\b\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1449,7 +1458,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x04slow\x18\t \x01(\bR\x04slow\x12\x1f\n" +
 	"\vspace_level\x18\n" +
 	" \x01(\rR\n" +
-	"spaceLevel\x12\x1a\n" +
+	"spaceLevel\x12)\n" +
+	"\x10space_nearly_low\x18\x8c\x01 \x01(\bR\x0espaceNearlyLow\x12\x1a\n" +
 	"\bstopping\x18\v \x01(\bR\bstopping\x12\x16\n" +
 	"\x06stable\x18\f \x01(\bR\x06stable\x12\x12\n" +
 	"\x04load\x18\r \x01(\x04R\x04load\x12!\n" +
