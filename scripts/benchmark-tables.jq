@@ -23,6 +23,9 @@ def describe_results: [
     "refill in \(list_runs(.faults[0].refill_ms | if . then . / 1000 else . end | round_to(10))) s"),
   (select(any(.[0].faults[]; .description | startswith("kill")) and .[0].max_outage.duration_ms > 0) |
     "outage \(list_runs(.max_outage.duration_ms)) ms"),
+  (select(.[0].node_cpu_us_per_tailed_record) | "\(list_runs(.node_cpu_us_per_tailed_record | round_to(10))) µs of CPU per tailed record"),
+  (select(.[0].node_cpu_us_per_read) | "\(list_runs(.node_cpu_us_per_read | round_to(10))) µs of CPU per read"),
+  (select(.[0].neighbor_mb_per_second) | "p99 alone \(list_latencies(.paired.pairs | map(.alone_p99_ms) | sort | .[length / 2 | floor])) ms"),
   (select(any(.disk_reads_per_1000_records_read > 0)) |
     "\(list_runs(.disk_reads_per_1000_records_read | round_to(10))) disk reads per 1,000 records")
 ] | join("; ");

@@ -57,6 +57,35 @@ faults:
 	runner.checkCommand("bench plot first=report.json report.json", "", 0, "payments: p99")
 }
 
+func TestBenchVerifiesUnaryCallsAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	source := `duration: 4s
+cluster: {nodes: 3, groups: 2}
+faults: [{at: 1s, duration: 3s, kind: kill, target: "leader_of:1"}]
+populations:`
+	for _, protocol := range []string{"grpc", "http"} {
+		source += strings.ReplaceAll(`
+  - &PROTOCOL {name: PROTOCOL, protocol: PROTOCOL, tenants: 4, rate: 50, record_bytes: 200, clients: 1, retry: {timeout: 10s, attempts: 50}}
+  - {<<: *PROTOCOL, name: PROTOCOL-reads, same_tenants_as: PROTOCOL, class: read, read: {from: last_ack}}
+  - {<<: *PROTOCOL, name: PROTOCOL-lookups, same_tenants_as: PROTOCOL, class: read, read: {from: last_key}}
+  - {<<: *PROTOCOL, name: PROTOCOL-imports, tenants: 1, class: bulk, rate: 0, concurrency: 1, max_appends: 2, records_per_append: 3, record_bytes: 1MB}
+  - {<<: *PROTOCOL, name: PROTOCOL-capped, tenants: 1, tokens: per_tenant, limit_rate: 10KB/s, record_bytes: 50KB, retry: {timeout: 1s}}`,
+			"PROTOCOL", protocol)
+	}
+	runner.writeFile("unary.yaml", source)
+	runner.checkCommand("bench unary.yaml --tls --json report.json", "", 0, "PASSED")
+	for name, actual := range loadBenchReport(runner, "report.json").Populations {
+		if strings.HasSuffix(name, "-capped") {
+			if actual.RefusalsByReason["THROTTLED"] == 0 {
+				t.Errorf("outcomes of %s = %+v, expected refusals with THROTTLED", name, actual.Outcomes)
+			}
+		} else if actual.Acknowledged == 0 || actual.Refused+actual.Unknown > 0 {
+			t.Errorf("outcomes of %s = %+v, expected acknowledgments and no failure", name, actual.Outcomes)
+		}
+	}
+}
+
 func TestBenchRunsPairsOnAnExternalThrottle(t *testing.T) {
 	t.Parallel()
 	runner := newCommandRunner(t, "PATH="+os.Getenv("PATH"))

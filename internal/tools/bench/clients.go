@@ -15,8 +15,8 @@ const (
 	connectConcurrency = 8
 )
 
-// clientFactory returns a client that is ready for those tenants. With hasTenantToken, there is exactly one.
-type clientFactory func(ctx context.Context, tenantNames []string, hasTenantToken bool) (logClient, error)
+// clientFactory returns a client that is ready for those tenants. With per-tenant tokens, there is exactly one.
+type clientFactory func(ctx context.Context, tenantNames []string, p *workload.Population) (logClient, error)
 
 // clientSet is the clients that serve the same members of a population.
 type clientSet struct {
@@ -61,7 +61,7 @@ func (g *generator) connect(ctx context.Context, newClient clientFactory) error 
 				tenantNames[index] = set.members[index].name
 			}
 			for index := 0; index < len(set.clients) && err == nil; index++ {
-				set.clients[index], err = newClient(ctx, tenantNames, p.Tokens == workload.TokensPerTenant)
+				set.clients[index], err = newClient(ctx, tenantNames, p.Population)
 			}
 			return err
 		})

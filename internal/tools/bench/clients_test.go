@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
 
 // tenantLogClient accepts the appends of one tenant only.
@@ -37,10 +38,10 @@ populations:
 		g.senders = nil
 		var mutex sync.Mutex
 		clientCounts := map[string]int{}
-		if err := g.connect(t.Context(), func(_ context.Context, tenantNames []string, hasTenantToken bool) (logClient, error) {
+		if err := g.connect(t.Context(), func(_ context.Context, tenantNames []string, p *workload.Population) (logClient, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if hasTenantToken {
+			if p.Tokens == workload.TokensPerTenant {
 				clientCounts[tenantNames[0]]++
 			}
 			return tenantLogClient{log, t, tenantNames[0]}, nil

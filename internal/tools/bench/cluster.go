@@ -42,6 +42,7 @@ type cluster struct {
 type node struct {
 	id          uint32
 	zone        string
+	grpcAddress string
 	httpAddress string
 	connection  *grpc.ClientConn
 	service     fairlogv1.ClusterServiceClient
@@ -121,7 +122,7 @@ func (c *cluster) connect(ctx context.Context) (err error) {
 			return err
 		}
 		c.nodes = append(c.nodes, &node{
-			id: n.GetId(), zone: n.GetZone(), httpAddress: n.GetHttpAddress(),
+			id: n.GetId(), zone: n.GetZone(), grpcAddress: n.GetGrpcAddress(), httpAddress: n.GetHttpAddress(),
 			connection: connection, service: fairlogv1.NewClusterServiceClient(connection),
 		})
 	}
@@ -164,15 +165,18 @@ func (c *cluster) getStatus(ctx context.Context) (*fairlogv1.GetStatusResponse, 
 }
 
 // newWarmClient returns a client that has the routes of those tenants and connections to their leaders.
-func (c *cluster) newWarmClient(ctx context.Context, tenantNames []string, hasTenantToken bool) (logClient, error) {
+func (c *cluster) newWarmClient(ctx context.Context, tenantNames []string, p *workload.Population) (logClient, error) {
 	config := c.config
-	if hasTenantToken {
+	if p.Tokens == workload.TokensPerTenant {
 		request := &fairlogv1.CreateTokenRequest{Tenant: tenantNames[0], Scopes: []string{"append", "read"}}
 		response, err := c.client.Cluster().CreateToken(ctx, request)
 		if err != nil {
 			return nil, fmt.Errorf("create a token for tenant %s: %w", request.Tenant, err)
 		}
 		config.Token, config.GetToken = response.GetToken(), nil
+	}
+	if p.Protocol != workload.ProtocolSDK {
+		return c.newUnaryClient(ctx, tenantNames, config.Token, p.Protocol == workload.ProtocolHTTP)
 	}
 	warmClient, err := client.New(ctx, config)
 	if err != nil {

@@ -132,6 +132,14 @@ func (f *fakeLog) ResolveKey(_ context.Context, request client.KeyRequest) (clie
 	return client.KeyResult{State: client.KeyNotStored}, nil
 }
 
+func (f *fakeLog) LookupKey(ctx context.Context, request client.KeyRequest) (client.KeyResult, error) {
+	result, err := f.ResolveKey(ctx, request)
+	if result.State == client.KeyNotStored {
+		result.State = client.KeyNotFound
+	}
+	return result, err
+}
+
 func (f *fakeLog) Close() error { return nil }
 
 // newTestGenerator returns a generator of one shard whose clients are all c.
@@ -145,7 +153,7 @@ func newTestGenerator(t testing.TB, source string, shardIndex, shardCount int, c
 	for _, tenant := range g.tenants {
 		g.setGroup(tenant, 1+tenant.index%4)
 	}
-	if err := g.connect(t.Context(), func(context.Context, []string, bool) (logClient, error) { return c, nil }); err != nil {
+	if err := g.connect(t.Context(), func(context.Context, []string, *workload.Population) (logClient, error) { return c, nil }); err != nil {
 		t.Fatal(err)
 	}
 	g.clock.start = time.Now()

@@ -25,6 +25,7 @@ type logClient interface {
 	Read(ctx context.Context, request client.ReadRequest) (client.ReadResult, error)
 	Tail(ctx context.Context, request client.TailRequest, handle func(client.TailBatch) error) error
 	ResolveKey(ctx context.Context, request client.KeyRequest) (client.KeyResult, error)
+	LookupKey(ctx context.Context, request client.KeyRequest) (client.KeyResult, error)
 	Close() error
 }
 
@@ -102,7 +103,7 @@ func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, 
 	}
 	for index := p.shardIndex; index < spec.Tenants; index += p.shardCount {
 		t := tenants[len(p.members)]
-		t.hasLastAckReader = t.hasLastAckReader || spec.Class == workload.ClassRead && spec.Read.From == workload.ReadFromLastAck
+		t.hasLastAckReader = t.hasLastAckReader || spec.Class == workload.ClassRead && spec.Read.From != workload.ReadFromStart
 		if size := spec.RecordBytes; size != nil {
 			t.largeRecordBytes = max(t.largeRecordBytes, uint64(min(float64(size.Median)*math.Exp(4*size.Sigma), fairlogv1.MaxPayloadBytes)))
 		}

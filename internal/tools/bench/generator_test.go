@@ -137,6 +137,26 @@ func TestShardsDivideTenantsAndKeepTheirRates(t *testing.T) {
 	}
 }
 
+func TestPopulationGoesOnlyToItsShards(t *testing.T) {
+	const source = `
+duration: 1s
+populations:
+  - {name: a, tenants: 4, rate: 100, record_bytes: 1, shards: [0]}
+  - {name: b, tenants: 4, rate: 100, record_bytes: 1, shards: [1, 2]}
+  - {name: readers, same_tenants_as: a, class: read, rate: 10}`
+	for shard, expected := range map[[2]int]string{
+		{0, 1}: "a 4 100; b 4 100; readers 4 10; ", {0, 3}: "a 4 100; readers 4 10; ", {2, 3}: "b 2 50; ", {3, 4}: "",
+	} {
+		actual := ""
+		for _, p := range newTestGenerator(t, source, shard[0], shard[1], nil).populations {
+			actual += fmt.Sprintf("%s %d %v; ", p.Name, len(p.members), p.getRate())
+		}
+		if actual != expected {
+			t.Errorf("tenants and rates of shard %d of %d = %q, expected %q", shard[0], shard[1], actual, expected)
+		}
+	}
+}
+
 func TestPinnedShardsRotateOverTheirOwnGroups(t *testing.T) {
 	for shardIndex, expected := range [][4]uint32{{1, 4, 7, 1}, {2, 5, 2, 5}, {3, 6, 3, 6}} {
 		var actual [4]uint32
@@ -147,6 +167,30 @@ func TestPinnedShardsRotateOverTheirOwnGroups(t *testing.T) {
 			t.Errorf("groups of shard %d = %v, expected %v", shardIndex, actual, expected)
 		}
 	}
+}
+
+func TestPairedRunFilesLatenciesByPeriodAndBusiestTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTestGenerator(t, `
+pairs: {count: 2, period: 2s, neighbors: [flood]}
+populations:
+  - {name: a, tenants: 3, rate: 1100, skew: {zipf: 1}, record_bytes: 1, in_share: true}
+  - {name: flood, tenants: 1, rate: 1000, record_bytes: 1}`, 0, 1, newFakeLog())
+		g.generateLoad(t.Context())
+		payments, flood := g.measurement.Populations[0], g.measurement.Populations[1]
+		var scoredCount, busiestCount uint64
+		for index := range payments.Windows {
+			scoredCount += payments.Windows[index].GetCount()
+		}
+		for second := range payments.Seconds {
+			busiestCount += payments.BusiestTenantSeconds[second].GetCount()
+			if count := flood.Seconds[second].Latency.GetCount(); (count > 0) != g.workload.Pairs.Beside.Contains(time.Duration(second)*time.Second) {
+				t.Errorf("the flood has %d appends in second %d, expected appends exactly in %v", count, second, g.workload.Pairs.Beside)
+			}
+		}
+		checkNear(t, "scored appends", scoredCount, 4*1100, 0.05)
+		checkNear(t, "appends of the busiest tenant", busiestCount, 14*600, 0.05)
+	})
 }
 
 func TestRecordSizesAreLognormalAndWithinTheAppendLimit(t *testing.T) {

@@ -24,7 +24,7 @@ type tenant struct {
 	retention workload.Retention
 	// largeRecordBytes exceeds the mean record size of every population that writes to the tenant.
 	largeRecordBytes uint64
-	// hasLastAckReader says that a population reads from last_ack, so that writers maintain lastAck.
+	// hasLastAckReader says that a population reads from last_ack or last_key, so that writers maintain lastAck.
 	hasLastAckReader bool
 
 	mutex          sync.Mutex

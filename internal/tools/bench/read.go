@@ -24,8 +24,11 @@ func (s *sender) startRead(ctx context.Context, o *operation) {
 	s.inFlight.Go(func() {
 		defer func() { <-s.readSlots }()
 		readPage, m := s.readNextPage, o.member
-		if s.population.Read.From == workload.ReadFromLastAck {
+		switch s.population.Read.From {
+		case workload.ReadFromLastAck:
 			readPage = s.readLastAck
+		case workload.ReadFromLastKey:
+			readPage = s.lookUpLastKey
 		}
 		page, offset, err := readPage(ctx, m)
 		end := s.generator.clock.getElapsed()
@@ -91,6 +94,20 @@ func (s *sender) readLastAck(ctx context.Context, m *member) (client.ReadResult,
 			m.name, offset, ack.key)
 	}
 	return page, offset, err
+}
+
+// lookUpLastKey checks that LookupKey finds the highest append that was acknowledged before it began. Its page is empty.
+func (s *sender) lookUpLastKey(ctx context.Context, m *member) (client.ReadResult, uint64, error) {
+	ack := m.getLastAck()
+	expected := client.KeyResult{State: client.KeyStored, FirstOffset: ack.offset, RecordCount: ack.recordCount}
+	if ack.recordCount == 0 {
+		ack.key, expected.State = "never-appended", client.KeyNotFound
+	}
+	actual, err := s.client.LookupKey(ctx, client.KeyRequest{Tenant: m.name, Key: ack.key, Retry: &s.retry})
+	if err == nil && (actual.State != expected.State || actual.FirstOffset != expected.FirstOffset || actual.RecordCount != expected.RecordCount) {
+		s.generator.failures.addf("tenant %s: a lookup of key %s returns %+v, expected %+v", m.name, ack.key, actual, expected)
+	}
+	return client.ReadResult{}, 0, err
 }
 
 // checkPage checks that a page read at offset, an append boundary, has consecutive, whole appends

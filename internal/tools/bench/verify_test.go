@@ -184,6 +184,30 @@ populations:
 	}
 }
 
+// forgetfulLog finds no key.
+type forgetfulLog struct{ *fakeLog }
+
+func (forgetfulLog) LookupKey(context.Context, client.KeyRequest) (client.KeyResult, error) {
+	return client.KeyResult{State: client.KeyNotFound}, nil
+}
+
+func TestLookupsDetectALostKey(t *testing.T) {
+	const source = `
+duration: 1s
+populations:
+  - {name: writers, tenants: 3, rate: 100, record_bytes: 10}
+  - {name: lookups, same_tenants_as: writers, class: read, rate: 100, read: {from: last_key}}
+`
+	for expectedFailure, log := range map[string]logClient{"": newFakeLog(), "a lookup of key": forgetfulLog{newFakeLog()}} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTestGenerator(t, source, 0, 1, log)
+			g.generateLoad(t.Context())
+			g.finishMeasurement()
+			checkFailures(t, g, expectedFailure)
+		})
+	}
+}
+
 func TestOutstandingBytesMustReturnToZero(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, leakedBytes := range []uint64{0, 4096} {

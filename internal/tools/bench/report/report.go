@@ -32,6 +32,11 @@ type Report struct {
 	DiskBytesPerPayloadByte     float64 `json:"disk_bytes_per_payload_byte"`
 	DiskReadBytesPerPayloadByte float64 `json:"disk_read_bytes_per_payload_byte"`
 	DiskReadsPerThousandRecords float64 `json:"disk_reads_per_1000_records_read"`
+	// These two are set if tails are active in only a part of the scored window.
+	NodeCPUMicrosecondsPerUntailedWrite float64 `json:"node_cpu_us_per_untailed_write,omitempty"`
+	NodeCPUMicrosecondsPerTailedRecord  float64 `json:"node_cpu_us_per_tailed_record,omitempty"`
+	// NodeCPUMicrosecondsPerRead is set if the scored window has reads or lookups, and no write.
+	NodeCPUMicrosecondsPerRead float64 `json:"node_cpu_us_per_read,omitempty"`
 	// IssuedDiskUsage is the sum of what the nodes' disk models counted.
 	IssuedDiskUsage DiskUsage `json:"disk_issued"`
 	// DeviceUsage is what the kernel counted on the block device of a local cluster, for all processes.

@@ -37,13 +37,15 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		DeviceUsage:     m.DeviceUsage,
 	}
 	var written Throughput
-	var readRecordCount uint64
+	var readCount, readRecordCount uint64
 	for index, p := range w.Populations {
 		r.PopulationNames = append(r.PopulationNames, p.Name)
 		r.Populations[p.Name] = buildPopulation(w, p, m.Populations[index])
 		readRecordCount += m.Populations[index].ReadRecordCount
 		if p.IsWriter() {
 			written.Add(m.Populations[index].Goodput)
+		} else if p.Class == workload.ClassRead {
+			readCount += m.Populations[index].Goodput.Count
 		}
 	}
 	var cpuSeconds float64
@@ -55,6 +57,10 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		r.Measurement = m
 	} else {
 		r.NodeCPUMicrosecondsPerWrite = divideOrZero(cpuSeconds*1e6, float64(written.Count))
+		if written.Count == 0 {
+			r.NodeCPUMicrosecondsPerRead = divideOrZero(cpuSeconds*1e6, float64(readCount))
+		}
+		r.setTailCost(w, m)
 		r.setDiskRatios(written.Bytes, readRecordCount)
 		r.checkCoverage()
 		r.checkLatencies(w)

@@ -136,6 +136,13 @@ func (r *Report) writeNodes(text *bytes.Buffer) {
 		fmt.Fprintf(text, ", %.1f reads per 1,000 records read", r.DiskReadsPerThousandRecords)
 	}
 	text.WriteString("\n")
+	if r.NodeCPUMicrosecondsPerUntailedWrite > 0 {
+		fmt.Fprintf(text, "tails: %.1f µs of CPU per record, beyond %.1f µs per write without them\n",
+			r.NodeCPUMicrosecondsPerTailedRecord, r.NodeCPUMicrosecondsPerUntailedWrite)
+	}
+	if r.NodeCPUMicrosecondsPerRead > 0 {
+		fmt.Fprintf(text, "reads: %.1f µs of CPU per call\n", r.NodeCPUMicrosecondsPerRead)
+	}
 }
 
 func (r *Report) writeRecoveryTimes(text *bytes.Buffer) {

@@ -137,6 +137,9 @@ func (w *Workload) normalizePopulation(p *Population) error {
 	}
 	p.Weight, p.Clients = cmp.Or(p.Weight, 1), cmp.Or(p.Clients, 4)
 	p.Class, p.Keys = cmp.Or(p.Class, ClassPoint), cmp.Or(p.Keys, KeysRandom)
+	if p.Protocol = cmp.Or(p.Protocol, ProtocolSDK); p.Protocol != ProtocolSDK && p.Class == ClassTail {
+		return fmt.Errorf("protocol is %.80q, but class tail needs %s", p.Protocol, ProtocolSDK)
+	}
 	if p.Retention != nil && p.SameTenantsAs != "" {
 		return fmt.Errorf("retention is set, but population %q creates the tenants", p.SameTenantsAs)
 	}
@@ -157,6 +160,7 @@ func (w *Workload) normalizePopulation(p *Population) error {
 		checkRange("retention.age", p.Retention.Age, 0, math.MaxInt64),
 		checkChoice("class", p.Class, ClassPoint, ClassBulk, ClassRead, ClassTail),
 		checkChoice("tokens", p.Tokens, TokensShared, TokensPerTenant),
+		checkChoice("protocol", p.Protocol, ProtocolSDK, ProtocolGRPC, ProtocolHTTP),
 		checkRange("ramp", p.Ramp, 0, w.Duration),
 		checkRange("rate", p.Rate, 0, maxRate),
 		checkRange("concurrency", p.Concurrency, 0, maxOutstandingCount),
@@ -166,7 +170,7 @@ func (w *Workload) normalizePopulation(p *Population) error {
 		checkWindows("active", p.Active...),
 		checkRange("retry.timeout", p.Retry.Timeout, time.Microsecond, time.Hour),
 		checkRange("retry.attempts", p.Retry.Attempts, 1, math.MaxInt32),
-		checkChoice("read.from", p.Read.From, ReadFromStart, ReadFromLastAck),
+		checkChoice("read.from", p.Read.From, ReadFromStart, ReadFromLastAck, ReadFromLastKey),
 		checkRange("read.max_bytes", p.Read.MaxBytes, 1, fairlogv1.MaxPayloadBytes),
 	); err != nil {
 		return err

@@ -22,6 +22,13 @@ const (
 	TokensPerTenant = "per_tenant"
 )
 
+// Values of Population.Protocol.
+const (
+	ProtocolSDK  = "sdk"
+	ProtocolGRPC = "grpc"
+	ProtocolHTTP = "http"
+)
+
 // Values of Population.Keys.
 const (
 	KeysRandom  = "random"
@@ -32,6 +39,7 @@ const (
 const (
 	ReadFromStart   = "start"
 	ReadFromLastAck = "last_ack"
+	ReadFromLastKey = "last_key"
 )
 
 // Fault kinds.
@@ -108,6 +116,7 @@ type Population struct {
 	SyntheticKeys    *SyntheticKeys `yaml:"synthetic_keys"`
 	Clients          int            `yaml:"clients"`
 	Tokens           string         `yaml:"tokens"`
+	Protocol         string         `yaml:"protocol"`
 	Active           Windows        `yaml:"active"` // After Parse: sorted, disjoint and within the run.
 	Retry            Retry          `yaml:"retry"`
 	Read             Read           `yaml:"read"`

@@ -77,6 +77,8 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{"rate: 100\n", "rate: 100\n    shards: [1, 1]\n", "distinct indexes"},
 		{"at: 2s", "at: 2s, pair: 1", "has no pairs"},
 		{"max_node_rss: 1GiB", "paired: {p99: 20ms}", "has no pairs"},
+		{"class: read", "class: tail, protocol: http", "class tail needs sdk"},
+		{"class: read", "class: read, protocol: rest", `protocol is "rest"`},
 		{"zone:c", "zone:d", `target zone is "d"`},
 		{"zone:c", "node:7", "target node is 7"},
 		{"zone:c", "leader_of:0", `line 16: value "leader_of:0"`},
