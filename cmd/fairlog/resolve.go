@@ -26,7 +26,7 @@ func newKeyQueryCommand(name, summary string, queryKey func(*client.Client, cont
 		Args:    cobra.ExactArgs(2),
 	}
 	firstSentTime := command.Flags().Time("first-sent-time", time.Time{}, []string{time.RFC3339},
-		"when the key was first sent, in RFC 3339 form; a key older than those still held is then reported as EXPIRED")
+		"when the key was first sent, in RFC 3339 form; without it or a UUIDv7 key, a missing key is EXPIRED once the tenant has forgotten any")
 	var tenantID decimalValue
 	command.Flags().Var(&tenantID, "tenant-id", "fail unless TENANT has this ID, as it had when the key was sent")
 	command.RunE = runWithClient(func(connection *client.Client, arguments []string) error {
@@ -44,6 +44,9 @@ func newKeyQueryCommand(name, summary string, queryKey func(*client.Client, cont
 			details = fmt.Sprintf(": the key is fenced; a new attempt needs --fence-token %d", result.FenceToken)
 		case client.KeyExpired:
 			details = ": --first-sent-time is older than the keys that the tenant still holds"
+			if firstSentTime.IsZero() {
+				details = ": the tenant has forgotten keys, and may have stored this one; if it is recent, repeat the command with --first-sent-time"
+			}
 		}
 		response := &fairlogv1.KeyResponse{State: result.State, FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, FenceToken: result.FenceToken}
 		return printResult(command, response, "%s%s", result.State, details)

@@ -68,8 +68,8 @@ type KeyRequest struct {
 	Key    string
 	// TenantID, if not 0, must be the ID of Tenant. Take it from the append's result.
 	TenantID uint64
-	// FirstSentTime is when Key was first sent. Without it, a key that has expired looks like one that was never stored,
-	// unless it is a UUIDv7.
+	// FirstSentTime is when Key was first sent. The default is the time in a Key that is a UUIDv7. Without
+	// either, a missing key is KeyExpired once the tenant has forgotten any key.
 	FirstSentTime time.Time
 	// Retry, if set, replaces the client's policy.
 	Retry *RetryPolicy

@@ -7,6 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/wire/importkey"
 )
 
 const (
@@ -44,7 +45,7 @@ func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse,
 					done(nil, failure)
 					return
 				}
-				done(t.describeKey(value, found, query.FirstSentTime), nil)
+				done(t.describeKey(value, found, query), nil)
 			})
 		})
 	})
@@ -61,21 +62,30 @@ func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found
 	})
 }
 
-func (t *tenant) describeKey(value keyindex.Value, found bool, firstSentTime int64) *fairlogv1.KeyResponse {
+func (t *tenant) describeKey(value keyindex.Value, found bool, query nodeapi.KeyQuery) *fairlogv1.KeyResponse {
 	switch {
 	case found && value.RecordCount > 0:
 		return &fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_STORED, FirstOffset: value.FirstOffset, RecordCount: value.RecordCount}
-	case t.isKeyExpired(firstSentTime):
+	case t.mayHaveForgotten(query):
 		return &fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_EXPIRED}
 	default:
 		return &fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_NOT_FOUND}
 	}
 }
 
+// mayHaveForgotten reports whether the key of query may have expired. Without a FirstSentTime, it can be of any age.
+// An import detects the expiry of its keys from their order, and must be able to fence them in any log.
+func (t *tenant) mayHaveForgotten(query nodeapi.KeyQuery) bool {
+	if query.FirstSentTime == 0 {
+		return t.getApplied().GetKeyHorizonDate() != 0 && !importkey.IsReserved(query.Key)
+	}
+	return t.isKeyExpired(query.FirstSentTime)
+}
+
 // resolveKey answers from the key's applied state, or proposes a fence.
 func (op *operation) resolveKey(value keyindex.Value, found bool) {
 	t, leadership := op.tenant, op.tenant.leadership
-	response := t.describeKey(value, found, op.resolve.query.FirstSentTime)
+	response := t.describeKey(value, found, op.resolve.query)
 	answer := func() { op.reportResolution(response, nil) }
 	if response.State == fairlogv1.KeyResponse_STORED {
 		op.endIfLeading(answer)

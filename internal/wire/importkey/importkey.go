@@ -4,6 +4,7 @@ package importkey
 import (
 	"bytes"
 	"math"
+	"regexp"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -16,6 +17,11 @@ const (
 	// ClientMarkerSuffix ends the marker that an import fences itself.
 	ClientMarkerSuffix = "marker"
 )
+
+var reservedKeyPattern = regexp.MustCompile(`(?s)^` + importKeyPrefix + `.+/([0-9]+/[0-9]+|` + ClientMarkerSuffix + `|` + AppendMarkerSuffix + `)$`)
+
+// IsReserved reports whether key has the form of an import's append or marker.
+func IsReserved(key []byte) bool { return reservedKeyPattern.Match(key) }
 
 // DeriveAppendMarker returns the append marker that an append of key renews, or nil. The first key of an import
 // needs none, because each run looks it up.
