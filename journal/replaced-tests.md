@@ -323,3 +323,14 @@ No second model has checked the added test.
 A model that had not written the change read the diff, and ran no mutation. Its verdict is that the helper is at least as strict.
 The partial copy has the same directories, the full copy has every object, and the deleting copy removes whatever the new bucket lacks.
 The timing and the returned condition are unchanged, and the deleting copy's expected failure is now an assertion.
+
+## A pipe's final newline, and idle imports with a random ID
+
+Both defaults became stricter, so the tests that asserted the earlier ones changed. No second model has checked these changes.
+
+| Test | Change |
+|---|---|
+| `TestPipedFileNeedsNoFinalNewline` | Now `TestAllowedUnterminatedLineIsStored`: the same inputs and checks, with `--allow-unterminated-line` |
+| `TestPipeWithAGeneratedIDStoresNoTruncatedLine` | Its two accepted unterminated inputs are now refused, which `TestPipeThatEndsInsideALineStoresNoTruncatedLine` asserts |
+| Other tests of `fairlog append` that piped an unterminated line | The input has its newline, or the command has the flag. The checks are the same |
+| `TestOwnershipOfAnIdleImportWithoutMarkers` | A new ID beside another writer's expired append gives `ErrOwnershipUnknown`, as a named import does |

@@ -24,6 +24,8 @@ type appendFlags struct {
 	newImport bool
 	rawLines  bool
 
+	allowUnterminatedLine bool
+
 	key            string
 	binary         bool
 	headers        []string
@@ -42,7 +44,8 @@ func newAppendCommand() *cobra.Command {
 		Short: "Append one record for each line of stdin or of a file",
 		Long: `Append one record for each line of stdin or of a file. Line endings, empty lines and a
 UTF-8 byte order mark are removed; every other byte is kept. Compressed input, UTF-16, and a
-line with a NUL or a lone CR are refused, unless --raw-lines is set.
+line with a NUL or a lone CR are refused, unless --raw-lines is set. A pipe must end with a
+newline, unless --allow-unterminated-line is set.
 
 An interrupted import resumes with no duplicate and no gap. For --file, repeat the command.
 Each run on stdin is a new import, unless --import-id names an earlier one.
@@ -61,6 +64,7 @@ atomic append of at most 16 MiB and 65,536 records.`,
 	flags.StringVar(&options.importID, "import-id", "", "name of the import, to resume it (default: from a file's path and content; random for stdin)")
 	flags.BoolVar(&options.newImport, "new-import", false, "append the file again, even if it was imported before")
 	flags.BoolVar(&options.rawLines, "raw-lines", false, "split the input at each LF even if it is not text")
+	flags.BoolVar(&options.allowUnterminatedLine, "allow-unterminated-line", false, "store a pipe's last line without a newline, although a failed producer may have truncated it")
 	flags.StringVar(&options.key, "key", "", "idempotency key of the append")
 	flags.TimeVar(&options.firstSentTime, "first-sent-time", time.Time{}, []string{time.RFC3339},
 		"when --key was first sent, in RFC 3339 form (default: the time in a UUIDv7, otherwise now)")
@@ -102,6 +106,8 @@ atomic append of at most 16 MiB and 65,536 records.`,
 		err = storeInput(command, connection, arguments[0], &appendInput{input, information}, options)
 		if errors.Is(err, importer.ErrNotText) {
 			return fmt.Errorf("%w\nTo keep these bytes, use --raw-lines (a record for each line) or --binary (one record)", err)
+		} else if errors.Is(err, importer.ErrUnterminatedLine) {
+			return fmt.Errorf("%w\nIf that line is complete, add the newline or --allow-unterminated-line", err)
 		}
 		return err
 	})
@@ -129,7 +135,7 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 	if options.binary {
 		request.Records, err = importer.ReadBinary(command.Context(), input.newReader(command.Context()))
 	} else {
-		request.Records, err = importer.ReadLines(command.Context(), input.newReader(command.Context()), importer.LineOptions{Raw: options.rawLines})
+		request.Records, err = importer.ReadLines(command.Context(), input.newReader(command.Context()), input.getLineOptions(options))
 	}
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ type importResult struct {
 func importLines(command *cobra.Command, connection *client.Client, tenant string, input *appendInput, flags *appendFlags) (err error) {
 	information := input.information
 	options := importer.Options{Tenant: tenant, ID: flags.importID, Stream: !information.Mode().IsRegular()}
-	options.Raw = flags.rawLines
+	options.LineOptions = input.getLineOptions(flags)
 	options.BulkRetry = &client.RetryPolicy{TotalTimeout: cmp.Or(globalFlags.timeout, sdk.DefaultBulkTotalTimeout)}
 	interactive := term.IsTerminal(int(input.Fd()))
 	totalBytes := int64(0)
@@ -44,7 +44,6 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 		if err := importer.ValidateID(options.ID); err != nil {
 			return newUsageError("--import-id: %w", err)
 		}
-		options.RequireFinalNewline = options.Stream
 	case input.File != os.Stdin && !options.Stream && !flags.newImport:
 		options.EarliestStartTime = information.ModTime() // The ID depends on the content.
 		stopProgress := startProgress(func() string {
@@ -61,7 +60,6 @@ func importLines(command *cobra.Command, connection *client.Client, tenant strin
 		}
 	default:
 		options.ID, options.IsNewID = importer.NewID(), true
-		options.RejectTruncatedPipe = options.Stream && !interactive
 		if !interactive {
 			options.OnLongInput = sync.OnceFunc(func() {
 				fmt.Fprintf(command.ErrOrStderr(), "if interrupted, resume with --import-id %s\n", options.ID)

@@ -7,6 +7,10 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/term"
+
+	"github.com/hollowmere/fairlog/internal/sdk/importer"
 )
 
 // maxSignalDelay limits the wait for a signal at the end of a pipe.
@@ -16,6 +20,12 @@ const maxSignalDelay = 100 * time.Millisecond
 type appendInput struct {
 	*os.File
 	information os.FileInfo
+}
+
+// getLineOptions requires a final newline of a pipe, whose end does not show whether its producer has failed.
+func (i *appendInput) getLineOptions(flags *appendFlags) importer.LineOptions {
+	isPipe := !i.information.Mode().IsRegular() && !term.IsTerminal(int(i.Fd()))
+	return importer.LineOptions{Raw: flags.rawLines, RequireFinalNewline: isPipe && !flags.allowUnterminatedLine}
 }
 
 func (i *appendInput) newReader(ctx context.Context) io.Reader {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/sdk/importer"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
@@ -20,16 +22,27 @@ func TestPipeWithAGeneratedIDStoresNoTruncatedLine(t *testing.T) {
 	if actual, expected := strings.Join(node.GetRecords(), "\n")+"\n", input[:744*11]; actual != expected {
 		t.Errorf("the log has %d bytes of lines, expected %d", len(actual), len(expected))
 	}
-	// Neither a short input nor a single line is taken for the output of a failed producer.
-	runner.checkCommand("append payments", "a\nb", 0, "appended 2 records")
-	runner.checkCommand("append payments", strings.Repeat("x", 10000), 0, "appended 1 record")
 }
 
-func TestPipedFileNeedsNoFinalNewline(t *testing.T) {
+func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
+	node, runner := startMockCluster(t, mocknode.Options{})
+	runner.checkCommand("append payments", "payme", exitFailure, "--allow-unterminated-line")
+	runner.checkCommand("append payments --key atomic", "payment 10\npayme", exitFailure, "--allow-unterminated-line")
+	_, importID, _ := strings.Cut(runner.readOutput("append payments", "payment 10\npayme"), "--import-id ")
+	if actual, expected := node.GetRecords(), []string{"payment 10"}; !slices.Equal(actual, expected) || importID == "" {
+		t.Fatalf("records = %q and import ID = %q, expected %q and an ID", actual, importID, expected)
+	}
+	runner.checkCommand("append payments --allow-unterminated-line --import-id "+strings.Fields(importID)[0], "payment 10\npayment 11", 0, "skipped 1")
+	if actual, expected := node.GetRecords(), []string{"payment 10", "payment 11"}; !slices.Equal(actual, expected) {
+		t.Errorf("records after the resumption = %q, expected %q", actual, expected)
+	}
+}
+
+func TestAllowedUnterminatedLineIsStored(t *testing.T) {
 	for _, lineEnding := range []string{"\n", "\r\n"} {
 		node, runner := startMockCluster(t, mocknode.Options{})
 		input := strings.TrimSuffix(strings.Repeat("payment 10"+lineEnding, 1000), "\n") // As the shell's $(cat FILE) does.
-		runner.checkCommand("append payments", input, 0, "appended 1000 records")
+		runner.checkCommand("append payments --allow-unterminated-line", input, 0, "appended 1000 records")
 		if records := node.GetRecords(); records[len(records)-1] != "payment 10" {
 			t.Errorf("last record = %q, expected the last line", records[len(records)-1])
 		}
@@ -67,4 +80,10 @@ func TestPipeIsDrainedDuringTheWaitForASignalUnlessALineIsIncomplete(t *testing.
 			}
 		})
 	}
+}
+
+func TestBinaryPipeOfAFailedProducerStoresNoRecord(t *testing.T) {
+	node, runner := startMockCluster(t, mocknode.Options{})
+	runner.readOutput("append payments --binary", "payme")
+	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", len(node.GetRecords()) > 0, "records = %q, expected none", node.GetRecords())
 }

@@ -64,22 +64,22 @@ func TestKeyedAppendAndKeyQueries(t *testing.T) {
 	const payload = "\xef\xbb\xbf\x00\r\n\n\xff"
 	runner.checkCommand("append payments --binary --key k --header type=image --json", payload, 0, `{"firstOffset":"0","recordCount":1,"duplicate":false}`)
 	runner.checkCommand("append payments --binary --key k", payload, 0, "duplicate")
-	runner.checkCommand("append payments --key k", "other", exitFailure, "KEY_CONFLICT")
-	runner.checkCommand("append payments --expected-offset 0", "a", exitFailure, "OFFSET_MISMATCH")
+	runner.checkCommand("append payments --key k", "other\n", exitFailure, "KEY_CONFLICT")
+	runner.checkCommand("append payments --expected-offset 0", "a\n", exitFailure, "OFFSET_MISMATCH")
 	runner.checkStdout("read payments --binary", payload)
 	runner.checkCommand("read payments --json", "", 0, `"headers":{"type":"image"}`)
 	runner.checkStdout("resolve payments k", "STORED: 1 record at offset 0\n")
 	runner.checkStdout("lookup payments absent", "NOT_FOUND\n")
 	runner.checkCommand("resolve payments absent", "", 0, "--fence-token 1")
-	runner.checkCommand("append payments --key absent", "a", exitFailure, "KEY_FENCED")
-	runner.checkCommand("append payments --key absent --fence-token 1", "a", 0, "at offset 1")
+	runner.checkCommand("append payments --key absent", "a\n", exitFailure, "KEY_FENCED")
+	runner.checkCommand("append payments --key absent --fence-token 1", "a\n", 0, "at offset 1")
 }
 
 func TestUnknownOutcomeHasItsOwnExitCode(t *testing.T) {
 	_, runner := startMockCluster(t, mocknode.Options{HandleAppend: func(*fairlogv1.AppendRequest, func() *fairlogv1.AppendResult) *fairlogv1.AppendResult {
 		return &fairlogv1.AppendResult{Failure: fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the leader changed")}
 	}})
-	runner.checkCommand("append payments --key k --timeout 1s", "a", exitOutcomeUnknown, `--key "k"`)
+	runner.checkCommand("append payments --key k --timeout 1s", "a\n", exitOutcomeUnknown, `--key "k"`)
 	runner.checkCommand("append payments --import-id i --timeout 1s", "a\n", exitOutcomeUnknown, "--import-id i")
 }
 
@@ -94,7 +94,7 @@ func TestReadAndTailSelectOffsets(t *testing.T) {
 	_, runner := startMockCluster(t, mocknode.Options{HandleCluster: func(string, any) (any, error) {
 		return &fairlogv1.Empty{}, nil
 	}})
-	for _, input := range []string{"a\nb\n", "c\nd\n", "e"} { // A last line without a newline can become an append of its own.
+	for _, input := range []string{"a\nb\n", "c\nd\n", "e\n"} {
 		runner.checkCommand("append payments", input, 0, "appended")
 	}
 	runner.checkStdout("read payments --offset 1 --limit 2", "b\nc\n")
@@ -107,7 +107,7 @@ func TestReadAndTailSelectOffsets(t *testing.T) {
 	var stdout strings.Builder
 	process.Stdout = &stdout
 	runner.requireNoError(process.Start())
-	runner.checkCommand("append payments", "f\ng", 0, "appended")
+	runner.checkCommand("append payments", "f\ng\n", 0, "appended")
 	if err := process.Wait(); err != nil || stdout.String() != "e\nf\n" {
 		t.Errorf("tail = %q, %v, expected %q", &stdout, err, "e\nf\n")
 	}

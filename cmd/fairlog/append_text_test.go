@@ -49,7 +49,7 @@ func TestAppendRefusesInputThatIsNotLinesOfText(t *testing.T) {
 	} {
 		runner.writeFile("input", test.content)
 		runner.checkCommand("append payments --file input", "", exitFailure, test.expectedText)
-		runner.checkCommand("append payments --key atomic", test.content, exitFailure, test.expectedText)
+		runner.checkCommand("append payments --key atomic --allow-unterminated-line", test.content, exitFailure, test.expectedText)
 	}
 	runner.checkStdout("read payments", "")
 }

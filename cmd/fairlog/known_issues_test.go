@@ -3,13 +3,11 @@ package main
 import (
 	"errors"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
-	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
 // readOutput runs commandLine, and returns its stdout and stderr, whatever its exit code.
@@ -18,15 +16,6 @@ func (r *commandRunner) readOutput(commandLine, input string) string {
 	process.Stdin = strings.NewReader(input)
 	output, _ := process.CombinedOutput()
 	return string(output)
-}
-
-func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
-	node, runner := startMockCluster(t, mocknode.Options{})
-	output, records := runner.readOutput("append payments", "payment 10\npayme"), node.GetRecords()
-	if len(records) == 0 {
-		t.Fatalf("the log is empty, expected the complete line: %s", output)
-	}
-	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", slices.Contains(records, "payme"), "records = %q, expected only the complete line", records)
 }
 
 func TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord(t *testing.T) {

@@ -58,12 +58,12 @@ func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
 	runner.checkCommand("append payments", "a\nb\n", 0, "")
 	runner.checkCommand("tenant delete payments --yes", "", 0, "")
 	runner.checkCommand("tenant create payments", "", 0, "")
-	runner.checkCommand("append payments --expected-offset 0", "c", 0, "")
-	runner.checkCommand("append payments --expected-offset 1", "stale", exitFailure, "deleted and created again")
+	runner.checkCommand("append payments --expected-offset 0", "c\n", 0, "")
+	runner.checkCommand("append payments --expected-offset 1", "stale\n", exitFailure, "deleted and created again")
 	logEpoch := runner.readLogEpoch("read payments --offset 1")
-	runner.checkCommand("append payments --expected-offset 1 --log-epoch "+logEpoch, "d", 0, "")
-	runner.checkCommand("append payments", "e", 0, "")
-	runner.checkCommand("append payments --expected-offset 3", "f", 0, "")
+	runner.checkCommand("append payments --expected-offset 1 --log-epoch "+logEpoch, "d\n", 0, "")
+	runner.checkCommand("append payments", "e\n", 0, "")
+	runner.checkCommand("append payments --expected-offset 3", "f\n", 0, "")
 	for _, commandLine := range []string{"read payments --offset 2", "tail payments -n 1 --offset 1", "trim payments 2 --yes"} {
 		runner.checkCommand(commandLine, "", exitFailure, "deleted and created again")
 	}

@@ -416,7 +416,7 @@ func TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake(t *test
 	for _, commandLine := range []string{"read payments --offset 1", "tail payments --limit 1 --offset 1", "trim payments 2 --yes", "append payments --expected-offset 2"} {
 		target.checkCommand(commandLine+" --log-epoch 1", "x\n", exitFailure, "deleted and created again")
 	}
-	target.checkCommand("append payments --expected-offset 2 --log-epoch 1", strings.Repeat("x", 1<<20), exitFailure, "deleted and created again")
+	target.checkCommand("append payments --expected-offset 2 --log-epoch 1", strings.Repeat("x", 1<<20)+"\n", exitFailure, "deleted and created again")
 
 	ctx := target.newContext()
 	connection, err := target.sdk.ConnectNode(ctx, 1)

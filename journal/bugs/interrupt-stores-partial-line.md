@@ -15,7 +15,10 @@ Found by a model that tested the clients. After SIGINT to `producer | fairlog ap
 
 **Cost.** A long pipe ends up to 100 ms later. One in 4,096 complete pipes of several lines without a final newline fails at its last line.
 
-**Inherent** for the rest. A pipe carries bytes and their end, but no exit status. A producer that crashes after `a\nb` and `printf 'a\nb'` give the reader the same input, so any rule treats both alike.
-Refusing both drops the last line of complete inputs, which both releases store and the documentation allows. [That was tried](piped-file-without-final-newline.md), and a script that repeated the command stored duplicates.
+**Second fix.** The rule of 4,096 bytes was narrower than the bug: a producer that failed after 10,001 bytes left the record `payment-439,12`, with exit code 0. No rule can tell a crash after `a\nb` from `printf 'a\nb'`,
+so every pipe now needs its final newline, for atomic appends too, and that rule is deleted. `--allow-unterminated-line` accepts the line. The error prints the import ID, with which a repetition stores no duplicate.
+A script that repeats the command without that ID [stores the earlier lines again](piped-file-without-final-newline.md), as after any failure of an unnamed import. `TestPipeThatEndsInsideALineStoresNoTruncatedLine` shows the fix.
 
-**Expected to fail.** `TestPipeThatEndsInsideALineStoresNoTruncatedLine`.
+**Inherent** for `--binary`, and for an atomic append whose producer fails between two lines. A pipe carries bytes and their end, but no exit status.
+
+**Expected to fail.** `TestBinaryPipeOfAFailedProducerStoresNoRecord`.

@@ -10,4 +10,6 @@ Found by a model that reviewed the clients' fixes. `cat FILE | fairlog append` s
 
 **Limit.** A producer that fails at another size, such as a broken download, again leaves a truncated record, as in the previous release. Its bytes equal those of a complete file. `--import-id` refuses both.
 
-**Test.** `TestPipedFileNeedsNoFinalNewline`.
+**Reversed.** A stored truncated line is worse than an error, so [every pipe needs the newline](interrupt-stores-partial-line.md), or `--allow-unterminated-line`.
+
+**Test.** `TestAllowedUnterminatedLineIsStored`.

@@ -11,4 +11,4 @@ other three lines again, and exited with 0. That takes 2 hours with a `max_key_a
 
 **Cost.** After a trim, a takeover cannot be told from another writer's appends. So a named import that is idle until those have lost their keys ends too, as does one beside another writer whose token cannot read.
 
-**Open.** A pipe with a random ID is rarely resumed while it runs, so it ends only if the log's next append is that of a takeover. `TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired` is expected to fail.
+**Second fix.** A pipe with a random ID was exempt, although it prints that ID and can be resumed. The exemption is deleted, so the cost applies to every import. `TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired` shows it.

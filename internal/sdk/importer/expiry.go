@@ -135,10 +135,7 @@ func (m *Importer) checkOwnership(ctx context.Context, lastKey string, records [
 	if m.isAtLogEnd(ctx) {
 		return nil
 	}
-	if err := m.checkNoLaterRun(ctx); !m.options.IsNewID || errors.Is(err, ErrSuperseded) {
-		return err
-	}
-	return nil // A failure would end every unnamed pipe that shares its tenant and is idle for longer than its keys last.
+	return m.checkNoLaterRun(ctx)
 }
 
 // isAtLogEnd reports whether the last append is known to be the log's last one. It does not need the scope read.

@@ -94,7 +94,9 @@ func TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired(t *testing.T) {
 	job := startIdleImport(t, node, "other", "import/test/1/1")
 	job.options.IsNewID = true
 	err := checkOwnershipAfterExpiry(t, node, job, "other", "import/test/1/1", markerKey)
-	knownissue.ExpectFailure(t, "superseded-import-continues-after-expiry", err == nil, "checkOwnership = %v, expected an error", err)
+	if !errors.Is(err, ErrOwnershipUnknown) {
+		t.Errorf("checkOwnership = %v, expected %v", err, ErrOwnershipUnknown)
+	}
 }
 
 func TestOwnershipOfAnIdleImportWithoutMarkers(t *testing.T) {
@@ -110,7 +112,7 @@ func TestOwnershipOfAnIdleImportWithoutMarkers(t *testing.T) {
 		"takeover, no read scope":         {[]string{"import/test/1/1"}, mocknode.Options{CheckRead: refuseRead}, false, ErrOwnershipUnknown},
 		"takeover after another append":   {laterKeys: []string{"other", "import/test/1/1"}, expected: ErrOwnershipUnknown},
 		"new ID, takeover":                {laterKeys: []string{"import/test/1/1"}, isNewID: true, expected: ErrSuperseded},
-		"new ID, another writer's append": {laterKeys: []string{"other"}, isNewID: true},
+		"new ID, another writer's append": {laterKeys: []string{"other"}, isNewID: true, expected: ErrOwnershipUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := mocknode.Start(t, test.nodeOptions)

@@ -19,17 +19,15 @@ const (
 	byteOrderMark    = "\xef\xbb\xbf"
 	// maxLineBytes is the size of the longest valid line, with a byte order mark and CRLF.
 	maxLineBytes = len(byteOrderMark) + fairlogv1.MaxPayloadBytes + len("\r\n")
-	// producerBlockBytes divides the sizes of the blocks in which programs usually write to a pipe. A producer that
-	// is killed leaves whole blocks, whereas one that exits also writes the rest of its buffer.
-	producerBlockBytes = 4096
 )
+
+// ErrUnterminatedLine is the result of LineOptions.RequireFinalNewline.
+var ErrUnterminatedLine = errors.New("it has no newline, so the pipe may have been truncated")
 
 // LineOptions configures how an input is split into lines.
 type LineOptions struct {
 	// RequireFinalNewline makes an unterminated last line an error, since a failed producer may have truncated it.
 	RequireFinalNewline bool
-	// RejectTruncatedPipe is RequireFinalNewline for an input with several lines whose size is a multiple of producerBlockBytes.
-	RejectTruncatedPipe bool
 	// Raw accepts the input that would otherwise fail with ErrNotText.
 	Raw bool
 }
@@ -93,9 +91,8 @@ func (r *lineReader) readBlocks(ctx context.Context, input io.Reader, options Li
 			data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 		}
 		inputBytes += int64(len(scanner.Bytes()))
-		mayBeTruncated := options.RejectTruncatedPipe && lineCount > 0 && inputBytes%producerBlockBytes == 0
-		if (options.RequireFinalNewline || mayBeTruncated) && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
-			return fmt.Errorf("line %d was not appended by this run: it has no newline, so the pipe may have been truncated; if it is complete, add the newline", lineCount+1)
+		if options.RequireFinalNewline && len(data) > 0 && !bytes.HasSuffix(data, []byte("\n")) {
+			return fmt.Errorf("line %d was not appended by this run: %w", lineCount+1, ErrUnterminatedLine)
 		}
 		var records [][]byte
 		var lengthErr error
