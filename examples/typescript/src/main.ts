@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { durationMs, timestampNow } from "@bufbuild/protobuf/wkt";
+import { durationMs, timestampDate, timestampNow } from "@bufbuild/protobuf/wkt";
 import { ConnectError, createClient } from "@connectrpc/connect";
 import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
 
@@ -47,7 +47,7 @@ async function appendRecords(tenant: string, idempotencyKey: string, texts: stri
       isUnknown ||= !isRefusal;
       if (attemptCount === 10 || (isRefusal && !failure.retryAfter)) {
         // A refusal says nothing about an earlier attempt.
-        throw isUnknown ? new Error(`outcome of key ${idempotencyKey} is unknown: call resolveKey`, { cause: error }) : error;
+        throw isUnknown ? new Error(`outcome of key ${idempotencyKey} is unknown: call resolveKey with its firstSentTime, ${timestampDate(request.firstSentTime).toISOString()}`, { cause: error }) : error;
       }
       await sleep(failure?.retryAfter ? durationMs(failure.retryAfter) : 100);
     }
