@@ -40,7 +40,10 @@ func loadClientConfig() (client.Config, error) {
 		return config, newUsageError("--token is empty")
 	}
 	if variable := os.Getenv("FAIRLOG_ENDPOINTS"); len(config.Endpoints) == 0 && globalFlags.clusterFile == "" && variable != "" {
-		config.Endpoints = strings.Split(variable, ",")
+		var err error
+		if config.Endpoints, err = splitList(variable); err != nil {
+			return config, newUsageError("FAIRLOG_ENDPOINTS is %q, %w", variable, err)
+		}
 	}
 	caFile := cmp.Or(globalFlags.caFile, os.Getenv("FAIRLOG_CA_FILE"))
 	if len(config.Endpoints) == 0 {
@@ -53,9 +56,8 @@ func loadClientConfig() (client.Config, error) {
 			caFile = filepath.Join(description.TLSDirectory, certs.CAFileName)
 		}
 	}
-	for index, endpoint := range config.Endpoints {
-		config.Endpoints[index] = strings.TrimSpace(endpoint)
-		if _, port, err := net.SplitHostPort(config.Endpoints[index]); err != nil || port == "" || strings.Contains(endpoint, "/") {
+	for _, endpoint := range config.Endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
 			return config, newUsageError("endpoint is %q, expected a gRPC address as HOST:PORT", endpoint)
 		}
 	}

@@ -7,10 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/spf13/pflag"
-
-	"github.com/hollowmere/fairlog/internal/platform/decimal"
+	"github.com/hollowmere/fairlog/internal/platform/bytesize"
 )
 
 // byteCountValue is a flag value such as 4096, 10MB or 1GiB. A rate may end in "/s".
@@ -20,13 +17,9 @@ func (v *byteCountValue) Type() string   { return "bytes" }
 func (v *byteCountValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
 
 func (v *byteCountValue) Set(text string) error {
-	byteCount, err := humanize.ParseBytes(strings.TrimSuffix(text, "/s"))
-	// ParseBytes reads 1,5GB as 15GB, and rounds 0.5 down to 0, which would remove a limit.
-	if err != nil || strings.Contains(text, ",") || byteCount == 0 && strings.ContainsAny(text, "123456789") {
-		return errors.New("expected a size such as 4096, 10MB or 1GiB")
-	}
+	byteCount, err := bytesize.ParseRate(text)
 	*v = byteCountValue(byteCount)
-	return nil
+	return err
 }
 
 // decimalValue is an unsigned flag value. The flag library would read a zero-padded number as octal.
@@ -39,17 +32,6 @@ func (v *decimalValue) Set(text string) error {
 	value, err := strconv.ParseUint(text, 10, 64)
 	*v = decimalValue(value)
 	return err
-}
-
-// unpaddedValue is an integer value of the flag library that reads a zero-padded number as decimal.
-type unpaddedValue struct{ pflag.Value }
-
-func (v unpaddedValue) Set(text string) error { return v.Value.Set(decimal.RemovePadding(text)) }
-
-func disableOctalPrefix(flag *pflag.Flag) {
-	if strings.HasPrefix(strings.TrimPrefix(flag.Value.Type(), "u"), "int") {
-		flag.Value = unpaddedValue{flag.Value}
-	}
 }
 
 // longDurationValue is a flag value in the syntax of time.ParseDuration, or in whole days such as 30d.

@@ -19,9 +19,14 @@ func newInitCommand() *cobra.Command {
 		Long: `Create the data directory of a founding node. Run it once for each node of the spec, with the
 same spec and cluster key, before the node first starts.
 
-Never run it for a node that has lost its disk: start that node on an empty directory with --join.`,
+Never run it for a node that has lost its disk: start that node on an empty directory with --join.
+
+Each flag can also be set by a variable, such as FAIRLOG_NODE_ID, as for 'fairlog serve'.`,
 		Example: "  fairlog init --spec cluster.yaml --node-id 1 --data-dir /var/lib/fairlog --cluster-key-file cluster.key",
 		Args:    cobra.NoArgs,
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			return applyVariables(command.LocalNonPersistentFlags())
+		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			var spec metadata.Spec
 			if err := daemon.DecodeYAMLFile(specPath, &spec); err != nil {

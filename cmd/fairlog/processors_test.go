@@ -1,11 +1,18 @@
 package main
 
-import "testing"
+import (
+	"math"
+	"testing"
+)
 
 func TestProcessorCountRisesOnlyOnFewCoresWithoutAQuota(t *testing.T) {
-	for counts, expected := range map[[2]int]int{{2, 2}: minProcessorCount, {2, 32}: 2, {8, 8}: 8} {
-		if actual := computeProcessorCount(counts[0], counts[1]); actual != expected {
-			t.Errorf("computeProcessorCount(%d, %d) = %d, expected %d", counts[0], counts[1], actual, expected)
+	for _, test := range []struct {
+		defaultCount, coreCount int
+		quotaCoreCount          float64
+		expected                int
+	}{{2, 2, math.Inf(1), minProcessorCount}, {2, 32, 2, 2}, {8, 8, math.Inf(1), 8}, {2, 2, 0.5, 2}} {
+		if actual := computeProcessorCount(test.defaultCount, test.coreCount, test.quotaCoreCount); actual != test.expected {
+			t.Errorf("computeProcessorCount of %+v = %d", test, actual)
 		}
 	}
 }

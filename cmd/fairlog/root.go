@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,7 @@ func newUsageError(format string, arguments ...any) error {
 // executeRootCommand runs the subcommand that arguments select, prints its error and returns the exit code.
 func executeRootCommand(ctx context.Context, arguments []string) int {
 	parsed := false
+	rootCommand.PersistentFlags().VisitAll(applyFlagRules)
 	instrumentCommands(rootCommand, func() { parsed = true })
 	rootCommand.SetArgs(arguments)
 	command, err := rootCommand.ExecuteContextC(ctx)
@@ -96,10 +98,10 @@ func executeRootCommand(ctx context.Context, arguments []string) int {
 }
 
 // instrumentCommands makes each descendant of parent call onRun once cobra has accepted its
-// flags and arguments, makes its integer flags decimal, and makes a command group reject an unknown subcommand.
+// flags and arguments, applies applyFlagRules, and makes a command group reject an unknown subcommand.
 func instrumentCommands(parent *cobra.Command, onRun func()) {
 	for _, command := range parent.Commands() {
-		command.Flags().VisitAll(disableOctalPrefix)
+		command.Flags().VisitAll(applyFlagRules)
 		if !command.Runnable() {
 			command.Args = cobra.NoArgs
 			command.RunE = func(group *cobra.Command, _ []string) error { return group.Help() }
@@ -107,7 +109,7 @@ func instrumentCommands(parent *cobra.Command, onRun func()) {
 		if run := command.RunE; run != nil {
 			command.RunE = func(selected *cobra.Command, arguments []string) error {
 				onRun()
-				if err := validateClusterSelection(selected); err != nil {
+				if err := cmp.Or(validateSingleValues(selected.Flags()), validateClusterSelection(selected)); err != nil {
 					return err
 				}
 				return run(selected, arguments)

@@ -52,9 +52,9 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			if config.MemoryLimitBytes == 0 {
 				availableBytes, err := memorylimit.FindAvailableBytes()
 				if err != nil {
-					return newUsageError("%w: give --memory-limit", err)
+					return newUsageError("default of --memory-limit: %w", err)
 				}
-				config.MemoryLimitBytes = uint64(max(availableBytes, memorylimit.MinBytes))
+				config.MemoryLimitBytes = uint64(availableBytes)
 			}
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -106,6 +107,8 @@ func (c *Config) Validate() error {
 	for _, address := range c.Join {
 		if _, err := parseHost(address); err != nil {
 			return fmt.Errorf("--join has %q: expected HOST:PORT: %w", address, err)
+		} else if strings.HasSuffix(address, ":0") {
+			return fmt.Errorf("--join has %q: expected a port from 1 to 65535", address)
 		}
 	}
 	if _, err := c.getArchiveOptions(); err != nil {
@@ -117,7 +120,9 @@ func (c *Config) Validate() error {
 // parseHost returns the host of an address with a valid port.
 func parseHost(address string) (string, error) {
 	host, port, err := net.SplitHostPort(address)
-	if err == nil {
+	if err == nil && port == "" { // The net package would select a random one.
+		err = errors.New("the port is empty")
+	} else if err == nil {
 		_, err = net.DefaultResolver.LookupPort(context.Background(), "tcp", port)
 	}
 	return host, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/cgroup"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -47,7 +48,7 @@ func (s *Server) createLimits() error {
 	growDescriptorTable(min(2*s.connections.maxCount, int(min(descriptors.Cur, math.MaxInt32))))
 	s.limiter = tenantlimit.New(tenantlimit.Options{
 		Loop: options.Loop, Engine: options.Engine, Metadata: options.Metadata,
-		CoreCount:       min(runtime.GOMAXPROCS(0), runtime.NumCPU()),
+		CoreCount:       min(float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())), cgroup.ReadLimits().CoreCount),
 		ConnectionCount: connectionCount,
 		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.CallBytes/callBytes),
 		RequestBytes:    options.Memory.RequestBytes,

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/platform/bytesize"
 )
 
 // DefaultPointCapacity is the point cost per second that a node is rated for by default.
@@ -15,9 +16,9 @@ const DefaultPointCapacity = 64_000_000
 
 // Spec describes a new cluster. Every founding node must be initialized from an equal Spec.
 type Spec struct {
-	Nodes         []NodeSpec `yaml:"nodes"`
-	GroupCount    int        `yaml:"groups"`
-	PointCapacity uint64     `yaml:"point_capacity,omitempty"` // 0 for DefaultPointCapacity.
+	Nodes         []NodeSpec    `yaml:"nodes"`
+	GroupCount    int           `yaml:"groups"`
+	PointCapacity bytesize.Rate `yaml:"point_capacity,omitempty"` // 0 for DefaultPointCapacity.
 }
 
 // NodeSpec describes a founding node, with the addresses at which others reach it.
@@ -41,7 +42,7 @@ func NewCluster(spec Spec) (*metadatapb.Cluster, error) {
 	}
 	s := NewState()
 	s.Restore(&metadatapb.Cluster{
-		Version: 1, NextId: 1, FormatVersion: MaxFormatVersion, PointCapacity: cmp.Or(spec.PointCapacity, DefaultPointCapacity),
+		Version: 1, NextId: 1, FormatVersion: MaxFormatVersion, PointCapacity: cmp.Or(uint64(spec.PointCapacity), DefaultPointCapacity),
 	})
 	for _, node := range spec.Nodes {
 		request := &fairlogv1.AddNodeRequest{

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/hollowmere/fairlog/internal/platform/cgroup"
 )
 
 const (
@@ -68,11 +70,20 @@ func (p Plan) WithArchive() Plan {
 // its own: it uses what the parts do not hold.
 func (p Plan) GetMaxTenantCount() int { return (p.TotalBytes - nonTenantBytes) / tenantBytes }
 
-// FindAvailableBytes returns the memory limit of the process's cgroup, or else the machine's memory.
+// FindAvailableBytes returns the lower of the cgroup's memory.max and memory.high, or else the machine's memory.
+// It fails if that is below MinBytes.
 func FindAvailableBytes() (int, error) {
 	availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 	if err != nil {
 		return 0, fmt.Errorf("find the available memory: %w", err)
 	}
-	return int(availableBytes), nil
+	availableBytes = min(availableBytes, cgroup.ReadLimits().MemoryHighBytes)
+	return int(availableBytes), checkAvailableBytes(availableBytes)
+}
+
+func checkAvailableBytes(availableBytes uint64) error {
+	if availableBytes < MinBytes {
+		return fmt.Errorf("the cgroup or the machine allows %d MiB of memory, expected at least %d MiB", availableBytes>>20, MinBytes>>20)
+	}
+	return nil
 }

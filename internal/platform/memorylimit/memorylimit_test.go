@@ -28,3 +28,11 @@ func TestAvailableMemoryIsFound(t *testing.T) {
 		t.Errorf("FindAvailableBytes() = %d, %v, expected at least %d", actual, err, MinBytes)
 	}
 }
+
+func TestAvailableMemoryBelowTheMinimumIsRefused(t *testing.T) {
+	for availableBytes, isValid := range map[uint64]bool{128 << 20: false, MinBytes: true} {
+		if err := checkAvailableBytes(availableBytes); (err == nil) != isValid {
+			t.Errorf("checkAvailableBytes(%d) = %v, expected isValid=%t", availableBytes, err, isValid)
+		}
+	}
+}

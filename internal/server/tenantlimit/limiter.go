@@ -41,7 +41,7 @@ type Options struct {
 	Engine   Engine
 	Metadata *metadata.State
 
-	CoreCount       int
+	CoreCount       float64 // A cgroup's quota can be a fraction.
 	ConnectionCount int
 	CallCount       int
 	RequestBytes    int

@@ -27,4 +27,6 @@ func countBusyGoroutines() int {
 }
 
 // isSaturated reports whether no processor is idle, and the caller is not the only cause.
-func (l *Limiter) isSaturated() bool { return l.countBusyGoroutines() >= max(l.options.CoreCount, 2) }
+func (l *Limiter) isSaturated() bool {
+	return float64(l.countBusyGoroutines()) >= max(l.options.CoreCount, 2)
+}

@@ -68,7 +68,7 @@ func (a *Account) ChargeWork(work time.Duration) {
 	} else if a.meter.mustYield(now) {
 		partCount *= saturatedWorkFactor
 	}
-	duration := int64(work) * partCount / int64(a.limiter.options.CoreCount)
+	duration := int64(float64(int64(work)*partCount) / a.limiter.options.CoreCount)
 	for paidTime := &a.meter.paidTime; ; {
 		if previous := paidTime.Load(); paidTime.CompareAndSwap(previous, max(previous, now)+duration) {
 			return
@@ -85,7 +85,7 @@ func (a *Account) GetDelay() time.Duration { return max(a.meter.getDelay(), 0) }
 // GetRefillTime returns the time in which the tenant pays for work that it has just been charged, or less if most
 // of its burst is free sooner. It does not wait for the debt of other calls.
 func (a *Account) GetRefillTime(work time.Duration) time.Duration {
-	paymentTime := work * (fairpool.FreeDivisor + 1) / time.Duration(a.limiter.options.CoreCount)
+	paymentTime := time.Duration(float64(work*(fairpool.FreeDivisor+1)) / a.limiter.options.CoreCount)
 	return min(paymentTime, max(a.meter.getDelay()+workBurstTime-maxStartedWorkDelay, 0))
 }
 

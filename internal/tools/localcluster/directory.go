@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/platform/bytesize"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
@@ -169,7 +170,7 @@ func (c *Cluster) initializeNode(ctx context.Context, specPath string, nodeID ui
 }
 
 func makeSpec(options Options) (metadata.Spec, error) {
-	spec := metadata.Spec{GroupCount: cmp.Or(options.GroupCount, defaultGroupCount), PointCapacity: options.PointCapacity}
+	spec := metadata.Spec{GroupCount: cmp.Or(options.GroupCount, defaultGroupCount), PointCapacity: bytesize.Rate(options.PointCapacity)}
 	nodeCount := cmp.Or(options.NodeCount, defaultNodeCount)
 	basePort := cmp.Or(options.BasePort, options.DefaultBasePort)
 	if basePort == 0 {

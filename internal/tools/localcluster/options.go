@@ -50,7 +50,7 @@ type Options struct {
 	// EnableFaultInjection permits SetFaults. A nonzero Model implies it.
 	EnableFaultInjection bool
 	Model                Model
-	// ExtraArguments are appended to each `fairlog serve`.
+	// ExtraArguments are appended to each `fairlog serve`. The last value of a flag applies.
 	ExtraArguments []string
 
 	// StartTimeout bounds the wait for leaders and readiness. Default: 60 s.

@@ -6,8 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/hollowmere/fairlog/internal/platform/bytesize"
 )
 
 // ByteCount is a size such as 1024, 64KiB or 1GB.
@@ -43,7 +44,7 @@ func newValueError(node *yaml.Node, expected string) error {
 
 // UnmarshalYAML implements yaml.Unmarshaler.
 func (c *ByteCount) UnmarshalYAML(node *yaml.Node) error {
-	value, err := humanize.ParseBytes(node.Value)
+	value, err := bytesize.Parse(node.Value)
 	if err != nil {
 		return newValueError(node, "a size such as 1024, 64KiB or 1GB")
 	}
@@ -53,7 +54,7 @@ func (c *ByteCount) UnmarshalYAML(node *yaml.Node) error {
 
 // UnmarshalYAML implements yaml.Unmarshaler.
 func (r *ByteRate) UnmarshalYAML(node *yaml.Node) error {
-	value, err := humanize.ParseBytes(strings.TrimSuffix(node.Value, "/s"))
+	value, err := bytesize.ParseRate(node.Value)
 	if err != nil {
 		return newValueError(node, "a bandwidth such as 100MB/s")
 	}
@@ -66,7 +67,7 @@ func (g *Goodput) UnmarshalYAML(node *yaml.Node) error {
 	amount := strings.TrimSuffix(node.Value, "/s")
 	if count, err := strconv.ParseFloat(amount, 64); err == nil && isInRange(count, 0, math.MaxInt64) {
 		*g = Goodput{PerSecond: count}
-	} else if byteCount, err := humanize.ParseBytes(amount); err == nil && strings.HasSuffix(amount, "B") {
+	} else if byteCount, err := bytesize.Parse(amount); err == nil && strings.HasSuffix(amount, "B") {
 		*g = Goodput{PerSecond: float64(byteCount), IsBytes: true}
 	} else {
 		return newValueError(node, "a rate such as 1000/s or 50MB/s")
