@@ -334,3 +334,15 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 | `TestPipeWithAGeneratedIDStoresNoTruncatedLine` | Its two accepted unterminated inputs are now refused, which `TestPipeThatEndsInsideALineStoresNoTruncatedLine` asserts |
 | Other tests of `fairlog append` that piped an unterminated line | The input has its newline, or the command has the flag. The checks are the same |
 | `TestOwnershipOfAnIdleImportWithoutMarkers` | A new ID beside another writer's expired append gives `ErrOwnershipUnknown`, as a named import does |
+## The end of support for live nodes and clients of cd4b575 and 77f9a9b
+
+[The decision](supported-upgrades.md) makes these states unreachable. No second model has checked this table.
+
+| Removed or changed | Reason | Replacement |
+|---|---|---|
+| `TestOldDiskExchangesNoMessageWithAWitnessOfFormatVersion1`, `TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1`, `TestMemberOfFormatVersion1DoesNotExcuseASilentMember`, `TestVersion1PeerIsAdmittedUntilTheFormatIsRaised` | Such a peer is refused | `TestPeerNeedsTheMinimumAndTheClusterFormatVersion`. The restart rule has no exception left |
+| `TestAnswersWithoutNumbersClearAReplicaInTwoRounds`, and the expected failure `TestDelayedAnswerWithoutANumberDoesNotClearAReplica` | Every admitted peer numbers its answers | The existing tests of delayed, numbered answers |
+| `TestDeletionIsNotProposedAtVersion1`, `TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2` | Below version 3 a node proposes only the raise | `TestNodeBelowTheMinimumFormatVersionChangesNoMetadata`, `TestDataGroupStartsOnlyFromTheMinimumFormatVersion` |
+| `TestProbeOfTheClientMarkerFindsTheAppendMarker` | It served the CLI of 77f9a9b. Later ones probe the append marker | None. The changelog has the step |
+| `TestCopyOfFormatVersion2WithASnapshotButWithoutItsRecordsIsQuarantined`, an expected failure | This program can no longer write such a WAL | None. The known issue stays, for old backups |
+| `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade` | A leader always sets the clock | The same check, on a state from which the test removes the clock |

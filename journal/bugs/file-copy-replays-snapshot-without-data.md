@@ -11,5 +11,4 @@
 **Test.** `TestCopyWithASnapshotButWithoutItsRecordsIsQuarantined`.
 
 **Cost and limit.** A new kind of WAL record. Earlier programs would take it for damage, so it is written only from format version 3, and a copy from before that is not covered.
-
-**Expected to fail.** `TestCopyOfFormatVersion2WithASnapshotButWithoutItsRecordsIsQuarantined`.
+No test shows that, because this program can no longer write such a WAL.

@@ -14,3 +14,5 @@ Other appends of that key are not affected, and no command changes.
 **Test.** `TestProbeOfTheClientMarkerFindsTheAppendMarker`. On three nodes that were built with advanced clocks, the released CLI stored the duplicate before the fix. With it, it refused the resumption and accepted an unused ID.
 
 **Cost.** One more key lookup for each probe.
+
+**Removed** with [the support of that CLI](../supported-upgrades.md), as was its test. Replace the CLI before you resume an import.

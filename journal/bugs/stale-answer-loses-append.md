@@ -40,4 +40,4 @@ That seed needs the engine of 77f9a9b at format version 3 with the kept fault. A
 
 **Cost.** A start without continuity takes one more tick (50 ms) and one more fsync of each peer. Two optional fields in peer messages.
 
-**Expected to fail.** `TestDelayedAnswerWithoutANumberDoesNotClearAReplica`.
+**Closed.** The releases whose answers have no number [are refused](../supported-upgrades.md).

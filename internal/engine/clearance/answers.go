@@ -1,7 +1,6 @@
 package clearance
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,7 +31,7 @@ func (s *Set) sendQuestions() {
 		others := s.listOtherMembers(m)
 		maps.DeleteFunc(m.answers, func(replicaID uint64, _ answer) bool { return !slices.Contains(others, replicaID) })
 		for _, replicaID := range others {
-			if nodeID := metadata.GetNodeID(replicaID); s.hasReturnedMark(replicaID) && !s.getObservation(replicaID).IsLegacy {
+			if nodeID := metadata.GetNodeID(replicaID); s.hasReturnedMark(replicaID) {
 				groupIDsByNode[nodeID] = append(groupIDsByNode[nodeID], m.groupID)
 			}
 		}
@@ -82,8 +81,7 @@ func (s *Set) HandleAnswer(now time.Duration, received *peerpb.ClearanceAnswer) 
 	if received.BootId != s.Witnesses.GetOwnMark().BootID {
 		return
 	}
-	// An answer of format version 2 has no number, so only the time of its arrival is known.
-	questionNumber := cmp.Or(received.QuestionNumber, s.questionNumber)
+	questionNumber := received.QuestionNumber
 	for _, state := range received.Replicas {
 		m := s.findMember(state.GroupId)
 		if m == nil || m.stage > catchingUp {

@@ -142,11 +142,6 @@ func (s *Set) AreAllCleared() bool {
 	return !slices.ContainsFunc(s.members, func(m *member) bool { return m.stage != cleared })
 }
 
-// HasAnyStarted reports whether a replica has taken part in its group during this boot.
-func (s *Set) HasAnyStarted() bool {
-	return slices.ContainsFunc(s.members, func(m *member) bool { return m.stage != waiting })
-}
-
 // Tick advances the replicas, and repeats the open questions.
 func (s *Set) Tick(now time.Duration) {
 	s.coverNewReplicas()

@@ -45,7 +45,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, members ...uint64) *fixture {
 	f := &fixture{t: t, peerStates: map[uint64]*peerpb.ReplicaState{}, observations: map[uint32]witness.PeerObservation{}, cluster: &metadatapb.Cluster{
-		Version: 1, FormatVersion: metadata.FormatVersion2, FoundingGroupCount: 1,
+		Version: 1, FormatVersion: metadata.MaxFormatVersion, FoundingGroupCount: 1,
 		Groups: []*metadatapb.Group{{DesiredReplicas: members[:3], MemberReplicas: members}},
 	}}
 	for nodeID := range uint32(5) {
@@ -226,15 +226,6 @@ func TestAnswerCountsOnlyIfItsQuestionFollowedTheFirstAnswerOfEveryOtherVoter(t 
 	}
 }
 
-func TestAnswersWithoutNumbersClearAReplicaInTwoRounds(t *testing.T) {
-	f := newFixture(t, 1, 2, 3)
-	for _, expected := range []bool{false, true} {
-		f.receiveAnswerTo(0, makeState(2, 10, 1, 2, 3))
-		f.receiveAnswerTo(0, makeState(3, 10, 1, 2, 3))
-		f.expectStarted(expected)
-	}
-}
-
 func TestFloorDoesNotFallToTheFirstAnswerOfANewVoter(t *testing.T) {
 	f := newFixture(t, 1, 2, 3, 4)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3), makeState(3, 12, 1, 2, 3))
@@ -332,29 +323,6 @@ func TestAcceptedDataLossPreventsALaterConfirmationOnlyWithARefutation(t *testin
 		}
 		f.expectStarted(!isRefuted)
 	}
-}
-
-func TestMajoritySufficesOnlyWhileAMemberRunsFormatVersion1(t *testing.T) {
-	f := newFixture(t, 1, 2, 3)
-	f.cluster.FormatVersion = metadata.FormatVersion1
-	f.observations[2] = witness.PeerObservation{DiskID: 1}
-	f.expectStarted(false) // The silent member can have been upgraded since this disk was copied.
-	f.observations[3] = witness.PeerObservation{DiskID: 1}
-	f.expectStarted(false) // Both members can answer.
-	f.observations[3] = witness.PeerObservation{DiskID: 7, IsLegacy: true}
-	f.expectStarted(false) // An unregistered directory is no member.
-	f.observations[3], f.peerMetadataVersion = witness.PeerObservation{DiskID: 1, IsLegacy: true}, 2
-	f.expectStarted(false) // The newer metadata can have a newer format version.
-	f.peerMetadataVersion = 1
-	f.expectStarted(true)
-}
-
-func TestMemberOfFormatVersion1DoesNotExcuseASilentMember(t *testing.T) {
-	f := newFixture(t, 1, 2, 3)
-	f.cluster.FormatVersion = metadata.FormatVersion1
-	f.observations[3] = witness.PeerObservation{DiskID: 1, IsLegacy: true}
-	f.expectStarted(false)
-	f.expectProblem("node 2")
 }
 
 func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
@@ -474,4 +442,23 @@ func TestAcceptedDataLossRevokesAnEarlierConfirmation(t *testing.T) {
 	f.set.ConfirmDisk(0, true)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
 	f.expectStarted(false)
+}
+
+func TestDataGroupStartsOnlyFromTheMinimumFormatVersion(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.cluster.FormatVersion, f.cluster.Groups = metadata.FormatVersion2, append(f.cluster.Groups, f.cluster.Groups[0].CloneVT())
+	f.cluster.Groups[1].Id = 1
+	dataReplica := replica.New(replica.Options{Host: f, Random: rand.New(rand.NewPCG(1, 1))}, 1, []uint64{1, 2, 3})
+	f.set.AddReplica(1, dataReplica)
+	f.set.Mark.SetDiskState(0, 1, continuity.Current)
+	f.set.Mark.SetDiskState(1, 1, continuity.Current)
+	f.observations[2], f.observations[3] = witness.PeerObservation{DiskID: 1}, witness.PeerObservation{DiskID: 1}
+	if f.expectStarted(true); dataReplica.IsStarted() {
+		t.Fatal("the data replica has started at format version 2")
+	}
+	f.expectProblem("does not vote in group 1: the cluster has format version 2")
+	f.cluster.FormatVersion = metadata.MinFormatVersion
+	if f.expectStarted(true); !dataReplica.IsStarted() {
+		t.Fatal("the data replica has not started at format version 3")
+	}
 }

@@ -18,6 +18,7 @@ const (
 	KindUnconfirmed = "disk_unconfirmed"
 	KindRolledBack  = "disk_rolled_back"
 	KindDiverged    = "replica_diverged"
+	KindOldFormat   = "format_version_unsupported"
 )
 
 const (
@@ -60,6 +61,11 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 	}
 	if !s.Host.IsMetadataCurrent() {
 		return KindUnconfirmed, "it waits for newer metadata from any other node"
+	}
+	if s.awaitsUpgrade(m) {
+		return KindOldFormat, fmt.Sprintf("the cluster has format version %d, and this release serves from version %d. "+
+			"Stop every node of an earlier release and start it with this one. The version rises once the metadata group has a leader",
+			s.Metadata.GetFormatVersion(), metadata.MinFormatVersion)
 	}
 	diskState := s.getDiskState(m)
 	silent := slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), s.hasReturnedMark)

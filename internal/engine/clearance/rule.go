@@ -19,13 +19,18 @@ func (s *Set) AdvanceReplicas(now time.Duration) {
 		s.assessEarlierReplicas()
 	}
 	for _, m := range s.members {
-		if m.stage == waiting && s.Host.IsMetadataCurrent() {
+		if m.stage == waiting && s.Host.IsMetadataCurrent() && !s.awaitsUpgrade(m) {
 			s.startIfCleared(now, m)
 		}
 		if m.stage == catchingUp {
 			s.coverIfCaughtUp(m)
 		}
 	}
+}
+
+// awaitsUpgrade keeps the data groups from starting below metadata.MinFormatVersion, so no code in them checks for it.
+func (s *Set) awaitsUpgrade(m *member) bool {
+	return m.groupID != metadata.GroupID && !s.Metadata.HasFormatVersion(metadata.MinFormatVersion)
 }
 
 func (s *Set) startIfCleared(now time.Duration, m *member) {
@@ -47,7 +52,6 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isOperatorConfirmed(m):
 		m.replica.SkipTerms()
-	case !diskState.IsOld() && hasAllMarks && s.hasLegacyMember(m):
 	case !diskState.IsOld() && (hasAllMarks || hasWaited) && s.isFounding(m):
 	default:
 		return
@@ -298,18 +302,4 @@ func (s *Set) hasQuorum(m *member, accept func(replicaID uint64) bool) bool {
 	desired := replica.Configuration{Voters: s.Metadata.GetGroup(m.groupID).GetDesiredReplicas()}
 	applied := m.replica.GetConfiguration()
 	return desired.HasQuorum(accept) || len(applied.Voters) > 0 && applied.HasQuorum(accept)
-}
-
-// hasLegacyMember reports whether a member runs a program of format version 1, which answers no question.
-// A silent member does not count: it may have been upgraded since this disk's metadata was written.
-func (s *Set) hasLegacyMember(m *member) bool {
-	others := s.listOtherMembers(m)
-	hasNewerMetadata := func(replicaID uint64) bool {
-		return s.Host.GetPeerMetadataVersion(metadata.GetNodeID(replicaID)) > s.Metadata.GetVersion()
-	}
-	isLegacy := func(replicaID uint64) bool {
-		return s.getObservation(replicaID).IsLegacy && s.hasReturnedMark(replicaID)
-	}
-	return !s.Metadata.HasFormatVersion(metadata.FormatVersion2) &&
-		!slices.ContainsFunc(others, hasNewerMetadata) && slices.ContainsFunc(others, isLegacy)
 }

@@ -7,7 +7,7 @@ import (
 
 // CorrectAges adds the time that the elapsed clock has omitted since observedElapsed to the ages of the commits up to that
 // value. Both arguments come from a replica's groupstate.ClockObservation, so a delayed report adds less. The clock itself
-// does not advance, because later commits would expire early. It needs format version 3.
+// does not advance, because later commits would expire early.
 func (leadership *Leadership) CorrectAges(observedElapsed, extrapolatedElapsed int64, done func(*fairlogv1.Failure)) {
 	c := &leadership.clock
 	omittedTime := extrapolatedElapsed - leadership.getElapsed() - c.correctedTime

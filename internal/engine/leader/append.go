@@ -124,19 +124,6 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 		op.refuseConfirmed(refuseAsFenced())
 	default:
 		op.replacesFence = found && value.IsFence()
-		if marker := importkey.DeriveProbedAppendMarker(request.Key, request.HasExpectedOffset, request.ExpectedOffset); marker != nil {
-			op.loadKey(op.tenant.makeKey(marker), op.checkAppendMarker)
-		} else {
-			op.acceptWithinLimits()
-		}
-	}
-}
-
-// checkAppendMarker selects the refusal of a probe, which cannot be stored, from the state of its import's append marker.
-func (op *operation) checkAppendMarker(value keyindex.Value, found bool) {
-	if found && value.IsFence() {
-		op.refuseConfirmed(refuseAsFenced())
-	} else {
 		op.acceptWithinLimits()
 	}
 }
@@ -241,7 +228,7 @@ func (op *operation) finishProposal() {
 // renewAppendMarker follows op's append in its entry. No append can store the marker, so it needs no lock or lookup.
 func (op *operation) renewAppendMarker() {
 	t, marker := op.tenant, importkey.DeriveAppendMarker(op.request.Key)
-	if marker != nil && t.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+	if marker != nil {
 		draft := t.leadership.next.draft
 		draft.Commands = draft.Commands.Fence(t.logID, marker, t.assignCommitTime())
 	}

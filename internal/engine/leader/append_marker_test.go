@@ -1,7 +1,6 @@
 package leader_test
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -49,28 +48,4 @@ func TestAppendCannotStoreAnAppendMarker(t *testing.T) {
 	f.Commit()
 	expectOutcome(t, "INVALID_ARGUMENT", submitted)
 	expectIdle(t, f)
-}
-
-// The CLI of 77f9a9b stores an import again unless this probe gets KEY_FENCED.
-func TestProbeOfTheClientMarkerFindsTheAppendMarker(t *testing.T) {
-	f := leadertest.New(t, "a")
-	expectAppendOutcome := func(expected, key string, options ...func(*nodeapi.Append)) {
-		t.Helper()
-		submitted := submitAppend(f, "a", key, options...)
-		f.Commit()
-		expectOutcome(t, expected, submitted)
-	}
-	makeProbe := func(request *nodeapi.Append) {
-		request.HasExpectedOffset, request.ExpectedOffset = true, math.MaxUint64
-	}
-	expectAppendOutcome("stored", "import/expired/0/1")
-	expectAppendOutcome("stored", "import/test/0/1")
-	logID := f.Metadata.GetTenantByName("a").LogId
-	f.Leadership.AddCommands(groupstate.Batch{}.SetHorizon(logID, f.State.Logs[logID].LastTime), nil)
-	f.Leadership.ProposeEntry()
-	f.Commit()
-	expectAppendOutcome("KEY_FENCED", "import/test/marker", makeProbe)
-	expectAppendOutcome("OFFSET_MISMATCH", "import/expired/marker", makeProbe)
-	expectAppendOutcome("OFFSET_MISMATCH", "import/unused/marker", makeProbe)
-	expectAppendOutcome("stored", "import/test/marker") // The key is not reserved.
 }

@@ -118,17 +118,15 @@ func (leadership *Leadership) CommitMetadata(done func(*fairlogv1.Failure)) {
 	}
 	leadership.dropUnlistedLogs()
 	state, batch := leadership.set.metadata, leadership.enableDropRecords(nil)
-	if state.HasFormatVersion(metadata.FormatVersion3) { // Their names can be reused after this entry.
-		for _, tenantID := range state.ListUnconfirmedDeletions(leadership.groupID) {
-			batch = batch.RecordDeletion(tenantID)
-		}
+	for _, tenantID := range state.ListUnconfirmedDeletions(leadership.groupID) { // Their names can be reused after this entry.
+		batch = batch.RecordDeletion(tenantID)
 	}
 	leadership.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
 }
 
-// enableDropRecords extends batch so that, from format version 3, the group records the drops that follow.
+// enableDropRecords extends batch so that the group records the drops that follow.
 func (leadership *Leadership) enableDropRecords(batch groupstate.Batch) groupstate.Batch {
-	if leadership.state.RecordsDrops() || !leadership.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+	if leadership.state.RecordsDrops() {
 		return batch
 	}
 	return batch.RecordDeletion(0) // No tenant has this ID.

@@ -102,7 +102,7 @@ func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
 		t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.CreateLog(t.logID, t.record.Id, t.phase)
-		if alias := t.record.FirstEpochAlias; alias != 0 { // It implies format version 3.
+		if alias := t.record.FirstEpochAlias; alias != 0 {
 			t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.SetEpochAlias(t.logID, alias)
 		}
 		if t.keyHasher != nil {

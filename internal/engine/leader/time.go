@@ -22,8 +22,8 @@ const (
 
 // termClock is a leader's reading of its group's elapsed clock and of the cluster's time.
 type termClock struct {
-	// origin is the elapsed clock minus the loop's clock. It is 0 while the group has no elapsed clock, which
-	// needs format version 2. The cluster's time then replaces it.
+	// origin is the elapsed clock minus the loop's clock. It is 0 before the group's first reading.
+	// The cluster's time then replaces it.
 	origin int64
 	// isDue is set from RequestClockEntry to the next reading.
 	isDue bool
@@ -80,12 +80,11 @@ func (leadership *Leadership) isTimeReliable(backwardStep time.Duration) bool {
 func (leadership *Leadership) takeReading() {
 	s, c := leadership.set, &leadership.clock
 	c.isCurrent, c.isDue, c.readingCount, c.clusterTime = true, false, c.readingCount+1, s.clock.UnixNano()
-	if c.origin == 0 && s.metadata.HasFormatVersion(metadata.FormatVersion2) {
+	if c.origin == 0 {
 		c.origin = c.clusterTime - int64(s.loop.Now())
 	}
-	if c.elapsed = leadership.getElapsed(); c.origin != 0 {
-		leadership.next.draft.Commands = leadership.next.draft.Commands.SetElapsed(c.elapsed)
-	}
+	c.elapsed = leadership.getElapsed()
+	leadership.next.draft.Commands = leadership.next.draft.Commands.SetElapsed(c.elapsed)
 }
 
 // RequestClockEntry commits the elapsed clock soon. A restarted replica has lost the time since the last such entry.
@@ -124,7 +123,7 @@ func (t *tenant) assignCommitTime() int64 {
 	return t.clock.commitTime
 }
 
-// assignAppendTime is assignCommitTime for an append. From format version 3, the result is above that of every earlier
+// assignAppendTime is assignCommitTime for an append. The result is above that of every earlier
 // append, so that a key horizon, which is a commit time, can follow a trim between any two.
 func (t *tenant) assignAppendTime() int64 {
 	t.assignCommitTime()

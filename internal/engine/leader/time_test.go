@@ -7,7 +7,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 func TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes(t *testing.T) {
@@ -25,21 +24,14 @@ func TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes(t *testing.T) 
 
 func TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade(t *testing.T) {
 	f := leadertest.New(t, "a")
-	setFormatVersion := func(version uint32) {
-		cluster := f.Metadata.Snapshot().CloneVT()
-		cluster.FormatVersion = version
-		f.Metadata.Restore(cluster)
-	}
-	setFormatVersion(metadata.FormatVersion1)
 	submitAppend(f, "a", "key")
 	f.Commit()
+	f.Leadership.End(0)
+	f.State.Elapsed, f.State.Logs[f.Metadata.GetTenantByName("a").LogId].Timeline = 0, groupstate.Timeline{} // As format version 1 leaves them.
+	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f, f, f.State)
 	const expectedAge = 30 * time.Second
 	f.Loop.Advance(expectedAge)
-	setFormatVersion(metadata.MaxFormatVersion)
 	source := f.State.Logs[f.Metadata.GetTenantByName("a").LogId]
-	if f.State.Elapsed != 0 || !source.Timeline.IsEmpty() {
-		t.Fatalf("Elapsed = %d and Timeline = %+v, expected zero values", f.State.Elapsed, source.Timeline)
-	}
 	target, imported := groupstate.New(), new(groupstate.Log)
 	target.Elapsed = int64(time.Hour)
 	target.AdoptAges(imported, new(source.WithAges(f.Leadership.EncodeAges(source))))

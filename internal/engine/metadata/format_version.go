@@ -13,6 +13,9 @@ const (
 	FormatVersion2 uint32 = 2
 	FormatVersion3 uint32 = 3
 	FormatVersion4 uint32 = 4
+	// MinFormatVersion is the lowest version that a peer must support. Below it, this program only replays and replicates
+	// the metadata group, and proposes the raise.
+	MinFormatVersion = FormatVersion3
 	// MaxFormatVersion is the highest version that this program supports, and the version of a new cluster.
 	MaxFormatVersion = FormatVersion4
 )
@@ -34,27 +37,19 @@ func (s *State) CheckFormatVersion(version uint32, feature string) *fairlogv1.Fa
 		feature, version, s.GetFormatVersion())
 }
 
-// CheckCommandFields refuses a command that some node of the cluster would not carry out in full.
+// CheckCommandFields has the checks that precede a proposal, because a result of Apply must not change.
 func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failure {
-	update := command.GetUpdateTenant()
-	hasMaxKeyAge := func(request *fairlogv1.CreateTenantRequest) bool { return request.GetMaxKeyAge() != nil }
 	switch {
 	case command.GetAddNode() != nil:
 		return CheckAddresses(s.GetNodes(), command.GetAddNode().NodeId, command.GetAddNode())
 	case command.GetUpdateNode() != nil:
 		return CheckAddresses(s.GetNodes(), command.GetUpdateNode().NodeId, command.GetUpdateNode())
-	case command.GetDeleteTenant() != nil: // Without a tombstone, a leader that is cut off would go on acknowledging appends.
-		return s.CheckFormatVersion(FormatVersion2, "deleting a tenant")
-	case update.GetHold():
-		return s.CheckFormatVersion(FormatVersion2, "a hold")
-	case update.GetMaxKeyAge() != nil || slices.ContainsFunc(command.GetCreateTenants().GetTenants(), hasMaxKeyAge):
-		return s.CheckFormatVersion(FormatVersion2, "max_key_age")
 	}
 	return nil
 }
 
-// clearUnsupportedFields removes from command what a node of the cluster's format version would ignore. CheckCommandFields
-// is not enough, because such a node copies the unknown fields of a client's request into the command that it proposes.
+// clearUnsupportedFields removes from command what a node of the cluster's format version would ignore. Such a node
+// copied the unknown fields of a client's request into the command that it proposed.
 func (s *State) clearUnsupportedFields(command *metadatapb.Command) {
 	if s.HasFormatVersion(FormatVersion2) {
 		return

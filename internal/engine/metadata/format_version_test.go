@@ -38,11 +38,6 @@ func TestVersion1IgnoresLaterFieldsAsTheFirstReleaseDoes(t *testing.T) {
 	}
 }
 
-func TestDeletionIsNotProposedAtVersion1(t *testing.T) {
-	expectFailureText(t, newStateOfVersion(t, FormatVersion1).CheckCommandFields(newDelete("a")), "upgrade every node first")
-	expectFailureText(t, newStateOfVersion(t, FormatVersion2).CheckCommandFields(newDelete("a")), "")
-}
-
 func TestDeletionAtVersion1MakesOffsetsOfLaterTenantsAmbiguous(t *testing.T) {
 	for _, test := range []struct {
 		name                string

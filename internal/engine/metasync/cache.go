@@ -221,6 +221,12 @@ func (c *Cache) callMetadataLeader(request *peerpb.Request, timeout time.Duratio
 
 // ProposeMetadata implements nodeapi.Engine.
 func (c *Cache) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
+	if version := c.state.GetFormatVersion(); version < metadata.MinFormatVersion && command.GetRaiseFormatVersion() == nil {
+		done(fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+			"node %d has metadata of format version %d, and changes it only from version %d: see 'fairlog status'",
+			c.nodeID, version, metadata.MinFormatVersion))
+		return
+	}
 	c.proposeUntil(command, c.loop.Now()+metadataChangeTimeout, done)
 }
 
@@ -235,7 +241,7 @@ func (c *Cache) proposeUntil(command *metadatapb.Command, deadline time.Duration
 			done(failure)
 		case command.GetDeleteTenant() != nil:
 			c.waitForDeletion(command.GetDeleteTenant().Name, deadline, done)
-		case metadata.AffectsRetention(command.GetUpdateTenant()) && c.state.HasFormatVersion(metadata.FormatVersion2):
+		case metadata.AffectsRetention(command.GetUpdateTenant()):
 			c.waitForSettings(command.GetUpdateTenant().Name, deadline, done)
 		default:
 			done(nil)

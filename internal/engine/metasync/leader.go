@@ -81,8 +81,6 @@ func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte,
 	} else if failure == nil && command.GetStartMoves() != nil {
 		releaseTenants, failure = c.reserveMoves(l, command.GetStartMoves())
 		data = codec.MustMarshal(command)
-	} else if failure == nil && command.GetDeleteTenant() != nil {
-		failure = c.state.CheckCommandFields(command) // The proposer may run the first release.
 	}
 	if failure != nil {
 		respond(nil, failure)

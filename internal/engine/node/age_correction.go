@@ -4,7 +4,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
@@ -14,8 +13,7 @@ const clockReportTimeout = 5 * time.Second
 // reportClockObservation tells the leader how much time this replica has counted, if a clock entry had less.
 func (g *group) reportClockObservation(now time.Duration) {
 	n, leaderNodeID, observation := g.node, g.getLeaderNodeID(), g.state.GetUnreportedObservation()
-	if observation.Elapsed == 0 || len(g.state.Logs) == 0 ||
-		leaderNodeID == 0 || !g.replica.HasAppliedCurrentTerm() || !n.metadata.HasFormatVersion(metadata.FormatVersion3) {
+	if observation.Elapsed == 0 || len(g.state.Logs) == 0 || leaderNodeID == 0 || !g.replica.HasAppliedCurrentTerm() {
 		return
 	}
 	request := &peerpb.Request{

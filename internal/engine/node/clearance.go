@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/witness"
-	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // prepareReplicasTimeout allows for a metadata sync that began before the election of the leader, and for the next one.
@@ -129,12 +127,6 @@ func (n *Node) handleWitnessChange(nodeID uint32, change witness.Change) {
 		}
 	}
 	if !change.HasNewObservation {
-		return
-	}
-	// A peer of format version 1 cannot answer an old disk, which must therefore be replaced.
-	if observation := n.marks.GetObservation(nodeID); observation.ProvesRollback() && observation.IsLegacy && !n.clearance.HasAnyStarted() {
-		n.stop(fmt.Errorf("%w: the data directory is an old copy or has lost synced writes: node %d witnessed position %d of boot %d",
-			vfs.ErrCorrupt, nodeID, observation.LostMark.Position, observation.LostMark.BootNumber))
 		return
 	}
 	if err := n.clearance.HandleObservation(n.loop.Now(), nodeID); err != nil {

@@ -10,7 +10,8 @@ import (
 )
 
 // raiseFormatVersionIfSupported makes the metadata leader raise the cluster's format version to
-// the highest one that the programs of all registered nodes support.
+// the highest one that the programs of all registered nodes support. A silent node counts with
+// metadata.MinFormatVersion, because identity.Gate refuses it if it returns with less.
 func (n *Node) raiseFormatVersionIfSupported(now time.Duration) {
 	isLeader := n.GetLeader(metadata.GroupID) == n.id
 	if !isLeader || n.membership.isRaisingFormat || n.metadata.HasFormatVersion(metadata.MaxFormatVersion) {
@@ -26,7 +27,7 @@ func (n *Node) raiseFormatVersionIfSupported(now time.Duration) {
 		case p.IsHeard(now, peers.ContactTimeout):
 			request.FormatVersion = min(request.FormatVersion, p.Status.MaxFormatVersion)
 		default:
-			request.FormatVersion = 0
+			request.FormatVersion = metadata.MinFormatVersion
 			n.peers.SendStatus(p, true) // An idle node that shares no group with this one sends no status by itself.
 		}
 		request.NodeIds = append(request.NodeIds, record.Id)

@@ -27,7 +27,7 @@ const (
 // isSourceForOtherNodes reports whether the retained log logID of tenant, which may be nil, stays until every replica
 // of the tenant's group has reported its current log. This node has none of those replicas.
 func (n *Node) isSourceForOtherNodes(tenant *metadatapb.Tenant, logID uint64) bool {
-	return tenant != nil && n.groupsByID[tenant.GroupId] == nil && n.metadata.HasFormatVersion(metadata.FormatVersion3) &&
+	return tenant != nil && n.groupsByID[tenant.GroupId] == nil &&
 		n.indexes.Retained[logID].Phase != groupstate.Importing && recovery.IsEarlierLog(tenant, logID, n.indexes.Retained[logID].MetadataVersion)
 }
 

@@ -57,9 +57,7 @@ func (g *group) completeSnapshotOffer(offer replica.Message, snapshot *replica.S
 // RequestSnapshotCheckpoint implements logcopy.Member. The record shows a replay whether it starts from that checkpoint:
 // a copy of the running node's files can combine an earlier one with the WAL that has the snapshot.
 func (g *group) RequestSnapshotCheckpoint(done func()) {
-	if g.node.metadata.HasFormatVersion(metadata.FormatVersion3) {
-		g.node.appendRecord(nil, nil, recordSnapshotCopied, uint64(g.id))
-	}
+	g.node.appendRecord(nil, nil, recordSnapshotCopied, uint64(g.id))
 	g.node.store.RequestCheckpoint(done)
 }
 

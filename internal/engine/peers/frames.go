@@ -47,7 +47,7 @@ func (s *Set) SendMessage(message *replica.Message) {
 
 func (s *Set) queueMessage(p *Peer, message *replica.Message) {
 	if !s.hasReturnedMark(p) {
-		return // The peer has not admitted this boot. One of format version 1 would even replace the mark that it holds.
+		return // The peer has not admitted this boot.
 	}
 	class := transport.Control
 	switch message.Type {

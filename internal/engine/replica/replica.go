@@ -196,7 +196,7 @@ func (r *Replica) Propose(payload []byte, buffer *bufferpool.Buffer, decoded any
 }
 
 // Step handles a message other than MsgSnap that has passed VerifyHistory, and may modify it. It fails, wrapping
-// vfs.ErrCorrupt, if a leader of format version 1 holds an acknowledgment of an entry that this replica has lost.
+// vfs.ErrCorrupt, if a leader holds an acknowledgment of an entry that this replica has lost.
 func (r *Replica) Step(message *Message) error {
 	if r.isBarredByFloor(message) || r.isYieldedGrant(message) {
 		return nil

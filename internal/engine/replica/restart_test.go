@@ -45,7 +45,7 @@ func TestFollowerThatLostAnAcknowledgedEntryReceivesItAgain(t *testing.T) {
 	}
 }
 
-func TestHeartbeatOfFormatVersion1RevealsAnOldDisk(t *testing.T) {
+func TestHeartbeatBeyondTheLogRevealsAnOldDisk(t *testing.T) {
 	r := startLedCluster(t).members[2].replica
 	heartbeat := &Message{Type: raftpb.MsgHeartbeat, From: 1, To: 2, Term: r.GetTerm(), Commit: r.GetLastIndex() + 1}
 	if err := r.Step(heartbeat); !errors.Is(err, vfs.ErrCorrupt) {

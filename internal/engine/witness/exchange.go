@@ -18,8 +18,6 @@ type PeerObservation struct {
 	DiskID uint64
 	// LostMark is the last mark outside this disk's history that the peer has returned.
 	LostMark Mark
-	// IsLegacy is set if the peer has format version 1. It admits any boot with a higher number, and no other.
-	IsLegacy bool
 
 	verifiedMark Mark
 	hasAdmitted  bool
@@ -100,7 +98,7 @@ func (e *Exchange) FillStatus(status *peerpb.Status, nodeID uint32, received *pe
 	status.WitnessedBootId, status.WitnessedMark = received.BootId, e.GetMark(nodeID, received.DiskId).Encode(nil)
 	if observation := e.observations[nodeID]; observation.DiskID != 0 {
 		status.Mark, status.VerifiedMark = e.own.Encode(nil), observation.verifiedMark.Encode(nil)
-	} else if !observation.ProvesRollback() {
+	} else {
 		status.NeedsReply = true
 	}
 }
@@ -114,13 +112,10 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	previous := e.observations[nodeID]
 	observation, witnessed := previous, decodeField(status.WitnessedMark)
 	observation.DiskID, observation.verifiedMark = status.DiskId, witnessed
-	observation.IsLegacy = status.MaxFormatVersion == 0
 	switch {
 	case witnessed.BootID == e.own.BootID:
 		observation.hasAdmitted = true
 	case witnessed.IsWithin(e.boots):
-	case observation.IsLegacy: // It would keep counting the acknowledgments that this disk has lost.
-		observation.LostMark, observation.DiskID = witnessed, 0
 	case observation.hasAdmitted && witnessed.BootNumber < e.own.BootNumber: // The peer's own disk has gone back.
 	case witnessed.BootNumber < e.clearedBootNumber:
 	case observation.hasAdmitted:
@@ -141,8 +136,7 @@ func decodeField(field []byte) Mark { return DecodeMark(new(codec.NewReader(fiel
 // admitBoot records the mark of a boot that has compared its disk with verified, and reports whether it admits that boot.
 func (e *Exchange) admitBoot(nodeID uint32, mark, verified Mark) bool {
 	held, wasAdmitted := e.GetMark(nodeID, mark.DiskID), e.IsAdmitted(nodeID, mark.BootID)
-	isSuccessor := verified == held || e.observations[nodeID].IsLegacy && mark.BootNumber > held.BootNumber
-	if mark == (Mark{}) || mark.BootID != held.BootID && !isSuccessor {
+	if mark == (Mark{}) || mark.BootID != held.BootID && verified != held {
 		return false
 	}
 	e.putMark(nodeID, heldMark{Mark: mark, isAdmitted: true})

@@ -12,19 +12,18 @@ import (
 // testNode is one boot of a node, whose ID is also that of its disk.
 type testNode struct {
 	*Exchange
-	id            uint32
-	formatVersion uint32
-	received      *peerpb.Status
+	id       uint32
+	received *peerpb.Status
 }
 
 // startNode returns a boot with bootID after earlierBoots.
 func startNode(nodeID uint32, bootID uint64, earlierBoots ...storage.Boot) *testNode {
 	boots := append(earlierBoots[:len(earlierBoots):len(earlierBoots)], storage.Boot{ID: bootID, Number: uint64(len(earlierBoots) + 1)})
-	return &testNode{Exchange: NewExchange(uint64(nodeID), boots), id: nodeID, formatVersion: 2, received: &peerpb.Status{}}
+	return &testNode{Exchange: NewExchange(uint64(nodeID), boots), id: nodeID, received: &peerpb.Status{}}
 }
 
 func (n *testNode) makeStatus(receiver *testNode) *peerpb.Status {
-	status := &peerpb.Status{MaxFormatVersion: n.formatVersion}
+	status := &peerpb.Status{}
 	n.FillStatus(status, receiver.id, n.received)
 	return status
 }
@@ -111,15 +110,6 @@ func TestProcessThatACloneHasSupersededStops(t *testing.T) {
 	sendStatuses(t, first, witness, 1)
 	if err := first.receiveStatus(1, witness.makeStatus(first)); !errors.Is(err, ErrSuperseded) {
 		t.Fatalf("error = %v, expected ErrSuperseded", err)
-	}
-}
-
-func TestOldDiskExchangesNoMessageWithAWitnessOfFormatVersion1(t *testing.T) {
-	witness, _ := startPair(t)
-	witness.formatVersion = 0
-	second := startNode(2, 21, storage.Boot{ID: 20, Number: 1, EndPosition: 99})
-	if sendStatuses(t, second, witness, 4); second.acceptsFrameOf(witness) || second.makeStatus(witness).Mark != nil {
-		t.Fatalf("observation = %+v, expected one that permits no message", second.GetObservation(1))
 	}
 }
 

@@ -28,7 +28,7 @@ func (g *Group) ListRemoteSources(done func(sources map[uint64][]RemoteSource, f
 		}
 	}
 	for _, node := range g.Metadata.GetNodes() {
-		if node.Id == g.NodeID || !metadata.IsRegistered(node) || !g.Metadata.HasFormatVersion(metadata.FormatVersion3) {
+		if node.Id == g.NodeID || !metadata.IsRegistered(node) {
 			continue
 		}
 		pendingCount++

@@ -298,8 +298,7 @@ func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
 	}
 	// Skipping a log would free what this replica has of it, which a recovery can need. The next snapshot lacks the log.
 	applied := g.member.GetState().Logs[logID]
-	part.RenewsSnapshot = applied != nil && applied.Phase != groupstate.Importing && g.Metadata.GetTenant(applied.TenantID) != nil &&
-		g.Metadata.HasFormatVersion(metadata.FormatVersion3)
+	part.RenewsSnapshot = applied != nil && applied.Phase != groupstate.Importing && g.Metadata.GetTenant(applied.TenantID) != nil
 	if s.hasKeys {
 		part.Offset, part.SinceTime = g.Store.Logs.GetEndOffset(logID), part.Target.LastTime
 		return part

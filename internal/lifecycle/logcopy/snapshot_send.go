@@ -145,7 +145,7 @@ func (g *Group) PrepareSnapshot(now time.Duration) {
 	}
 	state := g.member.GetState()
 	snapshot := leader.CaptureSnapshot(g.encodeSnapshotState())
-	snapshot.OmitsState = len(snapshot.State) > maxOfferedStateBytes && g.Metadata.HasFormatVersion(metadata.FormatVersion3)
+	snapshot.OmitsState = len(snapshot.State) > maxOfferedStateBytes
 	snapshot.PinnedPosition, out.isFlushing = state.LimitToStaged(g.Store.WAL.GetEndPosition()), true
 	// Only checkpointed keys can be exported.
 	g.Store.RequestCheckpoint(func() {

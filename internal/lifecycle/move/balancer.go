@@ -69,7 +69,7 @@ func (b *Balancer) GetPlan() *fairlogv1.BalancePlan { return b.plan }
 
 // Tick starts a measurement when one is due.
 func (b *Balancer) Tick(now time.Duration) {
-	if b.isRunning || now-b.measuredAt < MeasurementPeriod || !b.Metadata.HasFormatVersion(metadata.FormatVersion2) {
+	if b.isRunning || now-b.measuredAt < MeasurementPeriod {
 		return
 	}
 	b.isRunning, b.measuredAt = true, now

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
 )
@@ -42,7 +41,7 @@ func (m *move) resumeKeys(round *logcopy.Copy) (copiedTime int64, isResumed bool
 
 // saveKeyProgress does not wait for the result, because a failure only costs the next leader some pages.
 func (m *move) saveKeyProgress() {
-	if m.keyProgress != m.savedKeyProgress && m.source.Move != nil && m.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+	if m.keyProgress != m.savedKeyProgress && m.source.Move != nil {
 		m.savedKeyProgress = m.keyProgress
 		update := &metadatapb.UpdateMove{TargetLogId: m.source.TargetLogId, Change: &metadatapb.UpdateMove_KeyProgress{KeyProgress: m.keyProgress}}
 		m.set.host.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: update}}, func(*fairlogv1.Failure) {})

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
@@ -61,13 +62,12 @@ func TestHoldIsNotConfirmedWhileTheLeaderLacksIt(t *testing.T) {
 	})
 }
 
-func TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2(t *testing.T) {
+func TestNodeBelowTheMinimumFormatVersionChangesNoMetadata(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.withholdMetadataFromLeader()
-		cluster := s.c.process.metadata.Snapshot()
-		cluster.FormatVersion = 2
-		s.c.process.metadata.Restore(cluster)
-		s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectReason(fairlogv1.Reason_TIMEOUT)
+		s.c.setFormatVersion(metadata.FormatVersion2)
+		s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectReason(fairlogv1.Reason_UNAVAILABLE)
+		s.advance(time.Second)
+		s.assertTrue(!s.a.process.metadata.GetTenant(s.tenant.id).Hold, "the refused hold is set")
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // runWithRolledBackSource stores a key whose record is trimmed, and calls startCopy. After the copy has fetched its
@@ -99,24 +98,6 @@ func runWithCopyOfTwoTimes(t *testing.T, changeState func(s *script)) {
 	runScript(t, func(s *script) {
 		s.restoreCopyOfTwoTimes(changeState)
 		s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
-	})
-}
-
-func TestCopyOfFormatVersion2WithASnapshotButWithoutItsRecordsIsQuarantined(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.restoreCopyOfTwoTimes(func(s *script) {
-			s.appendRecords(5)
-			copied := s.c.process
-			s.repeat(time.Millisecond, func() {
-				if cluster := copied.metadata.Snapshot(); !copied.isDead && cluster.FormatVersion > 2 {
-					cluster.FormatVersion = 2
-					copied.metadata.Restore(cluster)
-				}
-			})
-		})
-		s.advance(3 * time.Second)
-		knownissue.ExpectFailure(t, "file-copy-replays-snapshot-without-data", s.counts["quarantine"] == 0,
-			"quarantine count = %d, expected 1", s.counts["quarantine"])
 	})
 }
 

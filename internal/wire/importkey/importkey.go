@@ -3,13 +3,12 @@ package importkey
 
 import (
 	"bytes"
-	"math"
 	"regexp"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-// From format version 3, the leader fences an import's append marker, "import/ID/" + AppendMarkerSuffix, with the commit
+// The leader fences an import's append marker, "import/ID/" + AppendMarkerSuffix, with the commit
 // time of each append "import/ID/RUN/INDEX". So that marker expires together with the import's last key.
 const (
 	importKeyPrefix    = "import/"
@@ -45,17 +44,4 @@ func DeriveAppendMarker(key []byte) []byte {
 // IsAppendMarker reports whether key is reserved for the results of DeriveAppendMarker.
 func IsAppendMarker(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(importKeyPrefix)) && bytes.HasSuffix(key, []byte("/"+AppendMarkerSuffix))
-}
-
-// DeriveProbedAppendMarker returns the append marker of the import whose client marker is probed, or nil. A probe
-// has an expected offset at which no log ends. The CLI of 77f9a9b probes no other key to detect an earlier run.
-func DeriveProbedAppendMarker(key []byte, hasExpectedOffset bool, expectedOffset uint64) []byte {
-	if !hasExpectedOffset || expectedOffset != math.MaxUint64 {
-		return nil
-	}
-	prefix, isClientMarker := bytes.CutSuffix(key, []byte("/"+ClientMarkerSuffix))
-	if !isClientMarker || !bytes.HasPrefix(prefix, []byte(importKeyPrefix)) {
-		return nil
-	}
-	return []byte(string(prefix) + "/" + AppendMarkerSuffix)
 }

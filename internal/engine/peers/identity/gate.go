@@ -52,16 +52,14 @@ func (g *Gate) GetLineage() []byte { return g.GetIntroduction()[1:] }
 
 // CheckPeer implements transport.Gate. It adds an admitted peer's lineage to this node's.
 func (g *Gate) CheckPeer(nodeID uint32, introduction []byte) error {
-	other := lineage{specKey: version1Spec}
-	if introduction != nil {
-		reader := codec.NewReader(introduction)
-		reader.ReadUvarint()
-		if other = decodeLineage(&reader); reader.Err() != nil {
-			return fmt.Errorf("decode the introduction of node %d: %w", nodeID, reader.Err())
-		}
-	}
 	if err := g.CheckFormatVersion(nodeID, introduction); err != nil {
 		return err
+	}
+	reader := codec.NewReader(introduction)
+	reader.ReadUvarint()
+	other := decodeLineage(&reader)
+	if reader.Err() != nil {
+		return fmt.Errorf("decode the introduction of node %d: %w", nodeID, reader.Err())
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -79,7 +77,12 @@ func (g *Gate) CheckPeer(nodeID uint32, introduction []byte) error {
 // CheckFormatVersion implements transport.Gate.
 func (g *Gate) CheckFormatVersion(nodeID uint32, introduction []byte) error {
 	reader := codec.NewReader(introduction)
-	if supported, required := max(uint32(reader.ReadUvarint()), metadata.FormatVersion1), g.state.GetFormatVersion(); supported < required {
+	switch supported, required := max(uint32(reader.ReadUvarint()), metadata.FormatVersion1), g.state.GetFormatVersion(); {
+	case supported < metadata.MinFormatVersion:
+		return fmt.Errorf("node %d supports only format version %d, and this release runs only beside version %d or later: "+
+			"stop every node of that release and start it with this one, as the runbook's section on upgrades says",
+			nodeID, supported, metadata.MinFormatVersion)
+	case supported < required:
 		return fmt.Errorf("node %d supports only format version %d, and the cluster has version %d: upgrade its program",
 			nodeID, supported, required)
 	}

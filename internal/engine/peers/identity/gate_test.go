@@ -43,8 +43,19 @@ func TestDifferentSpecsAreRefused(t *testing.T) {
 	expectVerdict(t, first.CheckPeer(2, second.GetIntroduction()[:2]), "decode the introduction of node 2")
 }
 
-func TestVersion1PeerIsAdmittedUntilTheFormatIsRaised(t *testing.T) {
+func TestPeerNeedsTheMinimumAndTheClusterFormatVersion(t *testing.T) {
 	derived := DeriveLineage(1, metadata.InitialDiskID, storage.Boot{ID: 7, Number: 1})
-	expectVerdict(t, newTestGate(1, 1, derived).CheckPeer(2, nil), "")
-	expectVerdict(t, newTestGate(1, 2, derived).CheckPeer(2, nil), "node 2 supports only format version 1")
+	for _, test := range []struct {
+		clusterVersion uint32
+		introduction   []byte
+		expectedText   string
+	}{
+		{1, nil, "node 2 supports only format version 1, and this release runs only beside version 3"},
+		{2, append([]byte{2}, derived...), "node 2 supports only format version 2, and this release runs only beside version 3"},
+		{2, append([]byte{3}, derived...), ""}, // This node's metadata can be from before the raise.
+		{3, append([]byte{3}, derived...), ""},
+		{4, append([]byte{3}, derived...), "node 2 supports only format version 3, and the cluster has version 4"},
+	} {
+		expectVerdict(t, newTestGate(1, test.clusterVersion, derived).CheckPeer(2, test.introduction), test.expectedText)
+	}
 }

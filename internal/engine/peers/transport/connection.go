@@ -17,8 +17,8 @@ type connection struct {
 	link    *link      // Set once the peer is authenticated.
 	wasUsed atomic.Bool
 
-	processID uint64 // Of the peer; 0 if it has format version 1.
-	// introduction is the peer's first one; nil if it has format version 1.
+	processID uint64 // Of the peer.
+	// introduction is the peer's first one.
 	introduction []byte
 	liveness     liveness
 	// sentIntroduction is protected by TCP.mutex once the connection has started.

@@ -26,8 +26,8 @@ const (
 	nonceBytes       = 32
 	handshakeTimeout = 3 * time.Second
 
-	// version2NoncePrefix announces format version 2 in the one field that a peer of version 1 does not interpret.
-	version2NoncePrefix = "FLPT\x02\x00\x00\x00"
+	// noncePrefix announces an introduction. A peer without it has format version 1.
+	noncePrefix = "FLPT\x02\x00\x00\x00"
 
 	dialerRole   = "fairlog dialer"
 	acceptorRole = "fairlog acceptor"
@@ -56,7 +56,7 @@ type hello struct {
 	address   string // At most 255 bytes.
 }
 
-func (h hello) hasVersion2() bool { return bytes.HasPrefix(h.nonce[:], []byte(version2NoncePrefix)) }
+func (h hello) sendsIntroduction() bool { return bytes.HasPrefix(h.nonce[:], []byte(noncePrefix)) }
 
 func (h hello) encode() []byte {
 	data := binary.LittleEndian.AppendUint32([]byte(helloMagic), formatVersion)
@@ -119,7 +119,7 @@ func runHandshake(c *connection, options *Options, target *dialTarget) (remote h
 		stream: c.socket, secret: options.Secret,
 		local: hello{clusterID: options.ClusterID, nodeID: options.NodeID, address: options.AdvertiseAddress},
 	}
-	_, _ = rand.Read(h.local.nonce[copy(h.local.nonce[:], version2NoncePrefix):]) // It never fails.
+	_, _ = rand.Read(h.local.nonce[copy(h.local.nonce[:], noncePrefix):]) // It never fails.
 	if c.tls = wrapInTLS(c.socket, options, target); c.tls != nil {
 		h.stream = c.tls.session
 		if h.tlsBinding, err = c.tls.runHandshake(); err != nil {

@@ -46,7 +46,7 @@ func (t *TCP) monitorConnection(c *connection) {
 	if t.getPeer(nodeID).needsProbe() {
 		t.startProbe(nodeID)
 	}
-	if t.closeIfOutdated(c) || c.processID == 0 {
+	if t.closeIfOutdated(c) {
 		return
 	}
 	if c.liveness.isReading.Load() && c.liveness.silentPeriods.Add(1) > maxSilentPeriods {

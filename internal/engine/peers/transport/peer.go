@@ -123,7 +123,7 @@ func (t *TCP) startProbe(nodeID uint32) <-chan struct{} {
 		switch current := controlLink.getConnection(); {
 		case err == nil && probe != current:
 			probe.retire()
-		case err != nil && current != nil && current.processID != 0:
+		case err != nil && current != nil:
 			current.writeBuffers(encodeSignal(signalUnreachable, []byte(target.nodeAddress+": "+getRootCause(err).Error())))
 		}
 	}

@@ -90,7 +90,7 @@ func newDuplicateError(nodeID uint32) error {
 
 // exchangeIntroductions lets both ends of an authenticated connection refuse the other's process.
 func (t *TCP) exchangeIntroductions(c *connection, remote hello, isDialer bool) error {
-	if !remote.hasVersion2() {
+	if !remote.sendsIntroduction() {
 		return t.checkPeer(remote.nodeID, nil)
 	}
 	c.sentIntroduction = t.gate.GetIntroduction()

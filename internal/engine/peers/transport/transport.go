@@ -13,8 +13,7 @@
 //	frame: size u32, CRC-32C of payload u32, CRC-32C of the preceding 8 bytes u32, payload
 //
 // A frame header with size 0xFFFFFFFF announces the close of an idle connection. Any other size with
-// the top bit set starts a signal, which is a frame for the transport itself. A peer of format version 1
-// sends nothing after its proof but frames, and gets no signals. See docs/formats/peer-transport.md.
+// the top bit set starts a signal, which is a frame for the transport itself. See docs/formats/peer-transport.md.
 package transport
 
 import "github.com/hollowmere/fairlog/internal/platform/bufferpool"
@@ -65,7 +64,7 @@ type Gate interface {
 	// GetIntroduction returns what peers pass to CheckPeer. It is not empty, and nobody modifies it.
 	GetIntroduction() []byte
 	// CheckPeer is called before a connection carries a frame, and again when the peer's introduction changes.
-	// For a peer of format version 1, introduction is nil.
+	// It must refuse a nil introduction, which stands for a peer of format version 1.
 	CheckPeer(nodeID uint32, introduction []byte) error
 	// CheckFormatVersion is the part of CheckPeer whose result can change for one introduction. It is called
 	// periodically, and on the loop before each delivery, so no frame follows the raise that excludes its sender.
