@@ -10,4 +10,5 @@ Found by a model that compared the code with the kernel's documentation.
 
 Neither the runtime nor automemlimit exposes these values, so `platform/cgroup` reads them, from the group and its ancestors. They are read once, at the start.
 
-**Tests.** `TestLowestLimitOfTheGroupAndItsAncestorsApplies`, on simulated files, `TestAvailableMemoryBelowTheMinimumIsRefused` and `TestProcessorCountRisesOnlyOnFewCoresWithoutAQuota`.
+**Tests.** `TestLowestLimitOfTheGroupAndItsAncestorsApplies`, on simulated files, `TestAvailableMemoryBelowTheMinimumIsRefused`, `TestFractionOfACoreScalesTheProcessorLimit` and `TestProcessorCountRisesOnlyOnFewCoresWithoutAQuota`.
+By hand, a node with a simulated `memory.high` of 512 MiB logged that limit, and one with 128 MiB did not start. No load has run under a real fractional quota.

@@ -315,3 +315,14 @@ func TestStreamAppendOfAThrottledTenantAlwaysGetsAKeyCheck(t *testing.T) {
 	failure := account.AdmitAppend(new(Append), 1000, now)
 	knownissue.ExpectFailure(t, "throttled-retry-without-key-check", failure != nil, "refusal before the key check = %v, expected none", failure)
 }
+
+func TestFractionOfACoreScalesTheProcessorLimit(t *testing.T) {
+	getDelay := func(coreCount float64) time.Duration {
+		account := New(Options{Metadata: metadata.NewState(), CoreCount: coreCount, ConnectionCount: 1, CallCount: 1, RequestBytes: 1 << 30}).GetAccount(1)
+		account.ChargeWork(time.Hour)
+		return account.GetDelay()
+	}
+	if ratio := float64(getDelay(0.5)) / float64(getDelay(2)); ratio < 3.9 || ratio > 4.1 {
+		t.Errorf("delay with 0.5 cores / delay with 2 cores = %.2f, expected 4", ratio)
+	}
+}

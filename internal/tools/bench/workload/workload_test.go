@@ -56,6 +56,8 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{"sigma:", "spread:", `line 11: unknown key "spread"`},
 		{"max_node_rss", "max_rss", `line 17: unknown key "max_rss"`},
 		{"tenants: 10", "tenants: ten", "line 8"},
+		{"tenants: 10", "tenants: 10.5", `line 8: value "10.5"`},
+		{"max_node_rss: 1GiB", "max_node_rss: '1,5GiB'", `value "1,5GiB"`},
 		{"duration: 10s", "duration: 10", "line 2"},
 		{"warmup: 1s", "warmup: 10s", "warmup is 10s"},
 		{"rate: 100\n", "rate: .nan\n", "rate is NaN"},
