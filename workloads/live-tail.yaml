@@ -10,3 +10,8 @@ populations:
 expect: {p99: 20ms, min_goodput: {projector: 74000/s}}
 variants:
   per-tenant: {populations.projector.tokens: per_tenant}
+  saturated: # A closed loop, so that idle time does not count as the cost of a write.
+    populations.payments.rate: null
+    populations.payments.concurrency: 4
+    populations.payments.in_share: false
+    expect: {}

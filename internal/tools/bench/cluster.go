@@ -176,7 +176,7 @@ func (c *cluster) newWarmClient(ctx context.Context, tenantNames []string, p *wo
 		config.Token, config.GetToken = response.GetToken(), nil
 	}
 	if p.Protocol != workload.ProtocolSDK {
-		return c.newUnaryClient(ctx, tenantNames, config.Token, p.Protocol == workload.ProtocolHTTP)
+		return c.newUnaryClient(ctx, tenantNames, config.Token, p)
 	}
 	warmClient, err := client.New(ctx, config)
 	if err != nil {

@@ -9,7 +9,12 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/tools/bench/unary"
+	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
 )
+
+// These bound an open loop's HTTP connections to each node. Without a bound, each call that arrives during a pause
+// starts a TLS handshake, and the handshakes take the CPU that would end the pause.
+const populationConnectionCount, minClientConnectionCount = 1024, 2
 
 // unaryClient is the logClient of a population with the protocol grpc or http, which only appends, reads and looks up keys.
 type unaryClient struct{ *unary.Client }
@@ -22,8 +27,11 @@ func (unaryClient) ResolveKey(context.Context, client.KeyRequest) (client.KeyRes
 	return client.KeyResult{}, errors.ErrUnsupported
 }
 
-func (c *cluster) newUnaryClient(ctx context.Context, tenantNames []string, token string, isHTTP bool) (logClient, error) {
-	config := unary.Config{IsHTTP: isHTTP, Token: token, TLS: c.config.TLS, LeaderIDs: map[string]uint32{}}
+func (c *cluster) newUnaryClient(ctx context.Context, tenantNames []string, token string, p *workload.Population) (logClient, error) {
+	config := unary.Config{
+		IsHTTP: p.Protocol == workload.ProtocolHTTP, Token: token, TLS: c.config.TLS, LeaderIDs: map[string]uint32{},
+		MaxHTTPConnectionCount: max(minClientConnectionCount, populationConnectionCount/p.Clients, getPartSize(p.Tenants*p.Concurrency, 0, p.Clients)),
+	}
 	for _, n := range c.nodes {
 		config.Nodes = append(config.Nodes, unary.Node{ID: n.id, GRPCAddress: n.grpcAddress, HTTPAddress: n.httpAddress})
 	}

@@ -34,9 +34,11 @@ type Node struct {
 // Config configures a Client.
 type Config struct {
 	IsHTTP bool // HTTP/1.1 with a connection for each call in flight, instead of gRPC with one for each node.
-	Token  string
-	TLS    *tls.Config // nil for plaintext.
-	Nodes  []Node
+	// MaxHTTPConnectionCount bounds the connections to each node.
+	MaxHTTPConnectionCount int
+	Token                  string
+	TLS                    *tls.Config // nil for plaintext.
+	Nodes                  []Node
 	// LeaderIDs has the ID of the leader's node for every tenant that the client will call.
 	LeaderIDs map[string]uint32
 }
@@ -73,7 +75,7 @@ func New(config Config, connectTimeout time.Duration) (*Client, error) {
 	c.lifetime, c.close = context.WithCancel(context.Background())
 	for _, node := range config.Nodes {
 		if config.IsHTTP {
-			c.transports = append(c.transports, &httpTransport{client: c, address: node.HTTPAddress})
+			c.transports = append(c.transports, newHTTPTransport(c, node.HTTPAddress))
 		} else {
 			c.transports = append(c.transports, &grpcTransport{client: c, address: node.GRPCAddress})
 		}

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,13 +18,19 @@ import (
 	"github.com/hollowmere/fairlog/client"
 )
 
-// httpTransport makes each call on an idle HTTP/1.1 connection, or on a new one.
+var errPoolTimeout = errors.New("no HTTP connection became idle before the deadline")
+
+// httpTransport makes each call on an idle HTTP/1.1 connection, or on a new one. At Config.MaxHTTPConnectionCount it waits.
 type httpTransport struct {
 	client  *Client
 	address string
+	idle    chan *httpConnection
+	slots   chan struct{} // Has an element for each connection that is open or being dialed.
+}
 
-	mutex sync.Mutex
-	idle  []*httpConnection
+func newHTTPTransport(client *Client, address string) *httpTransport {
+	capacity := client.config.MaxHTTPConnectionCount
+	return &httpTransport{client: client, address: address, idle: make(chan *httpConnection, capacity), slots: make(chan struct{}, capacity)}
 }
 
 type httpConnection struct {
@@ -38,52 +43,60 @@ type httpConnection struct {
 func (t *httpTransport) connect(deadline time.Time) error {
 	connection, err := t.takeConnection(deadline)
 	if err == nil {
-		t.releaseConnection(connection)
+		t.idle <- connection
 	}
 	return err
 }
 
 func (t *httpTransport) takeConnection(deadline time.Time) (*httpConnection, error) {
-	t.mutex.Lock()
-	if last := len(t.idle) - 1; last >= 0 {
-		defer t.mutex.Unlock()
-		connection := t.idle[last]
-		t.idle = t.idle[:last]
+	select {
+	case connection := <-t.idle:
 		return connection, nil
+	default:
 	}
-	t.mutex.Unlock()
+	select {
+	case connection := <-t.idle:
+		return connection, nil
+	case <-time.After(time.Until(deadline)):
+		return nil, errPoolTimeout
+	case t.slots <- struct{}{}:
+	}
 	socket, err := t.client.dial(t.address, "http/1.1", deadline)
 	if err != nil {
+		<-t.slots
 		return nil, err
 	}
 	return &httpConnection{socket: socket, reader: bufio.NewReader(socket)}, nil
 }
 
-func (t *httpTransport) releaseConnection(connection *httpConnection) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.idle = append(t.idle, connection)
+func (t *httpTransport) closeConnection(connection *httpConnection) {
+	connection.socket.close()
+	<-t.slots
 }
 
 // closeIdleConnections follows the loss of one connection, because whatever ended it has probably ended them too.
 func (t *httpTransport) closeIdleConnections() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, connection := range t.idle {
-		connection.socket.close()
+	for {
+		select {
+		case connection := <-t.idle:
+			t.closeConnection(connection)
+		default:
+			return
+		}
 	}
-	t.idle = nil
 }
 
 func (t *httpTransport) invoke(deadline time.Time, request, response message) *fairlogv1.Failure {
 	connection, err := t.takeConnection(deadline)
-	if err != nil {
+	if errors.Is(err, errPoolTimeout) {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "%v", err)
+	} else if err != nil {
 		return newDialFailure(err)
 	}
 	t.encodeRequest(connection, request, time.Until(deadline))
 	header, err := connection.exchange(deadline)
 	if err != nil {
-		connection.socket.close()
+		t.closeConnection(connection)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "%v", err)
 		}
@@ -99,9 +112,9 @@ func (t *httpTransport) invoke(deadline time.Time, request, response message) *f
 		failure = fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "decode a response with status %d: %v", header.StatusCode, err)
 	}
 	if header.Close {
-		connection.socket.close()
+		t.closeConnection(connection)
 	} else {
-		t.releaseConnection(connection)
+		t.idle <- connection
 	}
 	return failure
 }
