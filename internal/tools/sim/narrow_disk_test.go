@@ -208,3 +208,20 @@ func TestOneBatchSendsABoundedPartOfACatchUp(t *testing.T) {
 		s.assertTrue(peakBytes > 0 && peakBytes <= maxBatchBytes, "one batch sent %d bytes, expected 1 to %d", peakBytes, maxBatchBytes)
 	})
 }
+
+func TestTokenBucketDisksDelayAnAppendBeyondTheirBudget(t *testing.T) {
+	const refillInterval = 100 * time.Millisecond
+	runScript(t, func(s *script) {
+		originalBandwidth := s.settings.diskBandwidth
+		s.settings.diskBandwidth, s.settings.diskRefillInterval = 500e3, refillInterval // 50 KB in each interval.
+		for _, recordBytes := range []int{25_000, 60_000} {
+			s.advance(5*refillInterval - s.now%refillInterval)
+			startTime := s.now
+			s.store(s.newWrite(s.tenant, 1, recordBytes))
+			latency, isOverBudget := s.now-startTime, recordBytes > 50_000
+			s.assertTrue(isOverBudget && latency >= refillInterval || !isOverBudget && latency < refillInterval/4,
+				"latency of %d bytes = %v, expected a few ms within the budget and a refill interval beyond it", recordBytes, latency)
+		}
+		s.settings.diskBandwidth, s.settings.diskRefillInterval = originalBandwidth, 0
+	})
+}

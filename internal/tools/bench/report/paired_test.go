@@ -49,17 +49,17 @@ func newPairedRun(t *testing.T, source string) *pairedRun {
 }
 
 // setLatency gives each second 1,000 operations, of which the busiest tenant has 100.
-func (r *pairedRun) setLatency(latencyMs time.Duration, periods ...workload.Window) {
+func (r *pairedRun) setLatency(latencyMs int, periods ...workload.Window) {
 	for _, period := range periods {
 		for index := period.From / time.Second; index < period.To/time.Second; index++ {
 			*r.payments.getSecond(index), *r.payments.getBusiestTenantSecond(index) = Histogram{}, Histogram{}
-			recordMany(r.payments.getSecond(index), 1000, latencyMs*time.Millisecond)
-			recordMany(r.payments.getBusiestTenantSecond(index), 100, latencyMs*time.Millisecond)
+			recordMany(r.payments.getSecond(index), 1000, time.Duration(latencyMs)*time.Millisecond)
+			recordMany(r.payments.getBusiestTenantSecond(index), 100, time.Duration(latencyMs)*time.Millisecond)
 		}
 	}
 }
 
-func (r *pairedRun) setLatencies(aloneMs, besideMs time.Duration) {
+func (r *pairedRun) setLatencies(aloneMs, besideMs int) {
 	r.setLatency(aloneMs, r.Reference)
 	r.setLatency(aloneMs, r.Alone...)
 	r.setLatency(besideMs, r.Beside...)

@@ -94,7 +94,7 @@ func (t *httpTransport) invoke(deadline time.Time, request, response message) *f
 		return newDialFailure(err)
 	}
 	t.encodeRequest(connection, request, time.Until(deadline))
-	header, err := connection.exchange(deadline)
+	statusCode, isLast, err := connection.exchange(deadline)
 	if err != nil {
 		t.closeConnection(connection)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -104,14 +104,14 @@ func (t *httpTransport) invoke(deadline time.Time, request, response message) *f
 		return fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%v", err)
 	}
 	var failure *fairlogv1.Failure
-	if header.StatusCode != http.StatusOK {
+	if statusCode != http.StatusOK {
 		failure = new(fairlogv1.Failure)
 		response = failure
 	}
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(connection.response.Bytes(), response); err != nil {
-		failure = fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "decode a response with status %d: %v", header.StatusCode, err)
+		failure = fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "decode a response with status %d: %v", statusCode, err)
 	}
-	if header.Close {
+	if isLast {
 		t.closeConnection(connection)
 	} else {
 		t.idle <- connection
@@ -150,18 +150,17 @@ func (t *httpTransport) encodeRequest(c *httpConnection, request message, timeou
 	c.request = append(c.request, c.body...)
 }
 
-// exchange sends c.request, and leaves the response's body in c.response.
-func (c *httpConnection) exchange(deadline time.Time) (*http.Response, error) {
+// exchange sends c.request, and leaves the response's body in c.response. isLast means that c must be closed.
+func (c *httpConnection) exchange(deadline time.Time) (statusCode int, isLast bool, err error) {
 	if err := c.socket.SetDeadline(deadline); err != nil {
-		return nil, err
+		return 0, true, err
 	}
 	_, writeErr := c.socket.Write(c.request) // A node can refuse a large request, and close, before it has read all of it.
 	response, err := http.ReadResponse(c.reader, nil)
 	if err != nil {
-		return nil, errors.Join(writeErr, err)
+		return 0, true, errors.Join(writeErr, err)
 	}
-	response.Close = response.Close || writeErr != nil
 	c.response.Reset()
 	_, err = c.response.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
-	return response, errors.Join(err, response.Body.Close())
+	return response.StatusCode, response.Close || writeErr != nil, errors.Join(err, response.Body.Close())
 }
