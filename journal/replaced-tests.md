@@ -351,3 +351,13 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 
 Their harnesses pass a default limit, which the script overrode with a second flag. `fairlog serve` now [refuses that](bugs/misread-settings.md). The copies omit the harness's value, so the nodes have the same limit, and the checks are unchanged.
 They are `trimmed-records-stay-in-bucket`, `restored-cluster-never-archives-trimmed-keys`, `restore-of-restored-cluster-rejects-gap` and `known-44-read-in-tail-handler`. No second model has checked them.
+| The case of `TestKilledImportOfARewrittenFileIsNotStoredAgainWithATokenThatCannotRead` with an earlier node | Every supported node searches the log for an import | The other case. `TestKilledImportIsNotStoredAgainWithATokenThatCannotRead` now accepts one error instead of two |
+| `TestRollingUpgradeUnderLoad` from cd4b575 and 77f9a9b | Such an upgrade is refused | The same test from c141ecf, with holds and deletions too, and `TestRollingUpgradeFromAnOlderReleaseIsRefused` |
+| `TestHoldDuringAnUpgradeDoesNotSplitTheMetadata`, `TestDeletionDuringAnUpgradeDiscardsItsOffsets` | They need a live old node | `TestVersion1IgnoresLaterFieldsAsTheFirstReleaseDoes` still covers the replay |
+| `TestDeletionBeforeAnUpgradeDiscardsItsOffsets` | Its upgrade was a rolling one | `TestUpgradeWithAllNodesStopped`, with the same checks |
+
+| Reproduction script | Change |
+|---|---|
+| `operator/removed-old-node-bypasses-hold`, `operator/upgrade-hold-splits-metadata` | Retired: their trigger is a live node of cd4b575 beside upgraded ones |
+| `operator/upgrade-forgets-deleted-names`, `operator/upgrade-move-resets-ages` | They upgrade with all nodes stopped. The second can no longer choose the leader before the raise, so the Go test above is the stricter one |
+| `clients/import-resume-expired-key`, `archive/trimmed-records-stay-in-bucket` | They age their records by writing at format version 1, which c141ecf now does for them. The first also accepts `EXPIRED` for an undated lookup |

@@ -22,4 +22,7 @@ them, three known losses needed such a node, and each change had to be right und
 | c141ecf beside a node whose metadata is below 3 | Refuse it | Rejected: that metadata can be from just before the raise, or empty, and only a peer can correct it |
 | The CLI of 77f9a9b resumes an import | Refuse its probe | Impossible: the CLI of c141ecf sends the same bytes. The old CLI behaves as it did with its own nodes, and the changelog has the step |
 
+`metadata/old_rules.go` names each change of `Apply` between the versions, with what a replay does without it.
+The version of the `boots` file had to rise to 4 too: otherwise c141ecf would open an upgraded directory, and drop the fields that it does not know.
+
 The raise lists the silent node in `node_ids`, so `Apply` is unchanged, and c141ecf gets the same result.

@@ -117,8 +117,6 @@ func explainImportError(command *cobra.Command, err error, importID string, prog
 		return fmt.Errorf("import %q: %w; nothing was appended, and another input needs another --import-id", importID, err)
 	case errors.Is(err, importer.ErrProgressExpired):
 		return fmt.Errorf("import %q: %w; nothing was appended. To append the whole input, use --new-import", importID, err)
-	case errors.Is(err, importer.ErrProgressUnreadable):
-		return fmt.Errorf("import %q: %w; nothing was appended. Upgrade the nodes, or use a token that can read", importID, err)
 	case client.GetFailure(err).GetReason() == fairlogv1.Reason_POSITION_DISCARDED:
 		return fmt.Errorf("%w\nThe log has lost records of this import. To append what is missing, pass the same input with --import-id %s",
 			err, escapeText(importID))

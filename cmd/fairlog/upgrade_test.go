@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,22 +17,41 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
-var (
-	previousBinary        = flag.String("previous-binary", "", "fairlog of an earlier release; scripts/test-upgrade builds it")
-	previousFormatVersion = flag.Uint("previous-format-version", 0, "the highest format version of -previous-binary")
-)
+var releaseDirectory = flag.String("release-directory", "", "has FORMAT_VERSION/fairlog of each earlier release; scripts/test-upgrade builds it")
 
-func startPreviousRelease(t *testing.T, nodeCount int) *processCluster {
-	if *previousBinary == "" {
-		t.Skip("needs -previous-binary: run scripts/test-upgrade")
+// getReleaseBinary returns the program whose highest format version is formatVersion.
+func getReleaseBinary(t *testing.T, formatVersion uint32) string {
+	if *releaseDirectory == "" {
+		t.Skip("needs -release-directory: run scripts/test-upgrade")
 	}
-	return startProcessCluster(t, localcluster.Options{Binary: *previousBinary, NodeCount: nodeCount, GroupCount: 4})
+	if formatVersion < metadata.MaxFormatVersion {
+		return filepath.Join(*releaseDirectory, fmt.Sprint(formatVersion), "fairlog")
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return executable
 }
 
-func (c *processCluster) upgradeNode(nodeID uint32) error {
-	executable, err := os.Executable()
-	c.waitForOutput(fmt.Sprint("node safe-to-stop ", nodeID), "is safe to stop")
-	return errors.Join(err, c.Terminate(nodeID), c.SetBinary(nodeID, executable), c.Restart(nodeID), c.WaitUntilReady(c.newContext()))
+func startRelease(t *testing.T, formatVersion uint32, nodeCount int) *processCluster {
+	return startProcessCluster(t, localcluster.Options{Binary: getReleaseBinary(t, formatVersion), NodeCount: nodeCount, GroupCount: 4})
+}
+
+func runForOlderReleases(t *testing.T, test func(t *testing.T, formatVersion uint32)) {
+	for formatVersion := metadata.FormatVersion1; formatVersion < metadata.MinFormatVersion; formatVersion++ {
+		t.Run(fmt.Sprint("formatVersion=", formatVersion), func(t *testing.T) { test(t, formatVersion) })
+	}
+}
+
+// startNodesWithRelease starts nodes that are down.
+func (c *processCluster) startNodesWithRelease(formatVersion uint32, nodeIDs ...uint32) {
+	binary := getReleaseBinary(c.t, formatVersion)
+	c.applyToNodes(func(nodeID uint32) error { return errors.Join(c.SetBinary(nodeID, binary), c.Restart(nodeID)) }, nodeIDs...)
+}
+
+func (c *processCluster) waitForFormatVersion(formatVersion uint32) {
+	c.waitForOutput("status", fmt.Sprintf("format version %d,", formatVersion))
 }
 
 // addressNode returns commandLine for a call that only nodeID receives.
@@ -41,7 +61,7 @@ func (c *processCluster) addressNode(nodeID uint32, commandLine string) string {
 
 // waitForUpgrade waits until every node has the new format version and the same metadata.
 func (c *processCluster) waitForUpgrade() {
-	c.waitForOutput("status", fmt.Sprintf("format version %d,", metadata.MaxFormatVersion))
+	c.waitForFormatVersion(metadata.MaxFormatVersion)
 	c.waitUntil(c.newContext(), "equal metadata checksums", func() bool {
 		status, err := c.GetStatus(c.newContext())
 		checksums := map[metadata.Checksum]bool{}
@@ -56,11 +76,11 @@ func (c *processCluster) waitForUpgrade() {
 // The previous release's 'fairlog check' is the load, so its SDK and its HTTP requests meet old, mixed and new nodes.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	const stepTime = 3 * time.Second
-	c := startPreviousRelease(t, 6)
+	c := startRelease(t, metadata.MinFormatVersion, 6)
 	c.checkCommand("tenant create payments", "", 0, "")
 	stopAppends := c.startAppends("payments")
 	var output bytes.Buffer
-	check := exec.CommandContext(t.Context(), *previousBinary, "check", "--duration", "40s",
+	check := exec.CommandContext(t.Context(), getReleaseBinary(t, metadata.MinFormatVersion), "check", "--duration", "40s",
 		"--endpoints", strings.Join(c.GetEndpoints(), ","), "--token", c.GetAdminToken())
 	check.Dir, check.Stdout, check.Stderr = c.directory, &output, &output
 	c.requireNoError(check.Start())
@@ -68,15 +88,18 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	for _, node := range c.GetDescription().Nodes {
 		time.Sleep(stepTime)
 		if node.ID > 1 {
-			c.checkCommand(c.addressNode(1, "status"), "", 0, fmt.Sprintf("format version %d,", *previousFormatVersion))
+			c.checkCommand(c.addressNode(1, "status"), "", 0, fmt.Sprintf("format version %d,", metadata.MinFormatVersion))
 		}
 		// Both releases apply these commands, and must get the same metadata.
 		for _, nodeID := range []uint32{1, 6} {
-			for _, command := range []string{"create mixed-%d-%d", "update mixed-%d-%d --weight 2"} {
+			for _, command := range []string{"create mixed-%d-%d", "update mixed-%d-%d --weight 2 --hold", "update mixed-%d-%d --hold=false", "delete mixed-%d-%d --yes"} {
 				c.checkCommand(c.addressNode(nodeID, "tenant "+fmt.Sprintf(command, node.ID, nodeID)), "", 0, "")
 			}
 		}
-		c.requireNoError(c.upgradeNode(node.ID))
+		c.waitForOutput(fmt.Sprint("node safe-to-stop ", node.ID), "is safe to stop")
+		c.applyToNodes(c.Terminate, node.ID)
+		c.startNodesWithRelease(metadata.MaxFormatVersion, node.ID)
+		c.requireNoError(c.WaitUntilReady(c.newContext()))
 	}
 	c.waitForUpgrade()
 	c.checkCommand("cluster update --latency-target 25ms", "", 0, "")
@@ -85,59 +108,100 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c.requireNoError(err)
 	stopAppends()
 
-	c.requireNoError(errors.Join(c.Terminate(6), c.SetBinary(6, *previousBinary), c.Restart(6)))
-	c.waitForLog(6, "format version is 3")
+	c.applyToNodes(c.Terminate, 6)
+	c.startNodesWithRelease(metadata.MinFormatVersion, 6)
+	c.waitForLog(6, "format version is 4")
 	// A machine with the previous release replaces the disk of node 6.
 	c.requireNoError(errors.Join(c.Wipe(6), c.Restart(6)))
-	c.waitForOutput("status", fmt.Sprintf("node 6 supports only format version %d", *previousFormatVersion))
+	c.waitForOutput("status", "node 6 supports only format version 3")
 }
 
-// A node of the first release copies the fields that it does not know into the command.
-func TestHoldDuringAnUpgradeDoesNotSplitTheMetadata(t *testing.T) {
-	c := startPreviousRelease(t, 3)
-	c.checkCommand("tenant create trial", "", 0, "")
-	c.applyToNodes(c.upgradeNode, 3, 2)
-	expectedExitCode := 0
-	if *previousFormatVersion == 1 {
-		expectedExitCode = 1
-	}
-	c.checkCommand(c.addressNode(1, "tenant update trial --hold"), "", expectedExitCode, "")
-	time.Sleep(3 * time.Second) // Without a checkpoint of its metadata, node 1 would replay the command with the new program.
-	c.applyToNodes(c.upgradeNode, 1)
+// A kill leaves commands in each WAL, which the new program replays by the old rules.
+func TestUpgradeWithAllNodesStopped(t *testing.T) {
+	runForOlderReleases(t, func(t *testing.T, formatVersion uint32) {
+		c := startRelease(t, formatVersion, 3)
+		for _, name := range []string{"payments", "deleted"} {
+			c.checkCommand("tenant create "+name, "", 0, "")
+			_, err := c.appendWithKey(name, "key", []byte("a"), []byte("b"))
+			c.requireNoError(err)
+		}
+		_, err := c.sdk.Cluster().DeleteTenant(c.newContext(), &fairlogv1.DeleteTenantRequest{Name: "deleted"})
+		c.requireNoError(err)
+		c.applyToNodes(c.Kill, 1, 2, 3)
+		c.startNodesWithRelease(metadata.MaxFormatVersion, 1, 2, 3)
+		c.waitForUpgrade()
+
+		if result, err := c.appendWithKey("payments", "key", []byte("a"), []byte("b")); err != nil || !result.Duplicate {
+			t.Errorf("result of a repeated append = %+v, %v, expected a duplicate", result, err)
+		}
+		c.checkCommand("append payments", "c\n", 0, "")
+		c.checkStdout("read payments", "a\nb\nc\n")
+		c.checkCommand("tenant create deleted", "", 0, "")
+		c.checkCommand("append deleted", "c\nd\ne\n", 0, "")
+		c.checkCommand("read deleted --offset 2", "", exitFailure, "POSITION_DISCARDED")
+		c.checkStdout("read deleted", "c\nd\ne\n")
+	})
+}
+
+func TestUpgradeWithAllNodesStoppedAndOneDead(t *testing.T) {
+	runForOlderReleases(t, func(t *testing.T, formatVersion uint32) {
+		c := startRelease(t, formatVersion, 4)
+		c.checkCommand("tenant create payments", "", 0, "")
+		stopAppends := c.startAppends("payments")
+		c.applyToNodes(c.Kill, 1)
+		stopAppends()
+		expected := c.checkCommand("read payments", "", 0, "")
+		c.applyToNodes(c.Terminate, 2, 3, 4)
+		c.startNodesWithRelease(metadata.MaxFormatVersion, 2, 3, 4)
+		if formatVersion == metadata.FormatVersion1 { // It left no continuity mark.
+			for _, nodeID := range []uint32{3, 4} { // They share groups with node 1.
+				c.waitForOutput("status", fmt.Sprintf("run 'fairlog node confirm-disk %d'", nodeID))
+				c.checkCommand(fmt.Sprint("node confirm-disk ", nodeID), "", 0, "")
+			}
+		}
+		c.waitForFormatVersion(metadata.MinFormatVersion)
+		c.checkStdout("read payments", expected)
+		c.checkCommand("append payments", "c\n", 0, "")
+		c.checkCommand("node remove 1", "", 0, "")
+		c.waitForFormatVersion(metadata.MaxFormatVersion)
+	})
+}
+
+func TestRollingUpgradeFromAnOlderReleaseIsRefused(t *testing.T) {
+	runForOlderReleases(t, func(t *testing.T, formatVersion uint32) {
+		c := startRelease(t, formatVersion, 3)
+		c.checkCommand("tenant create payments", "", 0, "")
+		c.applyToNodes(c.Terminate, 3)
+		c.startNodesWithRelease(metadata.MaxFormatVersion, 3)
+		refusal := fmt.Sprintf("node 1 supports only format version %d, and this release runs only beside version 3 or later: stop every node", formatVersion)
+		c.waitForLog(3, refusal)
+		c.waitForOutput(c.addressNode(3, "status"), refusal)
+		c.checkCommand(c.addressNode(1, "node safe-to-stop 2"), "", exitNegativeAnswer, "")
+		c.checkCommand(c.addressNode(1, "append payments"), "a\n", 0, "")
+
+		c.applyToNodes(c.Terminate, 1, 2)
+		c.startNodesWithRelease(metadata.MaxFormatVersion, 1, 2)
+		c.waitForUpgrade()
+		c.checkStdout("read payments", "a\n")
+	})
+}
+
+// Node 6 is down, so c141ecf keeps format version 2. Node 5 has no replica of the metadata group.
+func TestRollingUpgradeBelowTheMinimumFormatVersionIsRefused(t *testing.T) {
+	c := startRelease(t, metadata.FormatVersion2, 6)
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("append payments", "a\n", 0, "")
+	c.applyToNodes(c.Terminate, 1, 2, 3, 4, 5, 6)
+	c.startNodesWithRelease(metadata.MinFormatVersion, 1, 2, 3, 4)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 5)
+	const refusal = "the cluster has format version 2, and this release serves from version 3"
+	c.waitForLog(5, refusal)
+	c.waitForOutput(c.addressNode(1, "status"), refusal)
+
+	c.applyToNodes(c.Terminate, 1, 2, 3, 4)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 1, 2, 3, 4)
+	c.waitForFormatVersion(metadata.MinFormatVersion)
+	c.checkStdout("read payments", "a\n")
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 6)
 	c.waitForUpgrade()
-}
-
-func TestDeletionBeforeAnUpgradeDiscardsItsOffsets(t *testing.T) {
-	c := startPreviousRelease(t, 3)
-	c.checkCommand("tenant create payments", "", 0, "")
-	c.checkCommand("append payments", "a\nb\n", 0, "")
-	_, err := c.sdk.Cluster().DeleteTenant(c.newContext(), &fairlogv1.DeleteTenantRequest{Name: "payments"})
-	c.requireNoError(err)
-	c.applyToNodes(c.upgradeNode, 1, 2, 3)
-	c.expectDiscardedOffsetsAfterUpgrade()
-}
-
-func TestDeletionDuringAnUpgradeDiscardsItsOffsets(t *testing.T) {
-	c := startPreviousRelease(t, 3)
-	c.checkCommand("tenant create payments", "", 0, "")
-	c.checkCommand("append payments", "a\nb\n", 0, "")
-	c.applyToNodes(c.upgradeNode, 1, 2)
-	commandLine := c.addressNode(1, "tenant delete payments --yes")
-	if *previousFormatVersion == 1 { // It has no tombstones.
-		c.checkCommand(commandLine, "", exitFailure, "deleting a tenant")
-		c.checkStdout("read payments", "a\nb\n")
-		return
-	}
-	c.checkCommand(commandLine, "", 0, "")
-	c.applyToNodes(c.upgradeNode, 3)
-	c.expectDiscardedOffsetsAfterUpgrade()
-}
-
-// expectDiscardedOffsetsAfterUpgrade creates the deleted tenant "payments" again, which had 2 records.
-func (c *processCluster) expectDiscardedOffsetsAfterUpgrade() {
-	c.waitForUpgrade()
-	c.checkCommand("tenant create payments", "", 0, "")
-	c.checkCommand("append payments", "c\nd\ne\n", 0, "")
-	c.checkCommand("read payments --offset 2", "", 1, "POSITION_DISCARDED")
-	c.checkStdout("read payments", "c\nd\ne\n")
 }

@@ -3,7 +3,7 @@ package sdk
 import "strings"
 
 // ImportIDHeader is the gRPC metadata key with which a Read only searches its page for the appends of one import.
-// The scope append then suffices, and the response has no data, headers or other keys. Earlier releases ignore it.
+// The scope append then suffices, and the response has no data, headers or other keys.
 const ImportIDHeader = "fairlog-import-id-bin"
 
 // IsImportKey reports whether key is "import/ID/RUN/INDEX" for importID. Its cost is bounded by the length of key.

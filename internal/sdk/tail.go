@@ -23,7 +23,7 @@ const tailRestartDelay = 5 * time.Millisecond
 const maxTailLookupCount = 64
 
 // ResumedTailHeader is the gRPC metadata key that, with the value "1", marks a Tail that replaces a suspended one.
-// A node then starts with pages of up to 1 MiB instead of 32 KiB. Earlier releases ignore it.
+// A node then starts with pages of up to 1 MiB instead of 32 KiB.
 const ResumedTailHeader = "fairlog-resumed-tail"
 
 var unlimitedRetry = &RetryPolicy{Attempts: math.MaxInt}

@@ -46,7 +46,7 @@ type AppendResult struct {
 	RecordCount uint32
 	// Duplicate reports that an earlier attempt or call stored the append.
 	Duplicate bool
-	LogEpoch  uint64 // Of FirstOffset. 0 if the leader runs an earlier release.
+	LogEpoch  uint64 // Of FirstOffset.
 
 	TenantID      uint64 // 0 if the append was never sent.
 	Key           string

@@ -55,7 +55,7 @@ func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.Re
 	if failure := requireAdmin(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
-	if failure := cmp.Or(s.syncMetadata(ctx), s.metadata.CheckFormatVersion(metadata.FormatVersion3, "a restore")); failure != nil {
+	if failure := s.syncMetadata(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	if len(request.ClusterState) > 0 {

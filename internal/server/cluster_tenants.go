@@ -236,15 +236,6 @@ func (s clusterService) ListTenants(ctx context.Context, request *fairlogv1.List
 }
 
 func (s clusterService) UpdateTenant(ctx context.Context, request *fairlogv1.UpdateTenantRequest) (*fairlogv1.Tenant, error) {
-	if request.TenantId != 0 && requireAdmin(ctx) == nil { // Below format version 3, the command itself does not compare the ID.
-		failure := s.awaitCurrentMetadata(ctx)
-		if failure == nil {
-			_, failure = s.lookUpTenant(getCaller(ctx), request.Name, request.TenantId)
-		}
-		if failure != nil {
-			return nil, newStatusError(failure)
-		}
-	}
 	return s.changeTenant(ctx, request.Name, &metadatapb.Command{Operation: &metadatapb.Command_UpdateTenant{UpdateTenant: request}})
 }
 

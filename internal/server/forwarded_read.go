@@ -59,7 +59,7 @@ func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequ
 	}
 	request = request.CloneVT()
 	request.ReservedBytes = uint32(min(max(target.reservedBytes, freeForwardedBytes), math.MaxUint32))
-	request.SkipsArchive = mode.skipsArchive // A leader of an earlier release ignores it.
+	request.SkipsArchive = mode.skipsArchive
 	if mode.isSingleAttempt {
 		ctx = sdk.WithoutLeaderSearch(ctx)
 	}

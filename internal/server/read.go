@@ -105,11 +105,6 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	if request.Since != nil && (request.Offset != 0 || !request.Since.IsValid()) {
 		return nil, newInvalidArgument("since is %v and offset is %d: expected a valid time and no offset", request.Since, request.Offset)
 	}
-	if request.Since != nil { // A leader with format version 1 would ignore it.
-		if failure := s.metadata.CheckFormatVersion(metadata.FormatVersion2, "since"); failure != nil {
-			return nil, failure
-		}
-	}
 	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
 	request.TenantId = tenant.Id
 	request.MaxBytes = limitReadBytes(request.MaxBytes)

@@ -64,7 +64,7 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 	}
 	if s.awaitsUpgrade(m) {
 		return KindOldFormat, fmt.Sprintf("the cluster has format version %d, and this release serves from version %d. "+
-			"Stop every node of an earlier release and start it with this one. The version rises once the metadata group has a leader",
+			"The version rises once a node of this release leads the metadata group: stop any node of an earlier release, and start it with this one",
 			s.Metadata.GetFormatVersion(), metadata.MinFormatVersion)
 	}
 	diskState := s.getDiskState(m)

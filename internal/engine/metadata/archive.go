@@ -89,9 +89,6 @@ func NewKeyHasher(tenant *metadatapb.Tenant) *keyindex.TenantHasher {
 
 // applyArchiveCommand applies the operations of this file, of restore.go and of erasure.go.
 func (s *State) applyArchiveCommand(command *metadatapb.Command, version uint64) *fairlogv1.Failure {
-	if failure := s.CheckFormatVersion(FormatVersion2, "an archive or a restore"); failure != nil {
-		return failure
-	}
 	switch operation := command.Operation.(type) {
 	case *metadatapb.Command_StartArchive:
 		s.startArchive(operation.StartArchive)
@@ -109,11 +106,11 @@ func (s *State) applyArchiveCommand(command *metadatapb.Command, version uint64)
 
 func (s *State) startArchive(request *metadatapb.StartArchive) {
 	if s.archiveID == "" || s.isArchiveProvisional && s.archiveID == request.ReplacedArchiveId {
-		s.archiveID, s.archiveNodeIDs, s.isArchiveProvisional = request.ArchiveId, nil, s.HasFormatVersion(FormatVersion3)
+		s.archiveID, s.archiveNodeIDs, s.isArchiveProvisional = request.ArchiveId, nil, s.hasRule(ruleArchiveLocations)
 		s.archiveLocation = nil
 	}
 	isSuccessor := s.archiveID == request.ArchiveId && s.archiveLocation.GetNonce() == request.ReplacedLocationNonce
-	if request.Location != nil && isSuccessor && s.HasFormatVersion(FormatVersion3) {
+	if request.Location != nil && isSuccessor && s.hasRule(ruleArchiveLocations) {
 		location := &metadatapb.ArchiveLocation{UrlHash: request.Location.UrlHash, Nonce: request.Location.Nonce}
 		if s.archiveLocation != nil {
 			// NextId also orders the locations, so it must exceed that of one which a recovery has lost.

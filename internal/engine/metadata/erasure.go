@@ -26,7 +26,7 @@ func NewErasureConfirmation(nodeID uint32, version uint64, unixNano int64) *meta
 }
 
 func (s *State) addDeletion(tenant *metadatapb.Tenant, version uint64, unixNano int64) {
-	if !s.HasFormatVersion(FormatVersion2) {
+	if !s.hasRule(ruleTombstones) {
 		return
 	}
 	s.retireKeptID(tenant)

@@ -48,20 +48,6 @@ func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failu
 	return nil
 }
 
-// clearUnsupportedFields removes from command what a node of the cluster's format version would ignore. Such a node
-// copied the unknown fields of a client's request into the command that it proposed.
-func (s *State) clearUnsupportedFields(command *metadatapb.Command) {
-	if s.HasFormatVersion(FormatVersion2) {
-		return
-	}
-	if update := command.GetUpdateTenant(); update != nil {
-		update.Hold, update.MaxKeyAge = nil, nil
-	}
-	for _, creation := range command.GetCreateTenants().GetTenants() {
-		creation.MaxKeyAge = nil
-	}
-}
-
 // IsRegistered reports whether node has a data directory that belongs to the cluster.
 func IsRegistered(node *metadatapb.Node) bool {
 	return node.GetDiskId() != 0 && node.DiskId != LostDiskID && node.Lifecycle != metadatapb.Node_REMOVED
@@ -76,13 +62,7 @@ func (s *State) raiseFormatVersion(request *metadatapb.RaiseFormatVersion) *fair
 	reachesVersion3 := !s.HasFormatVersion(FormatVersion3) && request.FormatVersion >= FormatVersion3
 	s.formatVersion.Store(max(s.formatVersion.Load(), request.FormatVersion))
 	if reachesVersion3 {
-		s.coverUnrecordedDeletions()
-		if s.archiveID != "" { // Its URL is unknown, so the first one that a node announces counts as a change.
-			s.archiveLocation = &metadatapb.ArchiveLocation{}
-		}
-		layout := s.buildLayout()
-		layout.SpreadGroups()
-		s.setGroups(s.buildGroups(layout))
+		s.migrateToFormatVersion3()
 	}
 	return nil
 }

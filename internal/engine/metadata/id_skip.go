@@ -34,7 +34,7 @@ func (s *State) skipThroughID(lostID uint64) {
 
 // getIDSkip returns the number of IDs that command skips if it has to.
 func (s *State) getIDSkip(command *metadatapb.Command) uint64 {
-	if command.Entropy == 0 || !s.HasFormatVersion(FormatVersion3) {
+	if command.Entropy == 0 || !s.hasRule(ruleIDSkips) {
 		return 0
 	}
 	return skippedIDCount + command.Entropy%(maxIDSkip-skippedIDCount)
@@ -71,7 +71,7 @@ func (s *State) isIDSkipped(id uint64) bool {
 
 // skipLostFirstIDs follows the loss of the last metadata commands, which can have included the first skip.
 func (s *State) skipLostFirstIDs() {
-	if s.HasFormatVersion(FormatVersion3) && len(s.skippedIDs) == 0 {
+	if s.hasRule(ruleIDSkips) && len(s.skippedIDs) == 0 {
 		s.nextID += maxIDSkip
 	}
 }

@@ -85,7 +85,7 @@ func (s *State) moveTenant(request *fairlogv1.MoveTenantRequest, cause string) *
 		return failure
 	}
 	updated.TargetLogId = s.allocateID()
-	if s.HasFormatVersion(FormatVersion2) {
+	if s.hasRule(ruleMoveStates) {
 		updated.Move = &metadatapb.MoveState{Cause: cause, Cancelable: true}
 	}
 	s.replaceTenant(tenant, updated)
@@ -93,9 +93,6 @@ func (s *State) moveTenant(request *fairlogv1.MoveTenantRequest, cause string) *
 }
 
 func (s *State) startMoves(request *metadatapb.StartMoves) *fairlogv1.Failure {
-	if failure := s.CheckFormatVersion(FormatVersion2, "an automatic move"); failure != nil {
-		return failure
-	}
 	if s.IsBalancingPaused() {
 		return newPreconditionFailure("balancing is paused")
 	}
@@ -124,10 +121,10 @@ func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
 		// A recovery relies on no redirection starting after it.
 		isRecovering := s.groups[tenant.GroupId].Recovery != nil || s.groups[tenant.TargetGroupId].Recovery != nil
 		updated.Move.Cancelable = false
-		updated.Move.Redirected = tenant.Move.Redirected || !isRecovering && s.HasFormatVersion(FormatVersion3)
+		updated.Move.Redirected = tenant.Move.Redirected || !isRecovering && s.hasRule(ruleRedirections)
 	}
 	updated.Move.LimitRate = cmp.Or(request.GetLimitRate(), tenant.Move.LimitRate)
-	if progress := request.GetKeyProgress(); progress != nil && s.HasFormatVersion(FormatVersion3) {
+	if progress := request.GetKeyProgress(); progress != nil && s.hasRule(ruleKeyProgress) {
 		updated.Move.KeyProgress = progress
 	}
 	s.replaceTenant(tenant, updated)
@@ -155,7 +152,7 @@ func (s *State) endRedirection(tenant *metadatapb.Tenant) {
 // cancelMove forgets the target log, which its leader then drops.
 func (s *State) cancelMove(name string) *fairlogv1.Failure {
 	tenant, failure := s.findTenant(name)
-	switch failure = cmp.Or(s.CheckFormatVersion(FormatVersion2, "canceling a move"), failure); {
+	switch {
 	case failure != nil:
 		return failure
 	case tenant.TargetGroupId == 0:
@@ -187,7 +184,7 @@ func (s *State) completeMove(request *metadatapb.CompleteMove) *fairlogv1.Failur
 
 func (s *State) endMove(tenant *metadatapb.Tenant, groupID uint32, logID uint64) {
 	updated := proto.CloneOf(tenant)
-	if logID != tenant.LogId && s.HasFormatVersion(FormatVersion3) {
+	if logID != tenant.LogId && s.hasRule(ruleRetainedSources) {
 		updated.SourceLogId = tenant.LogId
 		resetLogSearch(updated)
 		if epochs := updated.Epochs; len(epochs) > 0 { // Any version that has the epoch is an upper bound.

@@ -78,7 +78,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	if failure := s.checkRecovery(request); failure != nil {
 		return failure
 	}
-	s.formatVersion.Store(max(s.formatVersion.Load(), FormatVersion2))
+	s.leaveFormatVersion1()
 	if request.Groups[0].Id == GroupID {
 		firstLostID := cmp.Or(s.firstLostID, s.nextID)
 		s.firstLostID, s.lostHistoryStartIDs = 0, append(slices.Clip(s.lostHistoryStartIDs), firstLostID)
@@ -90,7 +90,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.startRenumberedEpochs()
 		s.mayHaveLostTenants = true
 		s.tokenSuspension.Store(request.TokenSuspension)
-	} else if s.HasFormatVersion(FormatVersion3) {
+	} else if s.hasRule(ruleIDSkips) {
 		s.nextID += searchedIDCount // A recovery of the metadata group can lose the epochs of this one.
 	}
 	for _, lost := range request.LostNodes {
@@ -104,7 +104,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	for _, lost := range request.Groups {
 		groups[lost.Id] = s.buildRecoveringGroup(groups[lost.Id], request.NodeId, lost.SourceReplicaId)
 		groups[lost.Id].Recovery.CommittedEnds = lost.CommittedEnds
-		if s.HasFormatVersion(FormatVersion3) {
+		if s.hasRule(ruleRetainedSources) {
 			groups[lost.Id].Recovery.MetadataVersion = version
 		}
 	}
@@ -115,11 +115,11 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 			s.commitMove(tenant)
 		}
 	}
-	// From format version 3, a surviving target stays until finishRecovery, because the source is extended from it.
+	// A surviving target stays until finishRecovery, because the source is extended from it.
 	// A redirected one can have acknowledged appends, so it stays until its survivor completes the move or ends the redirection.
 	for _, tenant := range s.movingTenants {
 		if groups[tenant.TargetGroupId].Recovery != nil && !IsRedirected(tenant) ||
-			groups[tenant.GroupId].Recovery != nil && !s.HasFormatVersion(FormatVersion3) {
+			groups[tenant.GroupId].Recovery != nil && !s.hasRule(ruleSurvivingTargets) {
 			s.restartMove(tenant)
 		}
 	}
@@ -196,7 +196,7 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 		epoch.LostFenceTime, epoch.MetadataVersion = lostFenceTimes[tenant.LogId], s.groups[request.GroupId].Recovery.MetadataVersion
 		updated.Epochs, updated.SurvivingVersion, updated.LogSearch = append(updated.Epochs, epoch), 0, nil
 		s.replaceTenant(tenant, updated)
-		if tenant.TargetLogId != 0 && s.HasFormatVersion(FormatVersion3) {
+		if tenant.TargetLogId != 0 && s.hasRule(ruleSurvivingTargets) {
 			s.restartMove(updated)
 		}
 	}

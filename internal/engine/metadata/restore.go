@@ -40,19 +40,6 @@ func selectSettings(tenant *metadatapb.Tenant) *metadatapb.Tenant {
 	}
 }
 
-// getRestoredSettings returns Origin.Settings. For a restore that began in format version 2, it infers them.
-func getRestoredSettings(tenant *metadatapb.Tenant) *metadatapb.Tenant {
-	if tenant.Origin.Settings != nil {
-		return tenant.Origin.Settings
-	}
-	settings := selectSettings(tenant)
-	settings.LimitRate = cmp.Or(tenant.Origin.LimitRate, tenant.LimitRate)
-	if index := findRestoreEpoch(tenant); index >= 0 {
-		settings.Epochs = tenant.Epochs[:index]
-	}
-	return settings
-}
-
 // findRestoreEpoch returns the index of the epoch that FinishRestore started, or -1.
 func findRestoreEpoch(tenant *metadatapb.Tenant) int {
 	return slices.IndexFunc(tenant.Epochs, func(epoch *metadatapb.LogEpoch) bool { return epoch.Id == tenant.Origin.GetLogEpoch() })
@@ -96,7 +83,7 @@ func (s *State) startRestore(request *metadatapb.StartRestore, idSkip uint64) *f
 	restored.Origin, restored.LimitRate, restored.Epochs, restored.Hold = origin, 0, archived.Epochs, archived.Hold
 	// mayHaveLostTenants does not apply: the offsets of the archived tenant stay valid.
 	deletedEndOffset := s.getDeletedEndOffset(archived.Name)
-	if s.HasFormatVersion(FormatVersion3) {
+	if s.hasRule(ruleRestoreOrigins) {
 		origin.Settings, origin.Log, restored.FirstEpochAlias = selectSettings(archived), nil, archived.FirstEpochAlias
 		restored.AmbiguousEndOffset = max(deletedEndOffset, archived.AmbiguousEndOffset)
 		s.suspendRestoredRetention()
@@ -121,7 +108,7 @@ func (s *State) HasSuspendedTokens() bool { return s.tokenSuspension.Load().GetI
 
 // repeatRestore succeeds if tenant is a copy of archived, or becomes one when its restore is continued.
 func (s *State) repeatRestore(tenant, archived *metadatapb.Tenant) *fairlogv1.Failure {
-	if !s.HasFormatVersion(FormatVersion3) {
+	if !s.hasRule(ruleRestoreOrigins) {
 		return nil
 	}
 	refuse := func(format string, arguments ...any) *fairlogv1.Failure {
@@ -217,7 +204,7 @@ func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Fail
 		updated.Origin.Restoring, updated.Origin.LimitRate, updated.Origin.LogEpoch = false, 0, s.allocateID()
 		updated.Epochs = append(updated.Epochs,
 			&metadatapb.LogEpoch{Id: updated.Origin.LogEpoch, StartOffset: request.EndOffset, LogId: updated.LogId})
-		if s.HasFormatVersion(FormatVersion3) {
+		if s.hasRule(ruleRestoreOrigins) {
 			updated.Origin.Log = &metadatapb.LogState{StartOffset: request.StartOffset, EndOffset: request.EndOffset, LastTime: request.LastTime}
 		}
 		s.replaceTenant(tenant, updated)
@@ -242,9 +229,6 @@ func validateRestoreClusterState(request *metadatapb.RestoreClusterState) *fairl
 
 // restoreClusterState keeps a revoked token, or an offset of a deleted tenant, from becoming valid in a restored cluster.
 func (s *State) restoreClusterState(request *metadatapb.RestoreClusterState, version uint64) *fairlogv1.Failure {
-	if failure := s.CheckFormatVersion(FormatVersion3, "a restore"); failure != nil {
-		return failure
-	}
 	addedIDs := slices.DeleteFunc(slices.Clone(request.RevokedTokenIds), s.revokedTokenIDs.Has)
 	if s.revokedTokenIDs.Len()+len(addedIDs) > maxRevokedTokenCount {
 		return newPreconditionFailure("with those of the archive, the cluster would exceed its limit of %d revoked tokens", maxRevokedTokenCount)

@@ -142,10 +142,10 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.version.Store(version)
-	if command.GetCatalogTime() != 0 && s.HasFormatVersion(FormatVersion3) {
+	if command.GetCatalogTime() != 0 && s.hasRule(ruleCatalogTime) {
 		s.catalogTime = command.CatalogTime
 	}
-	if failure != nil {
+	if failure = cmp.Or(failure, s.checkOperationExists(command)); failure != nil {
 		return failure
 	}
 	switch operation := command.Operation.(type) {

@@ -162,7 +162,7 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 	if s.mayHaveLostTenants {
 		tenant.AmbiguousEndOffset = unknownEndOffset
 	}
-	if tenant.AmbiguousEndOffset > 0 && s.HasFormatVersion(FormatVersion3) {
+	if tenant.AmbiguousEndOffset > 0 && s.hasRule(ruleEpochAliases) {
 		tenant.FirstEpochAlias = tenant.LogId // Epochs come from the same counter, so it is above all earlier ones.
 	}
 	s.insertTenant(tenant)
@@ -180,7 +180,7 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest, version uin
 	if failure != nil {
 		return failure
 	}
-	if failure := checkTenantID(tenant, request.TenantId); failure != nil && s.HasFormatVersion(FormatVersion3) {
+	if failure := checkTenantID(tenant, request.TenantId); failure != nil && s.hasRule(ruleUpdateChecksID) {
 		return failure
 	}
 	updated := proto.CloneOf(tenant)
@@ -199,7 +199,7 @@ func (s *State) updateTenant(request *fairlogv1.UpdateTenantRequest, version uin
 	if request.KeyRetention != nil {
 		updated.KeyRetentionNs = int64(max(request.KeyRetention.AsDuration(), MinKeyRetention))
 	}
-	if AffectsRetention(request) && s.HasFormatVersion(FormatVersion3) {
+	if AffectsRetention(request) && s.hasRule(ruleRetentionVersions) {
 		updated.RetentionVersion = version
 	}
 	extraRate := updated.ReservedRate - min(tenant.ReservedRate, updated.ReservedRate)
@@ -221,7 +221,7 @@ func checkTenantID(tenant *metadatapb.Tenant, tenantID uint64) *fairlogv1.Failur
 
 func (s *State) deleteTenant(request *fairlogv1.DeleteTenantRequest, version uint64, unixNano int64) *fairlogv1.Failure {
 	tenant, failure := s.findTenant(request.Name)
-	if failure == nil && s.HasFormatVersion(FormatVersion2) {
+	if failure == nil && s.hasRule(ruleTombstones) {
 		failure = checkTenantID(tenant, request.TenantId)
 	}
 	if failure = cmp.Or(failure, CheckHold(tenant), CheckNotRedirected(tenant)); failure == nil {

@@ -16,7 +16,7 @@ import (
 const tombstoneRetryDelay = 100 * time.Millisecond
 
 func (s *State) addTombstone(tenant *metadatapb.Tenant) {
-	if s.HasFormatVersion(FormatVersion2) {
+	if s.hasRule(ruleTombstones) {
 		tombstone := &metadatapb.Tombstone{TenantId: tenant.Id, Name: tenant.Name, GroupId: tenant.GroupId}
 		s.tombstones = append(slices.Clip(s.tombstones), tombstone)
 		if len(tenant.Epochs) > 0 {

@@ -187,7 +187,7 @@ func (s *State) checkReservationsAfterDrain(drained *metadatapb.Node, groups []*
 // needs neither. The second can be the first's replacement, which may never start.
 func (s *State) checkQuorumsAfterRemoval(nodeID uint32) *fairlogv1.Failure {
 	for _, group := range s.groups {
-		if !hasReplicaOn(group.MemberReplicas, nodeID) || s.HasFormatVersion(FormatVersion3) && s.hasLastingQuorum(group, nodeID) {
+		if !hasReplicaOn(group.MemberReplicas, nodeID) || s.hasRule(ruleLastingQuorums) && s.hasLastingQuorum(group, nodeID) {
 			continue
 		}
 		for _, replicaID := range group.MemberReplicas {
@@ -278,11 +278,11 @@ func (s *State) registerDisk(request *metadatapb.RegisterDisk) *fairlogv1.Failur
 	s.setNode(updated)
 	layout := s.buildLayout()
 	if node.DiskId == 0 && node.Lifecycle == metadatapb.Node_ACTIVE {
-		if s.HasFormatVersion(FormatVersion3) {
+		if s.hasRule(rulePlacement) {
 			s.addReservations(layout)
 		}
 		layout.FillNode(node.Id)
-	} else if node.DiskId == LostDiskID && s.HasFormatVersion(FormatVersion3) {
+	} else if node.DiskId == LostDiskID && s.hasRule(rulePlacement) {
 		layout.SpreadGroups()
 	}
 	s.setGroups(s.buildGroups(layout))

@@ -36,9 +36,6 @@ func validateUpdateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.F
 }
 
 func (s *State) updateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.Failure {
-	if failure := s.CheckFormatVersion(FormatVersion2, "a cluster update"); failure != nil {
-		return failure
-	}
 	if request.PointCapacity != nil && *request.PointCapacity < s.pointCapacity {
 		for _, group := range s.shares {
 			if node := findOverbookedNode(group.nodes, 0, *request.PointCapacity); node != nil {
@@ -79,8 +76,7 @@ func validateUpdateNode(request *fairlogv1.UpdateNodeRequest) *fairlogv1.Failure
 
 func (s *State) updateNode(request *fairlogv1.UpdateNodeRequest) *fairlogv1.Failure {
 	node, failure := s.findMemberNode(request.NodeId)
-	failure = cmp.Or(s.CheckFormatVersion(FormatVersion2, "a node update"), failure,
-		s.checkPeerAddressUnused(request.NodeId, request.PeerAddress))
+	failure = cmp.Or(failure, s.checkPeerAddressUnused(request.NodeId, request.PeerAddress))
 	if failure != nil {
 		return failure
 	}

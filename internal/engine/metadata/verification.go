@@ -55,7 +55,7 @@ func (s *State) verifyLogs(request *metadatapb.VerifyLogs) {
 		switch {
 		case ended == nil:
 			s.endVerification(tenant)
-		case tenant.LogSearch != nil && s.HasFormatVersion(FormatVersion3):
+		case tenant.LogSearch != nil && s.hasRule(ruleLogSearches):
 			s.startLogSearch(tenant, listed)
 		default:
 			s.continueInLog(tenant, listed)
@@ -85,7 +85,7 @@ func (s *State) continueInLog(tenant *metadatapb.Tenant, log *metadatapb.FoundLo
 	}
 	updated := proto.CloneOf(tenant)
 	// A replica that has missed the drop of a log has the discarded records under its ID.
-	needsNewIDs := s.HasFormatVersion(FormatVersion3)
+	needsNewIDs := s.hasRule(ruleLogSearches)
 	if needsNewIDs && isDropped {
 		updated.LogId = s.allocateID()
 	}

@@ -18,7 +18,7 @@ import (
 
 // An import's first key expires before its later records do, and a run that does not find that key would append
 // them again. So an import also fences a marker key after its appends, which therefore expires last.
-// A killed process can miss its last fence, so from format version 3 the leader fences a second marker with each append.
+// A killed process can miss its last fence, so the leader fences a second marker with each append.
 
 const (
 	// minMarkerInterval limits the rate of an import's fences.
@@ -38,9 +38,6 @@ var beforeAllKeys = time.Unix(1, 0)
 
 // ErrProgressExpired means that the tenant may have forgotten an earlier run of the import. Nothing was appended.
 var ErrProgressExpired = errors.New("the tenant's oldest keys have expired, so an earlier import of this input cannot be ruled out")
-
-// ErrProgressUnreadable means that the node has refused to search the log for an earlier run of the import. Nothing was appended.
-var ErrProgressUnreadable = errors.New("the tenant's oldest keys have expired, and a node of an earlier release needs the scope read to rule out an earlier run")
 
 // errNoKeyState is the result of probeKey for a key that is neither stored nor fenced.
 var errNoKeyState = errors.New("the key is neither stored nor fenced")
@@ -128,7 +125,7 @@ func (m *Importer) checkOwnership(ctx context.Context, lastKey string, records [
 	mayBeResumed, err := m.hasUnexpiredState(ctx)
 	if mayBeResumed {
 		return m.checkNoLaterRun(ctx)
-	} else if err != nil && !errors.Is(err, ErrProgressUnreadable) {
+	} else if err != nil {
 		return err
 	}
 	// The markers of a later run can have expired too.
@@ -218,9 +215,7 @@ func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
 	var endTime time.Time
 	for {
 		page, err := ReadFirstPage(scanContext, m.client, request)
-		if client.GetFailure(err).GetReason() == fairlogv1.Reason_PERMISSION_DENIED {
-			return false, ErrProgressUnreadable
-		} else if err != nil || len(page.Records) == 0 {
+		if err != nil || len(page.Records) == 0 {
 			return false, err
 		}
 		for _, record := range slices.Backward(page.Records) {

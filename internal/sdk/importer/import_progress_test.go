@@ -146,25 +146,23 @@ func startNodeThatRefusesReads(t *testing.T) *mocknode.Node {
 }
 
 func TestKilledImportOfARewrittenFileIsNotStoredAgainWithATokenThatCannotRead(t *testing.T) {
-	for isEarlierRelease, expected := range map[bool]error{false: ErrProgressExpired, true: ErrProgressUnreadable} {
-		node := mocknode.Start(t, mocknode.Options{CheckRead: refuseRead, IgnoresImportID: isEarlierRelease})
-		connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
-		if err != nil {
+	node := startNodeThatRefusesReads(t)
+	connection, err := client.New(t.Context(), client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	for _, key := range []string{"import/test/0/0", "import/test/0/1"} {
+		if _, err := connection.Append(t.Context(), client.AppendRequest{Tenant: mocknode.TenantName, Key: key, Records: [][]byte{[]byte("x")}}); err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { _ = connection.Close() })
-		for _, key := range []string{"import/test/0/0", "import/test/0/1"} {
-			if _, err := connection.Append(t.Context(), client.AppendRequest{Tenant: mocknode.TenantName, Key: key, Records: [][]byte{[]byte("x")}}); err != nil {
-				t.Fatal(err)
-			}
-		}
-		expireFirstAppend(t, node)
-		options := Options{Tenant: mocknode.TenantName, ID: "test", EarliestStartTime: time.Now().Add(time.Hour)}
-		if err := New(connection, options).ImportLines(t.Context(), strings.NewReader("x\nx\n")); !errors.Is(err, expected) {
-			t.Errorf("error with isEarlierRelease %t = %v, expected %v", isEarlierRelease, err, expected)
-		}
-		checkRecords(t, node, "x", "x")
 	}
+	expireFirstAppend(t, node)
+	options := Options{Tenant: mocknode.TenantName, ID: "test", EarliestStartTime: time.Now().Add(time.Hour)}
+	if err := New(connection, options).ImportLines(t.Context(), strings.NewReader("x\nx\n")); !errors.Is(err, ErrProgressExpired) {
+		t.Errorf("error = %v, expected ErrProgressExpired", err)
+	}
+	checkRecords(t, node, "x", "x")
 }
 
 // expireFirstAppend also expires the marker, because that of a killed process precedes its last append.
@@ -204,7 +202,7 @@ func TestKilledImportIsNotStoredAgainWithATokenThatCannotRead(t *testing.T) {
 	expireFirstAppend(t, node)
 	// A renewal that was in flight at the import's end can restore the marker.
 	_, err := runImport(t.Context(), node, strings.NewReader("a\nb\n"), false)
-	if !errors.Is(err, ErrProgressUnreadable) && !errors.Is(err, ErrProgressExpired) {
+	if !errors.Is(err, ErrProgressExpired) {
 		t.Errorf("error of the second run = %v, expected a refusal", err)
 	}
 	checkRecords(t, node, "a", "b")

@@ -128,7 +128,7 @@ func (n *Node) Upload(stream fairlogv1.LogService_UploadServer) error {
 // Read returns the rest of one append, so that a test pages through a small log.
 func (n *Node) Read(ctx context.Context, request *fairlogv1.ReadRequest) (*fairlogv1.ReadResponse, error) {
 	if n.options.CheckRead != nil {
-		needsReadScope := n.options.IgnoresImportID || len(metadata.ValueFromIncomingContext(ctx, "fairlog-import-id-bin")) == 0
+		needsReadScope := len(metadata.ValueFromIncomingContext(ctx, "fairlog-import-id-bin")) == 0
 		if failure := n.options.CheckRead(request); failure != nil && (needsReadScope || failure.Reason != fairlogv1.Reason_PERMISSION_DENIED) {
 			return nil, NewError(failure)
 		}

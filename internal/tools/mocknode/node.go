@@ -30,8 +30,6 @@ type Options struct {
 	HandleAppend func(request *fairlogv1.AppendRequest, store func() *fairlogv1.AppendResult) *fairlogv1.AppendResult
 	// CheckRead, if set, can refuse a Read.
 	CheckRead func(request *fairlogv1.ReadRequest) *fairlogv1.Failure
-	// IgnoresImportID applies a PERMISSION_DENIED of CheckRead also to a Read with sdk.ImportIDHeader, as earlier releases do.
-	IgnoresImportID bool
 	// RenewsAppendMarkers fences the result of importkey.DeriveAppendMarker with each append, as format version 3 does.
 	RenewsAppendMarkers bool
 	// CheckLookup, if set, can refuse a LookupKey.
