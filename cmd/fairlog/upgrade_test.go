@@ -186,20 +186,20 @@ func TestRollingUpgradeFromAnOlderReleaseIsRefused(t *testing.T) {
 	})
 }
 
-// Node 6 is down, so c141ecf keeps format version 2. Node 5 has no replica of the metadata group.
+// Node 6 is down, so c141ecf keeps format version 2. Node 4 has no replica of the metadata group.
 func TestRollingUpgradeBelowTheMinimumFormatVersionIsRefused(t *testing.T) {
 	c := startRelease(t, metadata.FormatVersion2, 6)
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.checkCommand("append payments", "a\n", 0, "")
 	c.applyToNodes(c.Terminate, 1, 2, 3, 4, 5, 6)
-	c.startNodesWithRelease(metadata.MinFormatVersion, 1, 2, 3, 4)
-	c.startNodesWithRelease(metadata.MaxFormatVersion, 5)
+	c.startNodesWithRelease(metadata.MinFormatVersion, 1, 2, 3, 5)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 4)
 	const refusal = "the cluster has format version 2, and this release serves from version 3"
-	c.waitForLog(5, refusal)
+	c.waitForLog(4, refusal)
 	c.waitForOutput(c.addressNode(1, "status"), refusal)
 
-	c.applyToNodes(c.Terminate, 1, 2, 3, 4)
-	c.startNodesWithRelease(metadata.MaxFormatVersion, 1, 2, 3, 4)
+	c.applyToNodes(c.Terminate, 1, 2, 3, 5)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 1, 2, 3, 5)
 	c.waitForFormatVersion(metadata.MinFormatVersion)
 	c.checkStdout("read payments", "a\n")
 	c.startNodesWithRelease(metadata.MaxFormatVersion, 6)
