@@ -2,8 +2,6 @@ package archiver
 
 import (
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 // catalogAge bounds the age of the oldest metadata change that the catalog lacks. Every node tracks it, so that a new
@@ -33,11 +31,11 @@ func (c *catalogAge) recordVersions(catalogVersion, version uint64, now time.Dur
 }
 
 // FindCatalogTime returns, at the metadata leader, a time before which the catalog has every change. The metadata
-// keeps it for the nodes that restart or catch up. It is 0 without an archive, and below format version 3.
+// keeps it for the nodes that restart or catch up. It is 0 without an archive.
 func (s *Service) FindCatalogTime() int64 {
 	c, state := &s.catalog, s.config.Metadata
 	switch knownTime := max(state.GetCatalogTime(), c.writtenTime); {
-	case state.GetArchiveID() == "" || !state.HasFormatVersion(metadata.FormatVersion3):
+	case state.GetArchiveID() == "":
 		return 0
 	case c.archivedVersion >= state.GetVersion():
 		return s.config.Host.GetClusterUnixNano()

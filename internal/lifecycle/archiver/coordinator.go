@@ -44,7 +44,7 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	state, current := c.config.Metadata, c.getArchive()
 	switch {
 	case c.isWriting || now < c.nextWriteAt:
-	case current == nil && state.HasFormatVersion(metadata.FormatVersion2):
+	case current == nil && state.HasFormatVersion(metadata.MinFormatVersion):
 		c.createArchive(now, "")
 	case current != nil && c.missingArchiveID == current.GetID() && state.IsArchiveProvisional():
 		c.createArchive(now, current.GetID()) // Its creator can have had a wrong URL or an unmounted volume.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 )
 
@@ -48,7 +47,7 @@ func (g *Group) expireLogs(logIDs []uint64) {
 		state := t.log.GetArchive()
 		chain := archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: state.Head}
 		s.runJob(func() error { return cmp.Or(chain.FinishReplacements(), chain.DeleteExpired(state.Chained)) }, func(err error) {
-			if err != nil || !s.config.Metadata.HasFormatVersion(metadata.FormatVersion3) { // Version 2 cannot read a redacted block.
+			if err != nil {
 				g.expireLogs(logIDs[index+1:])
 				return
 			}

@@ -177,7 +177,7 @@ func (s *Service) recordOwnLocation() {
 func (s *Service) needsLocation() bool {
 	s.recordOwnLocation()
 	isSuperseded := s.supersededNonce != 0 && s.supersededNonce == s.config.Metadata.GetArchiveLocation().GetNonce()
-	return (s.announcedLocation == nil || isSuperseded) && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
+	return (s.announcedLocation == nil || isSuperseded) && s.config.Metadata.HasFormatVersion(metadata.MinFormatVersion)
 }
 
 // detectLostChange sets supersededNonce if a copy has brought a later location, which a recovery of the metadata has lost.

@@ -55,7 +55,7 @@ func (g *Group) collectPacks(now time.Duration) {
 	}
 	c.isRunning, c.mayExist, c.listedAt = true, false, now
 	pass := g.newCollectionPass(isErasurePending)
-	pass.isRedacting = now >= c.nextRedactionAt && s.config.Metadata.HasFormatVersion(metadata.FormatVersion3)
+	pass.isRedacting = now >= c.nextRedactionAt
 	s.runJob(pass.deletePacks, func(err error) {
 		if pass.isRedacting && pass.isComplete {
 			c.nextRedactionAt = now + maxSegmentDelayIntervals*s.config.Interval

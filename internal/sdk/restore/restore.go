@@ -63,9 +63,9 @@ func (r *Restore) Run(ctx context.Context) ([]Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if status.FormatVersion < metadata.FormatVersion3 {
+	if status.FormatVersion < metadata.MinFormatVersion {
 		return nil, fmt.Errorf("a restore needs format version %d, and the cluster has version %d: upgrade every node first",
-			metadata.FormatVersion3, status.FormatVersion)
+			metadata.MinFormatVersion, status.FormatVersion)
 	}
 	if err := r.Source.loadPacks(ctx); err != nil {
 		return nil, err

@@ -46,27 +46,24 @@ const (
 	Request_PING Request_Method = 110
 	// Asks any node for its load, and for the tenants that could move if lists_tenants is set.
 	Request_GET_LOAD Request_Method = 111
-	// Asks the leader of group_id for an entry after which no leader acts on metadata older than version. Earlier releases refuse it.
+	// Asks the leader of group_id for an entry after which no leader acts on metadata older than version.
 	Request_COMMIT_METADATA Request_Method = 8
 	// Asks replica_id for the longest target of a move of tenant_id: log_id, or an unfinished one from min_log_id on.
-	// Earlier releases refuse it.
 	Request_DESCRIBE_TARGET Request_Method = 20
-	// Asks the leader of group_id for the applied state of log_id. Earlier releases refuse it.
+	// Asks the leader of group_id for the applied state of log_id.
 	Request_DESCRIBE_LOG Request_Method = 21
-	// Asks replica_id which of the logs that data lists it has activated. Earlier releases refuse it.
+	// Asks replica_id which of the logs that data lists it has activated.
 	Request_LIST_ACTIVATED_LOGS Request_Method = 22
-	// Asks any node for the sources of moves that it still stores. Earlier releases refuse it.
+	// Asks any node for the sources of moves that it still stores.
 	Request_LIST_SOURCES Request_Method = 23
 	// Asks any node to answer once it knows that no lost state of its disk has the replicas that are allocated next.
-	// Earlier releases refuse it.
 	Request_PREPARE_REPLICAS Request_Method = 24
 	// Asks replica_id for the state of the snapshot that it offers the caller, whose index is offset.
-	// Earlier releases refuse it.
 	Request_FETCH_SNAPSHOT_STATE Request_Method = 25
 	// Asks a node that uses an archive location whether its bucket has a challenge. data has three uvarints: the location's
-	// url_hash and nonce, and the challenge's nonce. Needs format version 3.
+	// url_hash and nonce, and the challenge's nonce.
 	Request_FIND_CHALLENGE Request_Method = 40
-	// Asks the leader of group_id in term to add the time that its elapsed clock has omitted to the ages. From format version 3.
+	// Asks the leader of group_id in term to add the time that its elapsed clock has omitted to the ages.
 	Request_CORRECT_AGES Request_Method = 30
 )
 
@@ -256,7 +253,7 @@ type Status struct {
 	StalledGroupIds []uint32 `protobuf:"varint,111,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
 	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
-	// The same for bulk work. A program of format version 2 leaves it 0, so no neighbor gives way to it.
+	// The same for bulk work.
 	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
 	// The sender's disk is too congested for the reads of a follower's catch-up, so floods and imports give way.
 	CatchUpStarved bool `protobuf:"varint,84,opt,name=catch_up_starved,json=catchUpStarved,proto3" json:"catch_up_starved,omitempty"`
@@ -266,7 +263,7 @@ type Status struct {
 	// leader starts from them. Only one status per second has them.
 	ShareTenantIds []uint64 `protobuf:"varint,81,rep,packed,name=share_tenant_ids,json=shareTenantIds,proto3" json:"share_tenant_ids,omitempty"`
 	ShareRates     []uint64 `protobuf:"varint,82,rep,packed,name=share_rates,json=shareRates,proto3" json:"share_rates,omitempty"`
-	// The highest format version that the sender supports. 0 means 1.
+	// The highest format version that the sender supports.
 	MaxFormatVersion uint32 `protobuf:"varint,22,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The number of tenants whose state fits into the sender's memory limit. 0 is no limit.
 	MaxTenantCount uint64 `protobuf:"varint,23,opt,name=max_tenant_count,json=maxTenantCount,proto3" json:"max_tenant_count,omitempty"`
@@ -577,7 +574,7 @@ type ClearanceAnswer struct {
 	// That of the question.
 	BootId   uint64          `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Replicas []*ReplicaState `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// That of the question. A program of format version 2 leaves it 0.
+	// That of the question.
 	QuestionNumber uint64 `protobuf:"varint,3,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
