@@ -127,7 +127,7 @@ func (v *clusterView) findGroupProblems() (problems problemList) {
 	for _, nodeID := range slices.Sorted(maps.Keys(laggingGroupIDs)) {
 		problems.add("lagging_replica", severityWarning,
 			"Node %d has lagging or unreachable replicas of %s, %d bytes behind in total.",
-			nodeID, formatGroups(laggingGroupIDs[nodeID]), lagBytes[nodeID])
+			nodeID, formatGroups(slices.Compact(laggingGroupIDs[nodeID])), lagBytes[nodeID])
 	}
 	return problems
 }

@@ -28,8 +28,8 @@ type clusterView struct {
 	nodes   []*metadatapb.Node
 	groups  []*metadatapb.Group
 	reports map[uint32]*fairlogv1.NodeReport
-	leaders map[uint32]leaderReport // By group.
-	voters  map[replicaLocation]bool
+	leaders map[uint32]leaderReport                      // By group.
+	voters  map[replicaLocation]*fairlogv1.ReplicaReport // The replicas that report themselves as voters.
 	// failures has the reason for each missing report.
 	failures map[uint32]*fairlogv1.Failure
 	// syncFailure is set by inspectNode if the metadata may be stale.
@@ -103,14 +103,16 @@ func (s *Server) fetchReport(ctx context.Context, nodeID uint32) (*fairlogv1.Nod
 }
 
 func newClusterView(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map[uint32]*fairlogv1.NodeReport) *clusterView {
-	view := &clusterView{nodes: nodes, groups: groups, reports: reports, leaders: map[uint32]leaderReport{}, voters: map[replicaLocation]bool{}}
+	view := &clusterView{
+		nodes: nodes, groups: groups, reports: reports, leaders: map[uint32]leaderReport{}, voters: map[replicaLocation]*fairlogv1.ReplicaReport{},
+	}
 	for nodeID, report := range reports {
 		for _, replica := range report.Replicas {
 			if replica.Role == "leader" && replica.Term >= view.leaders[replica.GroupId].GetTerm() {
 				view.leaders[replica.GroupId] = leaderReport{nodeID, replica}
 			}
 			if replica.Role == "leader" || replica.Role == "follower" {
-				view.voters[replicaLocation{replica.GroupId, nodeID}] = true
+				view.voters[replicaLocation{replica.GroupId, nodeID}] = replica
 			}
 		}
 	}
@@ -145,7 +147,7 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 			continue
 		}
 		healthyCount, voterCount := countHealthyVoters(leader.ReplicaReport, func(voterID uint32) bool {
-			return voterID != nodeID && !hasStalledDisk(v.reports[voterID]) && v.voters[replicaLocation{group.Id, voterID}]
+			return voterID != nodeID && !hasStalledDisk(v.reports[voterID]) && v.hasSettledVoter(group, leader, voterID)
 		})
 		if quorum := voterCount/2 + 1; healthyCount < quorum {
 			reasons = append(reasons,
@@ -153,6 +155,19 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 		}
 	}
 	return reasons
+}
+
+// hasSettledVoter reports whether the node's vote would count in an election of group. During a refill it does not,
+// because a configuration still has the node's lost replica. Nor does it while the node has not applied the
+// leader's exit from a joint configuration.
+func (v *clusterView) hasSettledVoter(group *metadatapb.Group, leader leaderReport, nodeID uint32) bool {
+	voter := v.voters[replicaLocation{group.Id, nodeID}]
+	if voter == nil || len(voter.OutgoingVoters) > 0 && len(leader.OutgoingVoters) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Concat(group.MemberReplicas, leader.OutgoingVoters), func(replicaID uint64) bool {
+		return metadata.GetNodeID(replicaID) == nodeID && replicaID != voter.ReplicaId
+	})
 }
 
 // countHealthyVoters counts the nodes that have a voter that leader finds current, and for which isHealthy is true.

@@ -9,11 +9,11 @@ import (
 
 func TestStalledDiskDoesNotCountTowardAQuorum(t *testing.T) {
 	groups := []*metadatapb.Group{{Id: 1, MemberReplicas: []uint64{1<<16 | 1, 2<<16 | 2, 3<<16 | 3}}}
-	leader := &fairlogv1.ReplicaReport{GroupId: 1, Role: "leader"}
+	leader := &fairlogv1.ReplicaReport{GroupId: 1, ReplicaId: 1<<16 | 1, Role: "leader"}
 	reports := map[uint32]*fairlogv1.NodeReport{}
 	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
 		leader.Progress = append(leader.Progress, &fairlogv1.ProgressReport{NodeId: nodeID, Voter: true, Reachable: true})
-		reports[nodeID] = &fairlogv1.NodeReport{Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, Role: "follower"}}}
+		reports[nodeID] = &fairlogv1.NodeReport{Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: uint64(nodeID)<<16 | uint64(nodeID), Role: "follower"}}}
 	}
 	reports[1].Replicas[0] = leader
 	for fsyncAgeMs, expected := range map[float64]int{150: 0, 5000: 1} {
@@ -30,17 +30,45 @@ func TestStalledDiskDoesNotCountTowardAQuorum(t *testing.T) {
 
 func TestJointConfigurationNeedsAQuorumOfEachHalf(t *testing.T) {
 	replicaIDs := []uint64{1<<16 | 1, 2<<16 | 2, 3<<16 | 3, 4<<16 | 4, 5<<16 | 5}
-	leader := &fairlogv1.ReplicaReport{GroupId: 1, Role: "leader", OutgoingVoters: replicaIDs[:3], Voters: replicaIDs[2:]}
+	leader := &fairlogv1.ReplicaReport{GroupId: 1, ReplicaId: 1<<16 | 1, Role: "leader", OutgoingVoters: replicaIDs[:3], Voters: replicaIDs[2:]}
 	reports := map[uint32]*fairlogv1.NodeReport{}
 	for nodeID := uint32(1); nodeID <= 5; nodeID++ {
 		leader.Progress = append(leader.Progress, &fairlogv1.ProgressReport{NodeId: nodeID, Voter: true, Reachable: nodeID != 5})
-		reports[nodeID] = &fairlogv1.NodeReport{Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, Role: "follower"}}}
+		reports[nodeID] = &fairlogv1.NodeReport{Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: uint64(nodeID)<<16 | uint64(nodeID), Role: "follower"}}}
 	}
 	reports[1].Replicas[0] = leader
 	view := newClusterView(nil, []*metadatapb.Group{{Id: 1, MemberReplicas: replicaIDs}}, reports)
 	for nodeID, expected := range map[uint32]int{2: 0, 3: 1, 4: 1, 5: 0} {
 		if risks := view.findQuorumRisks(nodeID); len(risks) != expected {
 			t.Errorf("risks of stopping node %d = %q, expected %d", nodeID, risks, expected)
+		}
+	}
+}
+
+func TestStopIsUnsafeUntilAnotherNodesRefillHasEnded(t *testing.T) {
+	const lostID, refilledID, secondID, thirdID = 1<<16 | 1, 4<<16 | 1, 2<<16 | 2, 3<<16 | 3
+	earlier, current := []uint64{lostID, secondID, thirdID}, []uint64{refilledID, secondID, thirdID}
+	for name, test := range map[string]struct {
+		members, leaderOutgoing, followerOutgoing []uint64
+		expectedRiskCount                         int
+	}{
+		"joint configuration":                   {append(earlier, refilledID), earlier, earlier, 1},
+		"promotion after the leader's report":   {append(earlier, refilledID), nil, nil, 1},
+		"metadata from before the refill":       {earlier, nil, nil, 1},
+		"follower has not applied its own exit": {current, nil, earlier, 1},
+		"finished refill":                       {current, nil, nil, 0},
+	} {
+		leader := &fairlogv1.ReplicaReport{GroupId: 1, ReplicaId: secondID, Role: "leader", Voters: current, OutgoingVoters: test.leaderOutgoing}
+		for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+			leader.Progress = append(leader.Progress, &fairlogv1.ProgressReport{NodeId: nodeID, Voter: true, Reachable: true})
+		}
+		view := newClusterView(nil, []*metadatapb.Group{{Id: 1, MemberReplicas: test.members}}, map[uint32]*fairlogv1.NodeReport{
+			1: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: refilledID, Role: "follower"}}},
+			2: {Replicas: []*fairlogv1.ReplicaReport{leader}},
+			3: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: thirdID, Role: "follower", OutgoingVoters: test.followerOutgoing}}},
+		})
+		if risks := view.findQuorumRisks(2); len(risks) != test.expectedRiskCount {
+			t.Errorf("%s: risks of stopping node 2 = %q, expected %d", name, risks, test.expectedRiskCount)
 		}
 	}
 }

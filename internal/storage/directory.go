@@ -62,6 +62,10 @@ func isContentName(name string) bool {
 	}, name)
 }
 
+func isOwnName(name string) bool {
+	return isContentName(name) || isReserveName(name) || slices.Contains([]string{lockName, markerName, quarantinedName}, name)
+}
+
 func (d dataDirectory) writeFile(name, magic string, body []byte) error {
 	return vfs.WriteFileAtomically(d.fs, d.getPath(name), encodeEnvelope(magic, body))
 }
@@ -98,10 +102,13 @@ func (d dataDirectory) acquireLock() (lock io.Closer, names []string, err error)
 	} else if err != nil {
 		return nil, nil, err
 	}
-	// The sync covers renames by a killed process, on which this one is about to rely.
-	if err = d.retryWithoutReserves(func() error { return d.fs.SyncDirectory(d.path) }); err == nil {
-		names, err = d.fs.List(d.path)
-	}
+	// This process is about to rely on what a killed process or a file copy has left in the page cache.
+	err = d.retryWithoutReserves(func() error {
+		if names, err = d.fs.List(d.path); err != nil {
+			return err
+		}
+		return d.fs.SyncContent(d.path, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isOwnName(name) }))
+	})
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
@@ -114,8 +121,7 @@ func (d dataDirectory) checkForeignFiles(names []string) error {
 		return nil
 	}
 	for _, name := range names {
-		isOwn := isContentName(name) || isReserveName(name) || slices.Contains([]string{lockName, markerName, quarantinedName}, name)
-		if name != mountPointName && (!isOwn || !slices.Contains(names, lockName)) {
+		if name != mountPointName && (!isOwnName(name) || !slices.Contains(names, lockName)) {
 			return fmt.Errorf("data directory %q holds the foreign file %q: use an empty directory or one that fairlog created", d.path, name)
 		}
 	}

@@ -1103,7 +1103,7 @@ type ReplicaReport struct {
 	// Leader only: cost proposed and not yet durable, summed over the reachable replicas.
 	OutstandingBytes uint64 `protobuf:"varint,8,opt,name=outstanding_bytes,json=outstandingBytes,proto3" json:"outstanding_bytes,omitempty"`
 	// Set while the replica knows no leader: its last entry, and the replica IDs of its applied configuration.
-	// A leader sets the replica IDs too, during a joint configuration.
+	// The replica IDs are also set during a joint configuration.
 	LastTerm       uint64   `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex      uint64   `protobuf:"varint,21,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Voters         []uint64 `protobuf:"varint,22,rep,packed,name=voters,proto3" json:"voters,omitempty"`

@@ -23,8 +23,6 @@ func (c *Cache) waitForSettings(name string, deadline time.Duration, done func(*
 		switch {
 		case response.Failure == nil:
 			done(nil)
-		case response.Failure.Reason == fairlogv1.Reason_INVALID_ARGUMENT: // A leader of format version 2 lacks the method, and a hold must stay possible.
-			done(nil)
 		case c.loop.Now() >= deadline:
 			done(fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT,
 				"the change of tenant %q is committed, but group %d has not confirmed it, and may still delete by the earlier settings: repeat the change",

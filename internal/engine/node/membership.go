@@ -206,7 +206,10 @@ func (n *Node) isReadyWithin(gracePeriod time.Duration) bool {
 	return isMember && n.clearance.AreAllCleared() && !slices.ContainsFunc(n.groups, func(g *group) bool {
 		r := g.replica
 		isDesired := slices.Contains(n.metadata.GetGroup(g.id).GetDesiredReplicas(), r.GetID())
-		return isDesired && (g.lacksLeader(gracePeriod) || !r.GetConfiguration().IsVoter(r.GetID()) || g.copies.IsReceiving() ||
+		hasLostVoter := slices.ContainsFunc(r.GetConfiguration().OutgoingVoters, func(replicaID uint64) bool {
+			return replicaID != r.GetID() && metadata.GetNodeID(replicaID) == n.id
+		})
+		return isDesired && (g.lacksLeader(gracePeriod) || hasLostVoter || !r.GetConfiguration().IsVoter(r.GetID()) || g.copies.IsReceiving() ||
 			!r.IsLeader() && r.GetAppliedIndex() < g.leaderCommit)
 	})
 }

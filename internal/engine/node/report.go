@@ -107,7 +107,7 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 		report.RolledBack = g.node.clearance.IsRolledBack(g.id)
 		report.LastTerm, report.LastIndex = last.Term, last.Index
 	}
-	if configuration := r.GetConfiguration(); report.LeaderNodeId == 0 || r.IsLeader() && len(configuration.OutgoingVoters) > 0 {
+	if configuration := r.GetConfiguration(); report.LeaderNodeId == 0 || len(configuration.OutgoingVoters) > 0 {
 		report.Voters, report.OutgoingVoters = configuration.Voters, configuration.OutgoingVoters
 	}
 	return report

@@ -177,6 +177,14 @@ func (f *Faulty) SyncDirectory(path string) error {
 	return f.FS.SyncDirectory(path)
 }
 
+// SyncContent implements FS.
+func (f *Faulty) SyncContent(directory string, names []string) error {
+	if err := f.delaySync(directory, nil); err != nil {
+		return err
+	}
+	return f.FS.SyncContent(directory, names)
+}
+
 // Rename implements FS.
 func (f *Faulty) Rename(oldPath, newPath string) error {
 	if err := f.FS.Rename(oldPath, newPath); err != nil {

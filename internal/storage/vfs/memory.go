@@ -265,6 +265,28 @@ func (m *Memory) SyncDirectory(path string) error {
 	})
 }
 
+// SyncContent implements FS.
+func (m *Memory) SyncContent(directory string, names []string) error {
+	if err := m.SyncDirectory(directory); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for path := filepath.Clean("/" + directory); path != "/"; path = filepath.Dir(path) {
+		entry, _ := m.resolvePath(path)
+		m.syncLinks(entry.parent)
+	}
+	for _, name := range names {
+		if _, top := m.resolvePath(filepath.Join(directory, name)); top != nil {
+			top.walkTree(func(node *inode) {
+				m.syncLinks(node)
+				node.durablePages, node.durableSizeBytes = nil, node.sizeBytes
+			})
+		}
+	}
+	return nil
+}
+
 func (m *Memory) syncLinks(directory *inode) {
 	remaining := m.unsyncedLinks[:0]
 	for _, change := range m.unsyncedLinks {

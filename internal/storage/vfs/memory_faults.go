@@ -98,6 +98,22 @@ func (m *Memory) Clone() *Memory {
 	return clone
 }
 
+// CloneUnsynced is Clone with nothing durable, like the result of cp.
+func (m *Memory) CloneUnsynced() *Memory {
+	clone := m.Clone()
+	clone.root.walkTree(func(node *inode) {
+		for _, name := range slices.Sorted(maps.Keys(node.entries)) {
+			clone.unsyncedLinks = append(clone.unsyncedLinks, linkChange{node: node.entries[name], to: link{node, name}})
+		}
+		clear(node.durableEntries)
+		node.durableLink, node.durableSizeBytes, node.durablePages = link{}, 0, map[int]*page{}
+		for index := range node.pages {
+			node.durablePages[index] = nil
+		}
+	})
+	return clone
+}
+
 // ListFiles returns the paths of all files below directory, in name order.
 func (m *Memory) ListFiles(directory string) []string {
 	m.mutex.Lock()

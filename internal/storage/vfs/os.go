@@ -76,13 +76,7 @@ func (f osFS) MakeDirectory(path string) error {
 	return f.SyncDirectory(parent)
 }
 
-func (osFS) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (osFS) SyncDirectory(path string) error { return syncPath(path) }
 
 func (osFS) Lock(path string) (io.Closer, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)

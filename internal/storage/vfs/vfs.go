@@ -40,6 +40,9 @@ type FS interface {
 	// MakeDirectory durably creates path and its missing parents. An existing directory is no error.
 	MakeDirectory(path string) error
 	SyncDirectory(path string) error
+	// SyncContent makes durable whatever another process has left at names in directory: their files and
+	// subdirectories, directory itself, and its path.
+	SyncContent(directory string, names []string) error
 	// Lock takes an exclusive lock on path, or fails if another process holds it.
 	Lock(path string) (io.Closer, error)
 	GetSpace(path string) (freeBytes, totalBytes uint64, err error)

@@ -13,7 +13,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func (s *script) updateTenantAt(m *machine, request *fairlogv1.UpdateTenantRequest) *answer {
@@ -71,8 +70,8 @@ func TestNodeBelowTheMinimumFormatVersionChangesNoMetadata(t *testing.T) {
 	})
 }
 
-// The link replaces the method by one that the leader does not know, as an earlier release does not know COMMIT_METADATA.
-func TestHoldWaitsForALeaderOfAnEarlierRelease(t *testing.T) {
+// The link replaces the method by one that the leader refuses with INVALID_ARGUMENT.
+func TestHoldIsNotConfirmedByTheLeadersRefusal(t *testing.T) {
 	runScript(t, func(s *script) {
 		leader := s.withholdMetadataFromLeader()
 		link := s.getLink(s.c.id, leader.id)
@@ -85,11 +84,6 @@ func TestHoldWaitsForALeaderOfAnEarlierRelease(t *testing.T) {
 			}
 			return dropsFrame(class, frame)
 		}
-		update := s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)})
-		update.expectReason(fairlogv1.Reason_REASON_UNSPECIFIED, fairlogv1.Reason_TIMEOUT)
-		trim := s.trimAt(leader, 3)
-		s.waitFor("the trim", func() bool { return trim.isDone })
-		knownissue.ExpectFailure(t, "trim-overtakes-hold", update.failure == nil && trim.failure == nil,
-			"failures of a hold and of a later trim = %v and %v, expected one", update.failure, trim.failure)
+		s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectReason(fairlogv1.Reason_TIMEOUT)
 	})
 }

@@ -217,3 +217,24 @@ func TestRestartThatEndsBeforeItResumesTheMarkKeepsItsContinuity(t *testing.T) {
 		s.appendRecords(1)
 	})
 }
+
+// The recovery check fails a node that quarantines its copy.
+func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendRecords(20)
+		for _, m := range s.machines {
+			m.stopNode(false)
+			m.disk.setMemory(m.disk.memory.CloneUnsynced())
+			m.restartNode()
+			s.waitFor("the clearance", m.isReadyInAllGroups)
+			s.appendRecords(5)
+		}
+		for _, m := range s.machines {
+			m.stopNode(true)
+		}
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
+	})
+}
