@@ -361,3 +361,11 @@ They are `trimmed-records-stay-in-bucket`, `restored-cluster-never-archives-trim
 | `operator/removed-old-node-bypasses-hold`, `operator/upgrade-hold-splits-metadata` | Retired: their trigger is a live node of cd4b575 beside upgraded ones |
 | `operator/upgrade-forgets-deleted-names`, `operator/upgrade-move-resets-ages` | They upgrade with all nodes stopped. The second can no longer choose the leader before the raise, so the Go test above is the stricter one |
 | `clients/import-resume-expired-key`, `archive/trimmed-records-stay-in-bucket` | They age their records by writing at format version 1, which c141ecf now does for them. The first also accepts `EXPIRED` for an undated lookup |
+## The handover of the archive's bucket
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `TestReadOnlyBucketRecordsThatTheClusterHasLeftIt` | It expected a record in a bucket that refuses writes. [The fix](archive-handover.md) waits instead | `TestMoveWaitsWhileTheOldBucketIsReadOnly`: no upload or eviction without the record, and then the record and a complete restore |
+| `TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed` | It stopped the nodes before any had used the new bucket, which now needs no record | The same name, with separate buckets and a segment in the new one. It also reads every record after the recovery |
+| `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` | An expected failure | The same steps, with an assertion. It also restores from both buckets |
+| `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | The cluster now completes the outdated copy | The same checks, with the old bucket hidden and `--old-bucket-lost` |

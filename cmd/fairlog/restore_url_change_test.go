@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -30,6 +31,40 @@ func TestRestoreRefusesABucketThatTheClusterHasLeft(t *testing.T) {
 	source.requireNoError(a.PutLocation(7))
 	_, err = restore.OpenSource(bucket, restore.Selection{})
 	source.requireNoError(err)
+}
+
+func TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord(t *testing.T) {
+	original, copied, urlPath := t.TempDir(), t.TempDir(), t.TempDir()+"/url"
+	wrapper := urlPath + ".sh"
+	if err := errors.Join(os.WriteFile(wrapper, []byte(`FAIRLOG_ARCHIVE_URL=$(cat "`+urlPath+`") exec "$@"`), 0o600),
+		os.WriteFile(urlPath, []byte("file://"+original), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	c := startProcessCluster(t, localcluster.Options{
+		NodeCount: 1, GroupCount: 1, NodeWrapper: "sh " + wrapper, ExtraArguments: []string{"--archive-interval=100ms", "--archive-local-age=0"},
+	})
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.waitForUploads()
+	c.applyToNodes(c.Pause, 1)
+	c.requireNoError(os.CopyFS(copied, os.DirFS(original)))
+	c.applyToNodes(c.Resume, 1)
+	record := strings.Repeat("r", 2<<20)
+	_, err := c.appendWithKey("payments", "key", []byte(record))
+	c.requireNoError(err)
+	c.waitForEviction("payments")
+	c.checkStdout("read payments", record+"\n")
+	c.applyToNodes(c.Terminate, 1)
+	c.requireNoError(os.WriteFile(urlPath, []byte("file://"+copied), 0o600))
+	c.applyToNodes(c.Restart, 1)
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	c.checkStdout("read payments --timeout 3s", record+"\n")
+	c.waitForUploads()
+
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --archive-url file://"+original, "", exitFailure, "has continued in another copy")
+	c.requireNoError(os.RemoveAll(original))
+	target.checkCommand("restore --archive-url file://"+copied, "", 0, "")
+	target.checkStdout("read payments", record+"\n")
 }
 
 func TestRestoreRefusesANewBucketBeforeTheSecondCopy(t *testing.T) {
@@ -85,7 +120,16 @@ func TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants(t *testing.T) 
 	source.waitForUploads()
 	source.requireNoError(source.Stop())
 
+	oldDirectory := strings.TrimPrefix(oldAddress, "file://")
+	source.requireNoError(os.Rename(oldDirectory, oldDirectory+"-unmounted"))
 	source = startSource(newAddress)
+	source.waitUntil(source.newContext(), "the status of the move", func() bool {
+		output, _ := source.newProcess("status").CombinedOutput()
+		return strings.Contains(string(output), "archive finish-move --old-bucket-lost")
+	})
+	source.checkCommand("archive finish-move", "", exitUsage, "--old-bucket-lost is missing")
+	source.checkCommand("archive finish-move --old-bucket-lost", "", 0, "continues in the new bucket")
+	source.checkCommand("archive finish-move --old-bucket-lost", "", exitFailure, "no move of the archive waits")
 	ids, err := archive.ListIDs(newBucket)
 	source.requireNoError(err)
 	a, refunds := archive.Open(newBucket, ids[0], 1), &metadatapb.Tenant{Id: source.fetchTenant("refunds").TenantId}
@@ -103,6 +147,7 @@ func TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants(t *testing.T) 
 	}
 	restoreBackup(exitFailure, `1 of 3 tenants could not be restored, first "payments": the archived cluster has not verified it`)
 
+	source.requireNoError(os.Rename(oldDirectory+"-unmounted", oldDirectory))
 	source.requireNoError(copyBucketDirectory(oldBucket, newBucket, ""))
 	source = startSource(newAddress)
 	source.waitForUploads()

@@ -3,6 +3,7 @@ package daemon
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,20 +14,43 @@ import (
 // At the longest interval, a deleted tenant still leaves the packs within storage.ErasureDeadline.
 const minArchiveInterval, maxArchiveInterval = 10 * time.Millisecond, 5 * time.Minute
 
+const endpointSeparator = " at "
+
 func (c *Config) getArchiveOptions() (options archiver.Options, err error) {
 	if c.ArchiveURL == "" {
 		return options, nil
 	}
 	options = archiver.Options{
-		URL: c.ArchiveURL, Interval: c.ArchiveInterval, LocalAge: c.ArchiveLocalAge, MemoryBytes: c.PlanMemory().ArchiveBytes,
+		OpenBucket: reopenBucket, Interval: c.ArchiveInterval, LocalAge: c.ArchiveLocalAge, MemoryBytes: c.PlanMemory().ArchiveBytes,
 	}
-	if options.Bucket, err = objectstore.Open(c.ArchiveURL); err != nil {
+	if options.Bucket, options.URL, err = openBucket(c.ArchiveURL); err != nil {
 		return options, fmt.Errorf("--archive-url: %w", err)
 	}
-	if endpoint := objectstore.GetEndpoint(options.Bucket); endpoint != "" { // Another server can have a copy under the same URL.
-		options.URL += " at " + endpoint
-	}
 	return options, nil
+}
+
+// openBucket also returns address with the endpoint that it resolves to. Another server can have a copy under the same address.
+func openBucket(address string) (bucket objectstore.Bucket, resolvedURL string, err error) {
+	if bucket, err = objectstore.Open(address); err != nil {
+		return nil, "", err
+	}
+	if endpoint := objectstore.GetEndpoint(bucket); endpoint != "" {
+		address += endpointSeparator + endpoint
+	}
+	return bucket, address, nil
+}
+
+// reopenBucket returns the bucket of a resolvedURL of openBucket, unless this node's environment selects another server.
+func reopenBucket(resolvedURL string) (objectstore.Bucket, error) {
+	address := resolvedURL
+	if strings.HasPrefix(address, "s3:") {
+		address, _, _ = strings.Cut(address, endpointSeparator+"http")
+	}
+	bucket, actualURL, err := openBucket(address)
+	if err == nil && actualURL != resolvedURL {
+		return nil, fmt.Errorf("this node's AWS configuration selects %s, expected %s", actualURL, resolvedURL)
+	}
+	return bucket, err
 }
 
 // bucketFaults has the injected faults of the node's bucket.

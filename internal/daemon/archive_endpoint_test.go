@@ -23,3 +23,22 @@ func TestEndpointFromTheEnvironmentIsPartOfTheArchiveURL(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierBucketIsNotOpenedAtAnotherEndpoint(t *testing.T) {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	for address, expected := range map[string]bool{
+		"s3://ledger/production": false, "s3://ledger/production?endpoint=http://127.0.0.1:7501": true, "file:///archive at http": true,
+	} {
+		t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:7501")
+		_, resolvedURL, err := openBucket(address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:7502")
+		if _, err := reopenBucket(resolvedURL); (err == nil) != expected {
+			t.Errorf("reopenBucket(%q) error = %v, expected success = %t", resolvedURL, err, expected)
+		}
+	}
+}

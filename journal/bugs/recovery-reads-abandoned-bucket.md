@@ -19,10 +19,10 @@ If the new bucket is lost, the operator deletes the object, as the status says.
 
 **Test.** `TestRecoveryWaitsAfterARollingChangeOfTheURLThatTheSurvivorHasMissed`.
 
-**Inherent.** If all other nodes get the new URL at once, or the old bucket is read-only, nothing writes to it, so the survivor can reach no evidence of the change.
-Its disk, its flags and its bucket are then the same as if the others had been lost at their restart, without a change. That recovery must finish, so this one does too.
-Only the change itself could leave evidence, by waiting for the old bucket or for every node. The first would keep a cluster from leaving a lost bucket.
-With the second, the same records would be on the two lost disks alone, and in no bucket.
-`TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed` is expected to fail.
+## A change that the old bucket does not record
 
-**Rejected.** Storing the earlier URL so that a restarted node writes the object: its credentials are those of the new bucket, and the operator has withdrawn that URL.
+If all other nodes got the new URL at once, or the old bucket was read-only, nothing wrote to it, so the survivor could reach no evidence of the change. This was filed as inherent.
+
+**Fix.** From format version 4, no node uploads to the new bucket before [the old one has the record](../archive-handover.md), unless the operator states that it is lost.
+
+**Test.** `TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed`.

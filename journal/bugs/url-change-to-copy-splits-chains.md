@@ -14,8 +14,6 @@
 
 **Rejected.** Requiring equal URLs: two endpoints of one bucket would stop all uploads.
 
-**Expected to fail.** `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord`.
-
 ## An outdated copy passed for complete
 
 A model that listed the known limits found that the lag stayed 0 although the copy lacked those uploads. A restore then lacked records, and nothing kept the operator from deleting the old bucket.
@@ -29,5 +27,10 @@ Until then the log's whole age counts as lag, it evicts nothing, and the error n
 
 **Rejected.** A last object in the old bucket as the proof of a second copy: no node with the old URL may be left to store it, and a copy is not atomic.
 
-**No fix exists** for the missing segments themselves. Their records are evicted, and a node that is given only the new URL cannot reach them. They are unreadable until the second copy,
-which also brings the deletion markers. `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` shows it.
+## The missing segments were unreadable
+
+Their records were evicted, and a node that was given only the new URL could not reach them until the operator's second copy.
+
+**Fix.** From format version 4, the metadata has the old URL, and [the cluster makes that copy](../archive-handover.md) before it uses the new bucket. If it cannot, it waits for the operator's.
+
+**Tests.** `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` and `TestMoveWithSeparateCredentialsWaitsForTheSecondCopy`.

@@ -1247,8 +1247,10 @@ type UpdateClusterRequest struct {
 	BalancingPaused *bool `protobuf:"varint,110,opt,name=balancing_paused,json=balancingPaused,proto3,oneof" json:"balancing_paused,omitempty"`
 	// Ends the suspension of the tokens from before a recovery of the metadata group. Repeat lost revocations first.
 	AcceptEarlierTokens bool `protobuf:"varint,60,opt,name=accept_earlier_tokens,json=acceptEarlierTokens,proto3" json:"accept_earlier_tokens,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Ends the wait of a move of the archive for its old bucket, which is lost. Needs format version 4.
+	OldBucketLost bool `protobuf:"varint,140,opt,name=old_bucket_lost,json=oldBucketLost,proto3" json:"old_bucket_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateClusterRequest) Reset() {
@@ -1305,6 +1307,13 @@ func (x *UpdateClusterRequest) GetBalancingPaused() bool {
 func (x *UpdateClusterRequest) GetAcceptEarlierTokens() bool {
 	if x != nil {
 		return x.AcceptEarlierTokens
+	}
+	return false
+}
+
+func (x *UpdateClusterRequest) GetOldBucketLost() bool {
+	if x != nil {
+		return x.OldBucketLost
 	}
 	return false
 }
@@ -2522,12 +2531,13 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
-	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\x90\x02\n" +
+	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\xb9\x02\n" +
 	"\x14UpdateClusterRequest\x12*\n" +
 	"\x0epoint_capacity\x18\x01 \x01(\x04H\x00R\rpointCapacity\x88\x01\x01\x12@\n" +
 	"\x0elatency_target\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rlatencyTarget\x12.\n" +
 	"\x10balancing_paused\x18n \x01(\bH\x01R\x0fbalancingPaused\x88\x01\x01\x122\n" +
-	"\x15accept_earlier_tokens\x18< \x01(\bR\x13acceptEarlierTokensB\x11\n" +
+	"\x15accept_earlier_tokens\x18< \x01(\bR\x13acceptEarlierTokens\x12'\n" +
+	"\x0fold_bucket_lost\x18\x8c\x01 \x01(\bR\roldBucketLostB\x11\n" +
 	"\x0f_point_capacityB\x13\n" +
 	"\x11_balancing_paused\"&\n" +
 	"\vNodeRequest\x12\x17\n" +

@@ -488,6 +488,7 @@ func (m *UpdateClusterRequest) CloneVT() *UpdateClusterRequest {
 	r := new(UpdateClusterRequest)
 	r.LatencyTarget = (*durationpb.Duration)((*durationpb1.Duration)(m.LatencyTarget).CloneVT())
 	r.AcceptEarlierTokens = m.AcceptEarlierTokens
+	r.OldBucketLost = m.OldBucketLost
 	if rhs := m.PointCapacity; rhs != nil {
 		tmpVal := *rhs
 		r.PointCapacity = &tmpVal
@@ -2118,6 +2119,18 @@ func (m *UpdateClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldBucketLost {
+		i--
+		if m.OldBucketLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.BalancingPaused != nil {
 		i--
 		if *m.BalancingPaused {
@@ -3589,6 +3602,9 @@ func (m *UpdateClusterRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.BalancingPaused != nil {
+		n += 3
+	}
+	if m.OldBucketLost {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7203,6 +7219,26 @@ func (m *UpdateClusterRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.BalancingPaused = &b
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldBucketLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldBucketLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12770,6 +12806,26 @@ func (m *UpdateClusterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.BalancingPaused = &b
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldBucketLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldBucketLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,6 +92,8 @@ func (s *State) applyArchiveCommand(command *metadatapb.Command, version uint64)
 	switch operation := command.Operation.(type) {
 	case *metadatapb.Command_StartArchive:
 		s.startArchive(operation.StartArchive)
+	case *metadatapb.Command_UpdateArchiveLocation:
+		return s.updateArchiveLocation(operation.UpdateArchiveLocation)
 	case *metadatapb.Command_StartRestore:
 		return s.startRestore(operation.StartRestore, s.getIDSkip(command))
 	case *metadatapb.Command_RestoreClusterState:
@@ -118,6 +120,10 @@ func (s *State) startArchive(request *metadatapb.StartArchive) {
 				s.skipThroughID(lostNextID)
 			}
 			location.NextId, location.FollowsUpgrade = max(s.nextID, s.archiveLocation.NextId+1), s.archiveLocation.Nonce == 0
+		}
+		if s.HasFormatVersion(FormatVersion4) {
+			location.Url = request.Location.Url
+			s.requireHandover(location)
 		}
 		s.archiveLocation = location
 	}

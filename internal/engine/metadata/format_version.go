@@ -42,6 +42,8 @@ func (s *State) CheckCommandFields(command *metadatapb.Command) *fairlogv1.Failu
 	switch {
 	case command.GetAddNode() != nil:
 		return CheckAddresses(s.GetNodes(), command.GetAddNode().NodeId, command.GetAddNode())
+	case command.GetUpdateCluster().GetOldBucketLost():
+		return s.CheckFormatVersion(FormatVersion4, "old_bucket_lost")
 	case command.GetUpdateNode() != nil:
 		return CheckAddresses(s.GetNodes(), command.GetUpdateNode().NodeId, command.GetUpdateNode())
 	}

@@ -207,7 +207,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return nil
 	case *metadatapb.Command_FinishRecovery:
 		return s.finishRecovery(operation.FinishRecovery)
-	case *metadatapb.Command_StartArchive, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,
+	case *metadatapb.Command_StartArchive, *metadatapb.Command_UpdateArchiveLocation, *metadatapb.Command_StartRestore, *metadatapb.Command_FinishRestore,
 		*metadatapb.Command_ConfirmErasure, *metadatapb.Command_RestoreClusterState:
 		return s.applyArchiveCommand(command, version)
 	default:

@@ -23,7 +23,7 @@ func (s *State) GetLatencyTarget() time.Duration {
 
 func validateUpdateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.Failure {
 	if proto.Size(request) == 0 {
-		return newArgumentFailure("the update sets none of point_capacity, latency_target, balancing_paused and accept_earlier_tokens")
+		return newArgumentFailure("the update sets none of point_capacity, latency_target, balancing_paused, accept_earlier_tokens and old_bucket_lost")
 	}
 	target := request.LatencyTarget.AsDuration()
 	if request.LatencyTarget != nil && (target < minLatencyTarget || target > maxLatencyTarget) {
@@ -42,6 +42,11 @@ func (s *State) updateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv
 				return newPreconditionFailure("point_capacity %d is below the %d that tenants have reserved on node %d",
 					*request.PointCapacity, node.reservedRate, node.nodeID)
 			}
+		}
+	}
+	if request.OldBucketLost && s.HasFormatVersion(FormatVersion4) {
+		if failure := s.waiveHandover(); failure != nil {
+			return failure
 		}
 	}
 	assignIfSet(&s.pointCapacity, request.PointCapacity)

@@ -101,6 +101,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateFinishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive:
 		return validateName("archive_id", operation.StartArchive.GetArchiveId())
+	case *metadatapb.Command_UpdateArchiveLocation:
+		return validateNonzero("nonce", operation.UpdateArchiveLocation.GetNonce())
 	case *metadatapb.Command_StartRestore:
 		return validateStartRestore(operation.StartRestore)
 	case *metadatapb.Command_RestoreClusterState:

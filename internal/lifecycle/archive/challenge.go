@@ -8,7 +8,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
-func getChallengeName(nonce uint64) string { return fmt.Sprintf("challenges/%016x", nonce) }
+const challengesDirectory = "challenges/"
+
+func getChallengeName(nonce uint64) string { return fmt.Sprintf("%s%016x", challengesDirectory, nonce) }
 
 // PutChallenge stores a temporary object, by which a node with another URL can recognize this bucket.
 func (a *Archive) PutChallenge(nonce uint64) error {
@@ -18,7 +20,11 @@ func (a *Archive) PutChallenge(nonce uint64) error {
 
 // HasChallenge reports whether the object of PutChallenge exists.
 func (a *Archive) HasChallenge(nonce uint64) (bool, error) {
-	_, err := a.bucket.GetSuffix(a.root+getChallengeName(nonce), 1)
+	return a.hasObject(getChallengeName(nonce))
+}
+
+func (a *Archive) hasObject(name string) (bool, error) {
+	_, err := a.bucket.GetSuffix(a.root+name, 1)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
 	}

@@ -31,6 +31,7 @@ type coordinator struct {
 	nextSweepAt   time.Duration
 
 	nextChangeCheckAt time.Duration
+	bucketCopy        *bucketCopy
 }
 
 func (c *coordinator) measureLag() time.Duration {
@@ -41,6 +42,10 @@ func (c *coordinator) measureLag() time.Duration {
 }
 
 func (c *coordinator) startDueWork(now time.Duration) {
+	if c.awaitsHandover() {
+		c.advanceCopy()
+		return
+	}
 	state, current := c.config.Metadata, c.getArchive()
 	switch {
 	case c.isWriting || now < c.nextWriteAt:

@@ -20,6 +20,7 @@ import (
 // A copy of the bucket has the marker too, so nodes with different URLs could split the chains between the two.
 // A node with a new URL therefore stores an object and names it in the metadata before it uploads a log, and every node
 // uses only a bucket that has this object. A node with the earlier URL records the change in its bucket, for recoveries.
+// From format version 4 the new bucket is used only after that record: see handover.go.
 //
 // The copy can lack what was uploaded after it had been made. So a log from before the change counts as archived only
 // once it has a new segment, which has the content of its packs and follows a verified chain. The nonce of that segment
@@ -122,8 +123,8 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 	location, recordedNonce := s.config.Metadata.GetArchiveLocation(), s.recordedNonce
 	nonce := location.GetNonce()
 	// In the new bucket, the record supersedes that of a change which a recovery of the metadata has lost.
-	isOwnChange := location.GetNextId() != 0 && !location.FollowsUpgrade && location.UrlHash == xxhash.Sum64String(s.config.URL)
-	needsComparison := nonce != 0 && s.announcedLocation != nil && location.GetUrlHash() != xxhash.Sum64String(s.config.URL) && s.comparedNonce != nonce
+	isOwnChange := location.GetNextId() != 0 && !location.FollowsUpgrade && s.hasURLOf(location)
+	needsComparison := nonce != 0 && s.announcedLocation != nil && !s.hasURLOf(location) && s.comparedNonce != nonce
 	finishProbe := func(isSameBucket bool, err error) {
 		if isBucketFailure(err) {
 			s.nextProbeAt = s.config.Loop.Now() + s.config.Interval/scansPerInterval
@@ -149,8 +150,7 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 		needsRecord := errors.Is(err, archive.ErrLocationMissing) || err == nil && isOwnChange
 		if needsRecord && recordedNonce != nonce {
 			if putErr := probed.PutURLChange(location); putErr != nil && err != nil {
-				return fmt.Errorf("%w. This node cannot record the change, so a restore from this bucket can succeed with an outdated state: %s",
-					err, putErr.Error())
+				return fmt.Errorf("%w. This node cannot record the change: %s", err, putErr.Error())
 			} else if putErr != nil { // A restore must find the record before any upload.
 				return putErr
 			}
@@ -167,7 +167,7 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 }
 
 func (s *Service) recordOwnLocation() {
-	if location := s.config.Metadata.GetArchiveLocation(); location.GetUrlHash() == xxhash.Sum64String(s.config.URL) {
+	if location := s.config.Metadata.GetArchiveLocation(); s.hasURLOf(location) {
 		s.announcedLocation = location
 	} else if location.GetNextId() <= s.announcedLocation.GetNextId() { // A recovery of the metadata has lost the announcement.
 		s.announcedLocation = nil
@@ -215,7 +215,7 @@ func (s *Service) announceLocation(a *archive.Archive) {
 		}
 		nonceInput = codec.AppendUvarints(nonceInput, s.locationSalt, s.config.Metadata.GetTerm())
 	}
-	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: xxhash.Sum64(nonceInput) | 1}
+	request.Location = &metadatapb.ArchiveLocation{UrlHash: urlHash, Nonce: xxhash.Sum64(nonceInput) | 1, Url: s.config.URL}
 	replaced := s.config.Metadata.GetArchiveLocation()
 	isUpgrade := s.verifiedNonce == 0 && replaced != nil
 	s.runJob(func() (err error) {

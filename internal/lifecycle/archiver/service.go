@@ -54,6 +54,8 @@ type Options struct {
 	Bucket objectstore.Bucket
 	// URL is the address of Bucket. A node whose URL is new to the cluster makes the others leave earlier copies of it.
 	URL string
+	// OpenBucket returns the bucket of the URL that another node has or had. It runs in a job, and may block.
+	OpenBucket func(url string) (objectstore.Bucket, error)
 	// Interval is the age at which a change is uploaded. 0 selects DefaultInterval.
 	Interval time.Duration
 	// LocalAge is the age up to which the replicas keep an archived append, unless space is low.
@@ -100,6 +102,7 @@ type Service struct {
 
 	verifications verificationQueue
 	challenges    challengeAttempts
+	handover      handover
 	packListings  []*packListing // The running one, and the one that follows it.
 	// lostTenantCallbacks has the callers of the running FindLostTenants.
 	lostTenantCallbacks []func(map[uint64]*metadatapb.Tenant, error)
@@ -150,7 +153,7 @@ func (s *Service) getArchive() *archive.Archive {
 
 // acceptsLogs reports whether the archive is final and available, and no other node uses an earlier copy of the bucket.
 func (s *Service) acceptsLogs() bool {
-	return !s.config.Metadata.IsArchiveProvisional() && s.getArchive() != nil && s.isAvailable && !s.needsLocation()
+	return !s.config.Metadata.IsArchiveProvisional() && s.getArchive() != nil && s.isAvailable && !s.needsLocation() && !s.awaitsHandover()
 }
 
 // Tick checks a bucket that has failed, and frees the blocks of idle readers.
@@ -159,6 +162,7 @@ func (s *Service) Tick(now time.Duration) {
 	s.flushExports(now)
 	s.uploads.rate.updateRate(now, s.config.Interval)
 	s.catalog.recordVersions(0, s.config.Metadata.GetVersion(), now)
+	s.advanceHandover(now)
 	switch {
 	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:
 	case !s.isAvailable:
@@ -240,7 +244,7 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 		message := fmt.Sprintf("Node %d %s.", s.config.NodeID, fmt.Sprintf(format, arguments...))
 		report.Problems = append(report.Problems, &fairlogv1.Problem{Kind: kind, Severity: severity, Message: message})
 	}
-	err := s.getError()
+	err := errors.Join(s.getError(), s.describeHandover())
 	if s.config.Bucket == nil {
 		err = errNoBucket
 	}

@@ -192,7 +192,8 @@ func (u *upload) storeObject() {
 
 func (u *upload) commitObject(id groupstate.SegmentID) {
 	parts := u.listUsefulParts()
-	if len(parts) == 0 || u.group.term.CheckCommitting() != nil {
+	hasMoved := u.locationNonce != u.config.Metadata.GetArchiveLocation().GetNonce() // The copy of the bucket can lack the object.
+	if len(parts) == 0 || hasMoved || u.group.term.CheckCommitting() != nil {
 		u.finish(false)
 		return
 	}

@@ -113,7 +113,7 @@ func (g *Group) verifyNextSegment(t *tracker, check *locationCheck) {
 		check.isScheduled = false
 		return
 	}
-	chain := archive.Chain{Archive: s.archive, TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}
+	chain := archive.Chain{Archive: s.getVerifiedArchive(), TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}
 	log := *t.log
 	skipsEvicted := s.config.Metadata.GetArchiveLocation().GetFollowsUpgrade() && verification.CoversOffset(log.GetLocalStart().Offset)
 	s.verifications.runningCount++

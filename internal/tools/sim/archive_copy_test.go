@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // putMissingObjects stores those of objects that target lacks, and returns their count.
@@ -149,25 +147,6 @@ func TestNewLocationSupersedesALostChangeThatALaterCopyBrings(t *testing.T) {
 		s.waitForArchive()
 		evidence, err := a.ReadCopyEvidence(location)
 		s.assertTrue(err == nil && !evidence.HasOutdatedCatalog, "HasOutdatedCatalog = %t, error = %v, expected false and nil", evidence.HasOutdatedCatalog, err)
-	})
-}
-
-// leaveReadOnlyBucket gives only a the URL of a copy.
-func (s *script) leaveReadOnlyBucket() {
-	s.archiveSegments(1)
-	objects, copied := map[string][]byte{}, new(bucket)
-	s.readAllObjects("", objects)
-	putMissingObjects(&copied.Memory, objects)
-	s.bucket.copiesByURL, s.bucket.refusesPuts = map[string]*bucket{"copy": copied}, true
-	s.restartWithURL("copy", s.a)
-}
-
-func TestReadOnlyBucketRecordsThatTheClusterHasLeftIt(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.leaveReadOnlyBucket()
-		name, err := archive.Open(&s.bucket.Memory, s.metadata.GetArchiveID(), 1).FindAbandonment()
-		mustSucceed(err)
-		knownissue.ExpectFailure(t, "restore-reads-abandoned-bucket", name == "", "FindAbandonment = %q, expected the record of the change", name)
 	})
 }
 

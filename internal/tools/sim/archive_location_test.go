@@ -9,7 +9,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // continueInCopy restarts all nodes with another URL, whose bucket lacks the object with name. It returns that object.
@@ -337,17 +336,6 @@ func TestRecoveryIgnoresTheVerificationOfAMissedChangeOfTheURL(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.changeURLWithoutC(s.a, s.b)
-		s.settings.archive.URL = ""
-		s.loseAllButC()
-		s.advance(3 * time.Second)
-		isWaiting := s.metadata.GetGroup(scriptGroupID).Recovery != nil
-		knownissue.ExpectFailure(t, "recovery-reads-abandoned-bucket", !isWaiting, "isWaiting = %t in the old bucket, expected true", isWaiting)
-	})
 }
 
 // recoverInOutdatedCopy starts the recovery of c with another URL, whose bucket lacks the segment that c has missed.

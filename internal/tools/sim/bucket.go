@@ -15,6 +15,8 @@ const (
 	archiveSeedPeriod = 3
 	// maxLateUploadDelay exceeds the time for which an erasure waits for uploads, at any drawn interval.
 	maxLateUploadDelay = 5 * time.Second
+	// originalURL is the nodes' URL while that of the settings is empty.
+	originalURL = "original"
 )
 
 // bucket is the object storage that all nodes share. Its methods run in jobs.
@@ -25,6 +27,8 @@ type bucket struct {
 	stepCount  int // Each request has a step before its effect and one after it.
 	// copiesByURL has the separate buckets of a script. Any other URL names this one.
 	copiesByURL map[string]*bucket
+	// hasSeparateCredentials lets each node access only the bucket of its own URL.
+	hasSeparateCredentials bool
 }
 
 type bucketFaults struct {
@@ -53,14 +57,25 @@ func (s *simulation) hasArchive() bool { return s.settings.archive.Interval != 0
 func (s *simulation) getArchiveOptions() archiver.Options {
 	options := s.settings.archive
 	if s.hasArchive() {
-		selected := cmp.Or(s.bucket.copiesByURL[options.URL], &s.bucket)
-		selected.simulation = s
-		options.Bucket = objectstore.Faulty{
-			Bucket: selected, DrawFault: selected.drawFault,
-			RunLater: func(put func()) { s.after(s.drawDuration(0, maxLateUploadDelay), put) },
+		options.URL = cmp.Or(options.URL, originalURL)
+		options.Bucket = s.openBucket(options.URL)
+		options.OpenBucket = func(url string) (objectstore.Bucket, error) {
+			if s.bucket.hasSeparateCredentials {
+				return nil, fs.ErrPermission
+			}
+			return s.openBucket(url), nil
 		}
 	}
 	return options
+}
+
+func (s *simulation) openBucket(url string) objectstore.Bucket {
+	selected := cmp.Or(s.bucket.copiesByURL[url], &s.bucket)
+	selected.simulation = s
+	return objectstore.Faulty{
+		Bucket: selected, DrawFault: selected.drawFault,
+		RunLater: func(put func()) { s.after(s.drawDuration(0, maxLateUploadDelay), put) },
+	}
 }
 
 // takeStep lets one network delay pass, and reports whether the calling process is still alive.

@@ -1598,6 +1598,7 @@ type Command struct {
 	//	*Command_FinishRestore
 	//	*Command_ConfirmErasure
 	//	*Command_RestoreClusterState
+	//	*Command_UpdateArchiveLocation
 	//	*Command_CancelMove
 	//	*Command_StartMoves
 	//	*Command_UpdateMove
@@ -1903,6 +1904,15 @@ func (x *Command) GetRestoreClusterState() *RestoreClusterState {
 	return nil
 }
 
+func (x *Command) GetUpdateArchiveLocation() *UpdateArchiveLocation {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateArchiveLocation); ok {
+			return x.UpdateArchiveLocation
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCancelMove() *v1.CancelMoveRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_CancelMove); ok {
@@ -2074,6 +2084,10 @@ type Command_RestoreClusterState struct {
 	RestoreClusterState *RestoreClusterState `protobuf:"bytes,44,opt,name=restore_cluster_state,json=restoreClusterState,proto3,oneof"`
 }
 
+type Command_UpdateArchiveLocation struct {
+	UpdateArchiveLocation *UpdateArchiveLocation `protobuf:"bytes,140,opt,name=update_archive_location,json=updateArchiveLocation,proto3,oneof"`
+}
+
 type Command_CancelMove struct {
 	CancelMove *v1.CancelMoveRequest `protobuf:"bytes,110,opt,name=cancel_move,json=cancelMove,proto3,oneof"`
 }
@@ -2141,6 +2155,8 @@ func (*Command_FinishRestore) isCommand_Operation() {}
 func (*Command_ConfirmErasure) isCommand_Operation() {}
 
 func (*Command_RestoreClusterState) isCommand_Operation() {}
+
+func (*Command_UpdateArchiveLocation) isCommand_Operation() {}
 
 func (*Command_CancelMove) isCommand_Operation() {}
 
@@ -3210,6 +3226,12 @@ type ArchiveLocation struct {
 	NextId uint64 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	// Set if it replaced the unrecorded location of an earlier format version, which should be the same bucket.
 	FollowsUpgrade bool `protobuf:"varint,4,opt,name=follows_upgrade,json=followsUpgrade,proto3" json:"follows_upgrade,omitempty"`
+	// From format version 4: the URL of url_hash. Empty until a node with that URL has run at this version.
+	Url string `protobuf:"bytes,5,opt,name=url,proto3" json:"url,omitempty"`
+	// The url_hash, nonce and url of the location that nodes have used before, if that has another URL.
+	Previous *ArchiveLocation `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
+	// Set until the bucket of previous has recorded the change, and has been copied. No node uses a bucket meanwhile.
+	AwaitsHandover bool `protobuf:"varint,7,opt,name=awaits_handover,json=awaitsHandover,proto3" json:"awaits_handover,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3272,6 +3294,90 @@ func (x *ArchiveLocation) GetFollowsUpgrade() bool {
 	return false
 }
 
+func (x *ArchiveLocation) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ArchiveLocation) GetPrevious() *ArchiveLocation {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *ArchiveLocation) GetAwaitsHandover() bool {
+	if x != nil {
+		return x.AwaitsHandover
+	}
+	return false
+}
+
+// UpdateArchiveLocation changes the cluster's archive_location, if that has nonce. It needs format version 4.
+type UpdateArchiveLocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Sets a url that is empty.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Clears awaits_handover.
+	HasHandover   bool `protobuf:"varint,3,opt,name=has_handover,json=hasHandover,proto3" json:"has_handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateArchiveLocation) Reset() {
+	*x = UpdateArchiveLocation{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateArchiveLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateArchiveLocation) ProtoMessage() {}
+
+func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateArchiveLocation.ProtoReflect.Descriptor instead.
+func (*UpdateArchiveLocation) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *UpdateArchiveLocation) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *UpdateArchiveLocation) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *UpdateArchiveLocation) GetHasHandover() bool {
+	if x != nil {
+		return x.HasHandover
+	}
+	return false
+}
+
 // Origin is what a restored tenant keeps from the cluster that archived it.
 type Origin struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3295,7 +3401,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3413,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3426,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3399,7 +3505,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3517,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3530,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3459,7 +3565,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3577,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3590,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -3518,7 +3624,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3636,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3649,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -3602,7 +3708,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3720,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3733,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -3671,7 +3777,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3789,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3802,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -3727,7 +3833,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3845,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3858,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -3797,7 +3903,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3915,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3928,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -3858,7 +3964,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3976,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3989,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -3912,7 +4018,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4030,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4078,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4090,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4134,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4146,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4203,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4215,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4270,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4282,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4334,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4346,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4359,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4459,7 +4565,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
 	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xe7\x12\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xcb\x13\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4496,7 +4602,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
 	"\x0fconfirm_erasure\x18+ \x01(\v2 .fairlog.metadata.ConfirmErasureH\x00R\x0econfirmErasure\x12[\n" +
-	"\x15restore_cluster_state\x18, \x01(\v2%.fairlog.metadata.RestoreClusterStateH\x00R\x13restoreClusterState\x12@\n" +
+	"\x15restore_cluster_state\x18, \x01(\v2%.fairlog.metadata.RestoreClusterStateH\x00R\x13restoreClusterState\x12b\n" +
+	"\x17update_archive_location\x18\x8c\x01 \x01(\v2'.fairlog.metadata.UpdateArchiveLocationH\x00R\x15updateArchiveLocation\x12@\n" +
 	"\vcancel_move\x18n \x01(\v2\x1d.fairlog.v1.CancelMoveRequestH\x00R\n" +
 	"cancelMove\x12?\n" +
 	"\vstart_moves\x18o \x01(\v2\x1c.fairlog.metadata.StartMovesH\x00R\n" +
@@ -4606,12 +4713,19 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
 	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\x12=\n" +
 	"\blocation\x18\x04 \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocation\x126\n" +
-	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"\x84\x01\n" +
+	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"\xfe\x01\n" +
 	"\x0fArchiveLocation\x12\x19\n" +
 	"\burl_hash\x18\x01 \x01(\x06R\aurlHash\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\anext_id\x18\x03 \x01(\x04R\x06nextId\x12'\n" +
-	"\x0ffollows_upgrade\x18\x04 \x01(\bR\x0efollowsUpgrade\"\xc9\x02\n" +
+	"\x0ffollows_upgrade\x18\x04 \x01(\bR\x0efollowsUpgrade\x12\x10\n" +
+	"\x03url\x18\x05 \x01(\tR\x03url\x12=\n" +
+	"\bprevious\x18\x06 \x01(\v2!.fairlog.metadata.ArchiveLocationR\bprevious\x12'\n" +
+	"\x0fawaits_handover\x18\a \x01(\bR\x0eawaitsHandover\"b\n" +
+	"\x15UpdateArchiveLocation\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
+	"\fhas_handover\x18\x03 \x01(\bR\vhasHandover\"\xc9\x02\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
@@ -4688,7 +4802,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -4723,32 +4837,33 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*FinishRecovery)(nil),          // 30: fairlog.metadata.FinishRecovery
 	(*StartArchive)(nil),            // 31: fairlog.metadata.StartArchive
 	(*ArchiveLocation)(nil),         // 32: fairlog.metadata.ArchiveLocation
-	(*Origin)(nil),                  // 33: fairlog.metadata.Origin
-	(*LogState)(nil),                // 34: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 35: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 36: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 37: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 38: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 39: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 40: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 41: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 42: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 43: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 44: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 45: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 46: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 47: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 48: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 49: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 50: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 51: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 52: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 53: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 54: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 55: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 56: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 57: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 58: fairlog.v1.CancelMoveRequest
+	(*UpdateArchiveLocation)(nil),   // 33: fairlog.metadata.UpdateArchiveLocation
+	(*Origin)(nil),                  // 34: fairlog.metadata.Origin
+	(*LogState)(nil),                // 35: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 36: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 37: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 38: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 39: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 40: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 41: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 42: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 43: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 44: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 45: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 46: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 47: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 48: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 49: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 50: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 51: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 52: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 53: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 54: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 55: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 56: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 57: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 58: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 59: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	3,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -4756,9 +4871,9 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	7,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
 	12, // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	13, // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	37, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	40, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	35, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	38, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	41, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	36, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
 	32, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
 	2,  // 9: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
 	0,  // 10: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
@@ -4767,26 +4882,26 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	6,  // 13: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
 	14, // 14: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
 	8,  // 15: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	33, // 16: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	34, // 16: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
 	10, // 17: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
 	9,  // 18: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
 	11, // 19: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	48, // 20: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	49, // 21: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	50, // 22: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	51, // 23: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	49, // 20: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	50, // 21: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	51, // 22: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	52, // 23: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
 	16, // 24: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	52, // 25: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	53, // 26: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	53, // 27: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	53, // 25: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	54, // 26: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	54, // 27: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
 	20, // 28: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
 	21, // 29: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	54, // 30: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	55, // 31: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	55, // 30: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	56, // 31: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
 	19, // 32: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
 	22, // 33: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	56, // 34: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	57, // 35: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	57, // 34: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	58, // 35: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
 	23, // 36: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
 	30, // 37: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
 	29, // 38: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
@@ -4795,39 +4910,41 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	26, // 41: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
 	28, // 42: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
 	31, // 43: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	38, // 44: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	39, // 45: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	41, // 46: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	36, // 47: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	58, // 48: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	17, // 49: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	18, // 50: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	42, // 51: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	11, // 52: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	43, // 53: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	44, // 54: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	2,  // 55: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	45, // 56: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	9,  // 57: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	27, // 58: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
-	9,  // 59: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
-	46, // 60: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	9,  // 61: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
-	32, // 62: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	7,  // 63: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	34, // 64: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	13, // 65: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	2,  // 66: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	7,  // 67: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	47, // 68: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	47, // 69: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	41, // 70: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 71: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	39, // 44: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	40, // 45: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	42, // 46: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	37, // 47: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	33, // 48: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
+	59, // 49: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	17, // 50: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	18, // 51: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	43, // 52: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	11, // 53: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	44, // 54: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	45, // 55: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	2,  // 56: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	46, // 57: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	9,  // 58: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	27, // 59: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	9,  // 60: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
+	47, // 61: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	9,  // 62: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
+	32, // 63: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	32, // 64: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
+	7,  // 65: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	35, // 66: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	13, // 67: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	2,  // 68: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	7,  // 69: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	48, // 70: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	48, // 71: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	42, // 72: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	6,  // 73: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -4864,6 +4981,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_FinishRestore)(nil),
 		(*Command_ConfirmErasure)(nil),
 		(*Command_RestoreClusterState)(nil),
+		(*Command_UpdateArchiveLocation)(nil),
 		(*Command_CancelMove)(nil),
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
@@ -4881,7 +4999,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
