@@ -24,6 +24,7 @@ func main() {
 	seedCount := flag.Uint64("seed-count", 1000, "the number of consecutive seeds")
 	isTracing := flag.Bool("trace", false, "run only the first seed, and print its faults, answers and node logs")
 	showsCounts := flag.Bool("counts", false, "print how often each fault and outcome occurred")
+	showsFingerprints := flag.Bool("fingerprints", false, "print each seed's hash of its frames and answers, which a refactoring must not change")
 	flag.Parse()
 	var trace io.Writer
 	if *isTracing {
@@ -33,7 +34,7 @@ func main() {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) * heapBytesPerWorker)
 	startTime := time.Now()
-	counts, failureCount := runSeeds(*firstSeed, *seedCount, trace)
+	counts, failureCount := runSeeds(*firstSeed, *seedCount, trace, *showsFingerprints)
 	if *showsCounts {
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
 			fmt.Printf("%10d %s\n", counts[name], name)
@@ -46,7 +47,7 @@ func main() {
 }
 
 // runSeeds uses GOMAXPROCS goroutines, and prints each failure.
-func runSeeds(firstSeed, seedCount uint64, trace io.Writer) (counts map[string]int, failureCount int) {
+func runSeeds(firstSeed, seedCount uint64, trace io.Writer, showsFingerprints bool) (counts map[string]int, failureCount int) {
 	counts = map[string]int{}
 	var mutex sync.Mutex // Protects the results and the output.
 	var startedCount atomic.Uint64
@@ -59,6 +60,9 @@ func runSeeds(firstSeed, seedCount uint64, trace io.Writer) (counts map[string]i
 				mutex.Lock()
 				for name, count := range result.Counts {
 					counts[name] += count
+				}
+				if showsFingerprints {
+					fmt.Printf("seed %d has fingerprint %016x\n", seed, result.Fingerprint)
 				}
 				if err != nil {
 					failureCount++
