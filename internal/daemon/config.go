@@ -22,7 +22,7 @@ type Config struct {
 	DataDirectory  string
 	ClusterKeyFile string
 
-	RuntimeDirectory string // Empty selects continuity.GetDefaultDirectory.
+	RuntimeDirectory string // Empty selects rollback.GetDefaultMarkDirectory.
 	// AssumeNoRollback lets two zones resume after a reboot without an operator. It is off by default, because a
 	// restored disk then loses acknowledged writes. Set it only where no disk can be restored. See journal/restart-rule.md.
 	AssumeNoRollback bool

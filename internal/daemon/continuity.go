@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 // validateRuntimeDirectory refuses a runtime directory that every copy of the data directory would include.
@@ -24,9 +24,9 @@ func (c *Config) validateRuntimeDirectory() error {
 // openContinuityFile maps the file of the continuity mark for the life of the process.
 func (d *daemon) openContinuityFile() error {
 	clusterID := d.key.GetClusterID()
-	directory := cmp.Or(d.config.RuntimeDirectory, continuity.GetDefaultDirectory(clusterID, d.config.NodeID))
+	directory := cmp.Or(d.config.RuntimeDirectory, rollback.GetDefaultMarkDirectory(clusterID, d.config.NodeID))
 	err := retryWhileLocked(func() (err error) {
-		d.continuityFile, err = continuity.OpenFile(directory, clusterID, d.config.NodeID)
+		d.continuityFile, err = rollback.OpenMarkFile(directory, clusterID, d.config.NodeID)
 		return err
 	})
 	if err != nil {
@@ -34,7 +34,7 @@ func (d *daemon) openContinuityFile() error {
 	}
 	switch {
 	case d.continuityFile.IsInMemory():
-	case continuity.HasMemoryFilesystem:
+	case rollback.HasMemoryFilesystem:
 		d.config.Logger.Warn("--runtime-dir is not on tmpfs, so every restart waits for all other voters, as a reboot does", "directory", directory)
 	default:
 		d.config.Logger.Warn("--runtime-dir is not on tmpfs: never restore it from a snapshot or backup", "directory", directory)

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/server"
 	"github.com/hollowmere/fairlog/internal/server/certs"
@@ -61,8 +61,8 @@ type daemon struct {
 	flushUsage   func(timeout time.Duration)
 	fatalErrors  chan error
 
-	continuityFile *continuity.File
-	continuityMark *continuity.Mark
+	continuityFile *rollback.MarkFile
+	continuityMark *rollback.ContinuityMark
 }
 
 // Run serves until ctx ends, then shuts down gracefully and returns nil. The process must exit or

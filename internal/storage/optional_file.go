@@ -39,7 +39,7 @@ func (s *Store) GetLineage() []byte { return s.lineage.content }
 // it has no effect while the disk is full or another one is running.
 func (s *Store) SaveLineage(content []byte) { s.saveOptionalFile(&s.lineage, content) }
 
-// GetMarkLocation returns the durable continuity.Location, or nil if none was stored.
+// GetMarkLocation returns the durable rollback.MarkLocation, or nil if none was stored.
 func (s *Store) GetMarkLocation() []byte { return s.markLocation.content }
 
 // SaveMarkLocation is like SaveLineage.

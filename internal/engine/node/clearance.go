@@ -9,13 +9,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 // prepareReplicasTimeout allows for a metadata sync that began before the election of the leader, and for the next one.
 const prepareReplicasTimeout = 2 * time.Second
 
-// clearanceHost implements clearance.Host.
+// clearanceHost implements rollback.ClearanceHost.
 type clearanceHost struct{ *Node }
 
 func (h clearanceHost) SendEnvelope(nodeID uint32, envelope *peerpb.Envelope) {
@@ -113,7 +113,7 @@ func (n *Node) advanceMarks() {
 }
 
 // handleWitnessChange follows a status of nodeID.
-func (n *Node) handleWitnessChange(nodeID uint32, change witness.Change) {
+func (n *Node) handleWitnessChange(nodeID uint32, change rollback.WitnessChange) {
 	if change.HasAdmittedBoot {
 		for _, g := range n.groups {
 			for _, follower := range g.replica.GetFollowers() {

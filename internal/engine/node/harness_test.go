@@ -9,11 +9,11 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
@@ -71,7 +71,7 @@ func openHarness(t *testing.T, directory string, startTime time.Duration) *harne
 	engine, err := node.New(node.Config{
 		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
-		Continuity:       continuity.Resume(make([]uint64, continuity.WordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
+		Continuity:       rollback.ResumeContinuityMark(make([]uint64, rollback.MarkFileWordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
 		AssumeNoRollback: true, // No continuity mark outlives a harness.
 	})
 	requireNoError(t, err)

@@ -15,9 +15,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/clock"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -27,7 +25,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/identity"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -52,8 +50,8 @@ type Config struct {
 	Logger       *slog.Logger
 	Admission    admission.Policy
 	Archive      archiver.Options
-	Continuity   *continuity.Mark    // Resumed for this boot of Store.
-	MarkLocation continuity.Location // Of Continuity.
+	Continuity   *rollback.ContinuityMark // Resumed for this boot of Store.
+	MarkLocation rollback.MarkLocation    // Of Continuity.
 	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
 	AssumeNoRollback bool
 	// MaxTenantCount, unless 0, is the result of memorylimit.Plan.GetMaxTenantCount.
@@ -104,8 +102,8 @@ type Node struct {
 	peers *peers.Set
 	self  *peers.Peer
 
-	marks        *witness.Exchange
-	clearance    *clearance.Set
+	marks        *rollback.WitnessExchange
+	clearance    *rollback.Clearance
 	raftPosition uint64 // End of the last WAL record that a mark must cover.
 
 	metadataCache *metasync.Cache
@@ -132,7 +130,7 @@ func New(config Config) (*Node, error) {
 		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
 		groupsByID: map[uint32]*group{},
 		scheduler:  admission.NewScheduler(config.Admission, config.Metadata.GetLatencyTarget()),
-		marks:      witness.NewExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
+		marks:      rollback.NewWitnessExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
 	n.peers = peers.NewSet(peers.Config{
 		ScanEntry: n.indexes.ScanEntry,
@@ -155,7 +153,7 @@ func New(config Config) (*Node, error) {
 		NodeID: n.id, Host: n, Loop: n.loop, Clock: n.clock, Metadata: n.metadata, Scheduler: n.scheduler,
 		Logs: n.store.Logs, Keys: n.store.Keys, Hasher: n.indexes.Hasher, Archive: n.archiver, Random: n.random,
 	})
-	n.clearance = clearance.NewSet(clearance.Config{
+	n.clearance = rollback.NewClearance(rollback.ClearanceConfig{
 		NodeID: n.id, Host: clearanceHost{n}, Witnesses: n.marks, Mark: config.Continuity, Metadata: n.metadata,
 		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback, MarkLocation: config.MarkLocation,
 	})

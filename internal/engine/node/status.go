@@ -6,7 +6,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 const (
@@ -22,7 +22,7 @@ func (h peerHost) CompleteStatus(status *peerpb.Status) {
 	status.ProbeClockNs = int64(h.scheduler.GetProbeClock(h.loop.Now()))
 }
 
-func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change witness.Change) {
+func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.WitnessChange) {
 	n, status := h.Node, p.Status
 	n.clock.ObservePeer(p.ID, status.UnixNano, status.ClusterUnixNano)
 	n.applyStatus(p)

@@ -18,7 +18,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -34,7 +34,7 @@ type Host interface {
 	// HandleMessages receives the Raft messages of one frame, and may modify them.
 	HandleMessages(messages []replica.Message)
 	// HandleStatus follows the arrival of p.Status, which has replaced previous.
-	HandleStatus(p *Peer, previous *peerpb.Status, change witness.Change)
+	HandleStatus(p *Peer, previous *peerpb.Status, change rollback.WitnessChange)
 	// HandleRequest serves a call.
 	HandleRequest(callerID uint32, request *peerpb.Request, respond Responder)
 	// HandleEnvelope receives an envelope that is no status, request or response.
@@ -57,7 +57,7 @@ type Config struct {
 	Host      Host
 	Loop      eventloop.Loop
 	Transport transport.Transport
-	Marks     *witness.Exchange
+	Marks     *rollback.WitnessExchange
 	Metadata  *metadata.State
 	Random    *rand.Rand
 	Logger    *slog.Logger

@@ -17,7 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -55,7 +55,7 @@ func (network *testNetwork) startNode(nodeID uint32, boots ...storage.Boot) {
 	n, state := &testNode{network: network, id: nodeID}, metadata.NewState()
 	state.Restore(&metadatapb.Cluster{Groups: []*metadatapb.Group{{}, {Id: 1, MemberReplicas: []uint64{2}}}})
 	n.set = NewSet(Config{
-		NodeID: nodeID, Host: n, Loop: network.loop, Transport: n, Marks: witness.NewExchange(1, boots), Metadata: state,
+		NodeID: nodeID, Host: n, Loop: network.loop, Transport: n, Marks: rollback.NewWitnessExchange(1, boots), Metadata: state,
 		Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), ScanEntry: func(*groupstate.Scan, []byte) {},
 	})
 	network.nodes[nodeID] = n
@@ -90,14 +90,14 @@ func (n *testNode) HandleRequest(_ uint32, _ *peerpb.Request, respond Responder)
 	}
 }
 
-func (n *testNode) HandleStatus(*Peer, *peerpb.Status, witness.Change) {}
-func (n *testNode) HandleEnvelope(uint32, *peerpb.Envelope)            {}
-func (n *testNode) HandleDisconnect(uint32)                            {}
-func (n *testNode) CompleteStatus(*peerpb.Status)                      {}
-func (n *testNode) GetLeader(uint32) uint32                            { return 0 }
-func (n *testNode) GetMaxPageBytes() int                               { return 8 << 20 }
-func (n *testNode) HasMetadataReplica() bool                           { return false }
-func (n *testNode) HandleFatalError(err error)                         { n.network.t.Fatal(err) }
+func (n *testNode) HandleStatus(*Peer, *peerpb.Status, rollback.WitnessChange) {}
+func (n *testNode) HandleEnvelope(uint32, *peerpb.Envelope)                    {}
+func (n *testNode) HandleDisconnect(uint32)                                    {}
+func (n *testNode) CompleteStatus(*peerpb.Status)                              {}
+func (n *testNode) GetLeader(uint32) uint32                                    { return 0 }
+func (n *testNode) GetMaxPageBytes() int                                       { return 8 << 20 }
+func (n *testNode) HasMetadataReplica() bool                                   { return false }
+func (n *testNode) HandleFatalError(err error)                                 { n.network.t.Fatal(err) }
 
 // sendPayloads sends each payload in its own message to node 2, and returns the frames.
 func (n *testNode) sendPayloads(payloads ...string) [][]byte {

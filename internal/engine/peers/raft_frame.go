@@ -5,14 +5,14 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 // raftFrame is the Attachment of a frame: all that the loop needs of it, in a few arrays.
 type raftFrame struct {
-	mark     witness.Mark
+	mark     rollback.WitnessMark
 	messages []replica.Message
 	err      error // Of what follows messages.
 
@@ -33,7 +33,7 @@ func (s *Set) PrepareFrame(frame *bufferpool.Buffer) {
 		frame.Attachment = f
 	}
 	f.messages, f.entries = f.messages[:0], f.entries[:0]
-	f.mark = witness.DecodeMark(&reader)
+	f.mark = rollback.DecodeWitnessMark(&reader)
 	for f.err = reader.Err(); f.err == nil && reader.Len() > 0; {
 		if f.err = f.scratch.Decode(&reader, frame); f.err == nil {
 			f.messages, f.entries = append(f.messages, f.scratch), append(f.entries, f.scratch.Entries...)

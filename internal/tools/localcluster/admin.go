@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 // lostVoterText is in the problem of a replica that has all answers, and waits only because another voter's disk is lost.
@@ -156,7 +156,7 @@ func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*f
 		return slices.ContainsFunc(member.GetReport().GetProblems(), func(problem *fairlogv1.Problem) bool { return problem.Kind == "node_unregistered" })
 	})
 	isBesideLostVoter := func(problem *fairlogv1.Problem) bool {
-		return hasEmptyMember && problem.Kind == clearance.KindUnconfirmed || strings.Contains(problem.Message, lostVoterText)
+		return hasEmptyMember && problem.Kind == rollback.KindUnconfirmed || strings.Contains(problem.Message, lostVoterText)
 	}
 	for _, member := range members {
 		if service, err := c.GetClusterService(member.Id); err == nil && slices.ContainsFunc(member.GetReport().GetProblems(), isBesideLostVoter) {

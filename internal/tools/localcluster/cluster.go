@@ -20,8 +20,8 @@ import (
 
 	"github.com/mattn/go-shellwords"
 
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 // stopTimeout is how long Stop waits after SIGTERM before it sends SIGKILL.
@@ -190,5 +190,5 @@ func (c *Cluster) getDataDirectory(nodeID uint32) string {
 
 // getRuntimeDirectory returns the default, so the command line also suits a program without --runtime-dir.
 func (c *Cluster) getRuntimeDirectory(nodeID uint32) string {
-	return continuity.GetDefaultDirectory(c.clusterID, nodeID)
+	return rollback.GetDefaultMarkDirectory(c.clusterID, nodeID)
 }

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
@@ -46,7 +46,7 @@ func visitRaftMessages(frame []byte, message *replica.Message, visit func(*repli
 		return
 	}
 	reader := codec.NewReader(frame[1:])
-	for witness.DecodeMark(&reader); reader.Len() > 0; visit(message) {
+	for rollback.DecodeWitnessMark(&reader); reader.Len() > 0; visit(message) {
 		mustSucceed(message.Decode(&reader, nil))
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 // A false confirmation of b discards metadata changes that only a has.
@@ -41,7 +41,7 @@ func TestNodeWithDivergedMetadataLeadsNoGroup(t *testing.T) {
 		s.appendRecords(1)
 		s.a.restartNode()
 		s.advance(2 * time.Second)
-		s.expectProblem(s.a, clearance.KindDiverged, "in group 0:")
+		s.expectProblem(s.a, rollback.KindDiverged, "in group 0:")
 		s.transferLeader(s.waitForLeader(), scriptGroupID, s.a.id)
 		for end := s.now + 3*time.Second; s.now < end; s.advance(time.Millisecond) {
 			s.assertTrue(s.a.getReplicaReport().Role != "leader", "node %d leads with diverged metadata", s.a.id)

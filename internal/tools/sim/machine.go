@@ -6,10 +6,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -37,9 +36,9 @@ type machine struct {
 	diskID    uint64 // Of the last boot; 0 for an empty disk.
 	isDamaged bool   // A fault has changed the content of diskID.
 
-	runtimeMemory [continuity.WordCount]uint64 // The content of the runtime directory.
-	isMoved       bool                         // The directory has come from another machine.
-	host          continuity.Machine           // If it has a KernelBootID, the node detects a move itself.
+	runtimeMemory [rollback.MarkFileWordCount]uint64 // The content of the runtime directory.
+	isMoved       bool                               // The directory has come from another machine.
+	host          rollback.Machine                   // If it has a KernelBootID, the node detects a move itself.
 	backups       []*backup
 	isRolledBack  bool // The node has not been ready in all its groups since a rollback.
 	hasForked     bool // Peers can hold the mark of a boot that the disk has lost.
@@ -90,7 +89,7 @@ func (m *machine) startProcess() {
 			AssumeNoRollback: s.settings.assumesNoRollback,
 			MaxTenantCount:   s.settings.maxTenantCount,
 			ReplicationBytes: s.settings.replicationBytes,
-			Continuity:       continuity.Resume(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
+			Continuity:       rollback.ResumeContinuityMark(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			MarkLocation:     m.findMarkLocation(p.store.GetMarkLocation()),
 			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
@@ -131,7 +130,7 @@ func (p *process) handleFatalError(err error) {
 	}
 	isCorrupt := errors.Is(err, vfs.ErrCorrupt)
 	isExpected := isCorrupt && m.isDamaged || !isCorrupt && p.hasInjectedError ||
-		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace || errors.Is(err, witness.ErrSuperseded) && m.hasForked
+		vfs.IsNoSpace(err) && p.store == nil && p.mayLackSpace || errors.Is(err, rollback.ErrSuperseded) && m.hasForked
 	if !isExpected && !m.isRefusalExpected(err) {
 		s.fail(checkRecovery, "node %d stopped without an injected cause: %v", m.id, err)
 	}
@@ -177,9 +176,9 @@ func (m *machine) restartNode() {
 	m.startProcess()
 }
 
-func (m *machine) findMarkLocation(stored []byte) continuity.Location {
+func (m *machine) findMarkLocation(stored []byte) rollback.MarkLocation {
 	if m.host.KernelBootID == 0 {
-		return continuity.Location{IsMoved: m.isMoved}
+		return rollback.MarkLocation{IsMoved: m.isMoved}
 	}
-	return continuity.Location{Machine: m.host}.DetectMove(stored, func(continuity.Location) bool { return true })
+	return rollback.MarkLocation{Machine: m.host}.DetectMove(stored, func(rollback.MarkLocation) bool { return true })
 }

@@ -9,8 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 func runFromFirstBoot(t *testing.T, nodeCount int, body func(s *script, isReboot bool)) {
@@ -52,7 +51,7 @@ func TestCopyFromBeforeTheFirstStartFoundsNoSecondHistory(t *testing.T) {
 					absent = s.a
 				}
 				s.expectNoLeader(5 * time.Second)
-				s.expectProblem(s.b, clearance.KindUnconfirmed, fmt.Sprintf("an answer from node %d.", absent.id))
+				s.expectProblem(s.b, rollback.KindUnconfirmed, fmt.Sprintf("an answer from node %d.", absent.id))
 			})
 		})
 	}
@@ -118,7 +117,7 @@ func TestOneNodeClusterResumesAfterARebootOnceItsDiskIsConfirmed(t *testing.T) {
 		s.a.seeds = []string{s.a.getAddress()}
 		if s.a.process.crash(isReboot); isReboot {
 			s.expectNoLeader(5 * time.Second)
-			s.expectProblem(s.a, clearance.KindUnconfirmed, "fairlog node confirm-disk 1")
+			s.expectProblem(s.a, rollback.KindUnconfirmed, "fairlog node confirm-disk 1")
 			s.requestConfirmation(s.a, false).expectSuccess()
 		}
 		s.appendRecords(3)
@@ -146,7 +145,7 @@ func TestConfirmedDisksFoundNoClusterWithoutItsSecondNode(t *testing.T) {
 			s.requestConfirmation(s.getMachine(nodeID), false).expectSuccess()
 		}
 		s.expectNoLeader(5 * time.Second)
-		s.expectProblem(s.getMachine(1), clearance.KindUnconfirmed, "needs its first two zones")
+		s.expectProblem(s.getMachine(1), rollback.KindUnconfirmed, "needs its first two zones")
 	})
 }
 
@@ -162,17 +161,17 @@ func TestMovedDirectoryIsNotConfirmed(t *testing.T) {
 		s.advance(2 * time.Second)
 		s.expectNoLeader(5 * time.Second)
 		s.requestConfirmation(s.b, false).expectReason(fairlogv1.Reason_FAILED_PRECONDITION)
-		s.expectProblem(s.b, clearance.KindUnconfirmed, "has moved from another machine")
-		s.assertTrue(bytes.Equal(s.b.process.store.GetMarkLocation(), continuity.Location{IsMoved: true}.Encode()), "the move is not stored")
+		s.expectProblem(s.b, rollback.KindUnconfirmed, "has moved from another machine")
+		s.assertTrue(bytes.Equal(s.b.process.store.GetMarkLocation(), rollback.MarkLocation{IsMoved: true}.Encode()), "the move is not stored")
 		s.c.restartNode()
-		s.waitFor("the end of the move", func() bool { return bytes.Equal(s.b.process.store.GetMarkLocation(), continuity.Location{}.Encode()) })
+		s.waitFor("the end of the move", func() bool { return bytes.Equal(s.b.process.store.GetMarkLocation(), rollback.MarkLocation{}.Encode()) })
 	})
 }
 
 // moveDirectoryToClone stops c, and starts a copy of b's directory on another machine with the same ID.
 // startOriginal stops that copy and a, and starts the original beside c.
 func (s *script) moveDirectoryToClone(originalAddress, cloneAddress string) (startOriginal func()) {
-	originalHost := continuity.Machine{ID: "cloned", KernelBootID: 1, HardwareAddresses: []string{originalAddress}}
+	originalHost := rollback.Machine{ID: "cloned", KernelBootID: 1, HardwareAddresses: []string{originalAddress}}
 	s.b.host = originalHost
 	s.restartUntilReady(s.b)
 	s.advance(2 * time.Second)
@@ -180,7 +179,7 @@ func (s *script) moveDirectoryToClone(originalAddress, cloneAddress string) (sta
 	s.b.stopNode(false)
 	original, runtimeMemory := s.b.takeBackup(), s.b.runtimeMemory
 	s.b.stopNode(true)
-	s.b.host = continuity.Machine{ID: "cloned", KernelBootID: 2, HardwareAddresses: []string{cloneAddress}}
+	s.b.host = rollback.Machine{ID: "cloned", KernelBootID: 2, HardwareAddresses: []string{cloneAddress}}
 	s.b.restartNode()
 	return func() {
 		s.restoreDiskAndMark(original, func() { s.b.runtimeMemory, s.b.host = runtimeMemory, originalHost })

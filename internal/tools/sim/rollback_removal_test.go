@@ -6,9 +6,9 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 // The removed node b still runs, so a and b promote its replacement without c. Seed 2401893 at be101bd.
@@ -36,7 +36,7 @@ func TestOldDiskWaitsForTheReplacementOfARemovedVoter(t *testing.T) {
 		s.c.setIsolated(false)
 		s.a.restartNode()
 		s.expectNoLeader(5 * time.Second)
-		s.expectProblem(s.a, clearance.KindUnconfirmed, fmt.Sprintf("an answer from node %d.", replacement.id))
+		s.expectProblem(s.a, rollback.KindUnconfirmed, fmt.Sprintf("an answer from node %d.", replacement.id))
 		replacement.restartNode()
 		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
 	})

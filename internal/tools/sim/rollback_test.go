@@ -10,9 +10,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 func runWithAndWithoutReboot(t *testing.T, body func(s *script, isReboot bool)) {
@@ -79,7 +79,7 @@ func TestOldDiskWaitsForTheOnlyCompleteReplica(t *testing.T) {
 			s.b.process.crash(false)
 		}
 		s.expectNoLeader(5 * time.Second)
-		kind := map[bool]string{true: clearance.KindUnconfirmed, false: clearance.KindRolledBack}[isReboot]
+		kind := map[bool]string{true: rollback.KindUnconfirmed, false: rollback.KindRolledBack}[isReboot]
 		s.expectProblem(s.b, kind, fmt.Sprintf("an answer from node %d.", s.a.id))
 		s.expectProblem(s.b, kind, fmt.Sprintf("fairlog node confirm-disk %d", s.b.id))
 		s.assertTrue(s.counts["log: replicas do not vote"] > 0, "no node has logged its wait")
@@ -253,7 +253,7 @@ func TestOldDiskDoesNotCombineAnswersFromBeforeAndAfterACommit(t *testing.T) {
 		s.healNetwork()
 		s.a.restartNode()
 		s.expectNoLeader(5 * time.Second)
-		s.expectProblem(s.b, clearance.KindRolledBack, fmt.Sprintf("an answer from node %d.", s.c.id))
+		s.expectProblem(s.b, rollback.KindRolledBack, fmt.Sprintf("an answer from node %d.", s.c.id))
 		s.c.restartNode()
 		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
 	})
@@ -291,7 +291,7 @@ func (s *script) backUpBothBeforeCommits() (restore func(*machine)) {
 func (s *script) expectRecoveryOfTwoOldDisks() {
 	s.healNetwork()
 	s.expectNoLeader(3 * time.Second)
-	s.expectProblem(s.a, clearance.KindRolledBack, "has lost writes too")
+	s.expectProblem(s.a, rollback.KindRolledBack, "has lost writes too")
 	s.recoverLostGroups()
 }
 
@@ -312,7 +312,7 @@ func TestSecondOldDiskDoesNotLowerTheFloorOfTheFirst(t *testing.T) {
 		s.dropMessages(s.b, raftpb.MsgPreVote)
 		restore(s.a)
 		s.expectNoLeader(3 * time.Second)
-		s.expectProblem(s.a, clearance.KindRolledBack, "a leader with the entries that it lacks")
+		s.expectProblem(s.a, rollback.KindRolledBack, "a leader with the entries that it lacks")
 		restore(s.b)
 		s.expectRecoveryOfTwoOldDisks()
 	})

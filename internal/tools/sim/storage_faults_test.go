@@ -7,11 +7,11 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/clearance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -173,7 +173,7 @@ func TestGroupRecoversWhenTwoNodesStartOnEmptyDirectoriesByMistake(t *testing.T)
 		if s.metadata.GetNode(machines[0].id).DiskId == metadata.InitialDiskID {
 			slices.Reverse(machines)
 		}
-		s.expectProblem(machines[1], clearance.KindUnconfirmed, fmt.Sprintf("the disk of node %d is lost", machines[0].id))
+		s.expectProblem(machines[1], rollback.KindUnconfirmed, fmt.Sprintf("the disk of node %d is lost", machines[0].id))
 		s.requestConfirmation(machines[1], false).expectSuccess()
 		s.appendRecords(1)
 	})

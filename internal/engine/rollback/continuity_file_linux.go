@@ -1,4 +1,4 @@
-package continuity
+package rollback
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package witness
+package rollback
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 
 // testNode is one boot of a node, whose ID is also that of its disk.
 type testNode struct {
-	*Exchange
+	*WitnessExchange
 	id       uint32
 	received *peerpb.Status
 }
@@ -19,7 +19,7 @@ type testNode struct {
 // startNode returns a boot with bootID after earlierBoots.
 func startNode(nodeID uint32, bootID uint64, earlierBoots ...storage.Boot) *testNode {
 	boots := append(earlierBoots[:len(earlierBoots):len(earlierBoots)], storage.Boot{ID: bootID, Number: uint64(len(earlierBoots) + 1)})
-	return &testNode{Exchange: NewExchange(uint64(nodeID), boots), id: nodeID, received: &peerpb.Status{}}
+	return &testNode{WitnessExchange: NewWitnessExchange(uint64(nodeID), boots), id: nodeID, received: &peerpb.Status{}}
 }
 
 func (n *testNode) makeStatus(receiver *testNode) *peerpb.Status {

@@ -1,4 +1,4 @@
-package witness
+package rollback
 
 import (
 	"errors"
@@ -9,6 +9,16 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
+// The witness protocol detects a data directory that has gone back in time.
+//
+// An old copy of a disk looks like a node that crashed at that moment, so only its peers can tell.
+// A node sends its mark with every Raft message. Peers keep the latest mark and return it when the
+// node boots. A mark outside the disk's own history of boots proves that the disk has lost writes.
+//
+// A peer accepts Raft messages from one boot of a disk at a time. It admits another boot only if that boot names
+// the exact mark that the peer holds. So a boot has seen all that the peer accepted from earlier boots, and
+// none of their delayed messages is accepted afterwards. Boot numbers could not do that: a rollback repeats them.
+
 // ErrSuperseded means that a peer has admitted another boot of this node after this one.
 var ErrSuperseded = errors.New("another process has started on a copy of this node's data directory")
 
@@ -17,27 +27,27 @@ type PeerObservation struct {
 	// DiskID is the peer's disk when it last returned its mark. Until it is set, no Raft message is exchanged.
 	DiskID uint64
 	// LostMark is the last mark outside this disk's history that the peer has returned.
-	LostMark Mark
+	LostMark WitnessMark
 
-	verifiedMark Mark
+	verifiedMark WitnessMark
 	hasAdmitted  bool
 }
 
 // ProvesRollback reports whether the peer has witnessed writes that this disk lacks.
-func (t PeerObservation) ProvesRollback() bool { return t.LostMark != Mark{} }
+func (t PeerObservation) ProvesRollback() bool { return t.LostMark != WitnessMark{} }
 
-// Change describes the effect of a status.
-type Change struct {
+// WitnessChange describes the effect of a status.
+type WitnessChange struct {
 	HasAdmittedBoot   bool // The sender has restarted, or this is the first contact of this boot.
 	HasNewObservation bool // Its DiskID or LostMark has changed.
 	NeedsReply        bool
 }
 
-// Exchange is a node's side of the protocol: it witnesses its peers, and compares its own disk with their marks.
-type Exchange struct {
-	*Registry
+// WitnessExchange is a node's side of the protocol: it witnesses its peers, and compares its own disk with their marks.
+type WitnessExchange struct {
+	*WitnessRegistry
 	boots        []storage.Boot
-	own          Mark
+	own          WitnessMark
 	observations map[uint32]PeerObservation
 	// clearedBootNumber is that of the last earlier boot that called DismissEarlierBoots.
 	clearedBootNumber uint64
@@ -47,8 +57,8 @@ type Exchange struct {
 const clearedMarkNodeID = 0
 
 // Merge restores the registry from the disk.
-func (e *Exchange) Merge(reader *codec.Reader) {
-	e.Registry.Merge(reader)
+func (e *WitnessExchange) Merge(reader *codec.Reader) {
+	e.WitnessRegistry.Merge(reader)
 	cleared := e.GetMark(clearedMarkNodeID, e.own.DiskID)
 	e.clearedBootNumber = cleared.BootNumber
 	e.raiseBootNumberAbove(cleared)
@@ -56,10 +66,12 @@ func (e *Exchange) Merge(reader *codec.Reader) {
 
 // DismissEarlierBoots records that this boot has caught up without trusting its disk. Later boots then ignore the
 // marks from before it, which a peer that is rolled back itself can return again.
-func (e *Exchange) DismissEarlierBoots() { e.putMark(clearedMarkNodeID, heldMark{Mark: e.own}) }
+func (e *WitnessExchange) DismissEarlierBoots() {
+	e.putMark(clearedMarkNodeID, heldMark{WitnessMark: e.own})
+}
 
 // raiseBootNumberAbove keeps the marks in the order of time, although a rollback repeats the disk's boot numbers.
-func (e *Exchange) raiseBootNumberAbove(earlier Mark) {
+func (e *WitnessExchange) raiseBootNumberAbove(earlier WitnessMark) {
 	if earlier.BootID == e.own.BootID || earlier.BootNumber < e.own.BootNumber {
 		return
 	}
@@ -69,31 +81,33 @@ func (e *Exchange) raiseBootNumberAbove(earlier Mark) {
 	}
 }
 
-// NewExchange returns the exchange of the last of boots.
-func NewExchange(diskID uint64, boots []storage.Boot) *Exchange {
+// NewWitnessExchange returns the exchange of the last of boots.
+func NewWitnessExchange(diskID uint64, boots []storage.Boot) *WitnessExchange {
 	boot := boots[len(boots)-1]
-	return &Exchange{
-		Registry: NewRegistry(), boots: boots, observations: map[uint32]PeerObservation{},
-		own: Mark{DiskID: diskID, BootID: boot.ID, BootNumber: boot.Number},
+	return &WitnessExchange{
+		WitnessRegistry: NewWitnessRegistry(), boots: boots, observations: map[uint32]PeerObservation{},
+		own: WitnessMark{DiskID: diskID, BootID: boot.ID, BootNumber: boot.Number},
 	}
 }
 
 // GetOwnMark returns this node's mark.
-func (e *Exchange) GetOwnMark() Mark { return e.own }
+func (e *WitnessExchange) GetOwnMark() WitnessMark { return e.own }
 
 // AdvanceOwnMark sets the durable position of this node's mark.
-func (e *Exchange) AdvanceOwnMark(position uint64) { e.own.Position = position }
+func (e *WitnessExchange) AdvanceOwnMark(position uint64) { e.own.Position = position }
 
 // GetObservation returns what a peer has said so far.
-func (e *Exchange) GetObservation(nodeID uint32) PeerObservation { return e.observations[nodeID] }
+func (e *WitnessExchange) GetObservation(nodeID uint32) PeerObservation {
+	return e.observations[nodeID]
+}
 
 // GetAdmittedBootID returns the boot of the peer's present disk whose Raft frames AcceptFrame accepts.
-func (e *Exchange) GetAdmittedBootID(nodeID uint32) uint64 {
+func (e *WitnessExchange) GetAdmittedBootID(nodeID uint32) uint64 {
 	return e.GetMark(nodeID, e.observations[nodeID].DiskID).BootID
 }
 
 // FillStatus sets the protocol's fields of a status for nodeID, whose own last status is received.
-func (e *Exchange) FillStatus(status *peerpb.Status, nodeID uint32, received *peerpb.Status) {
+func (e *WitnessExchange) FillStatus(status *peerpb.Status, nodeID uint32, received *peerpb.Status) {
 	status.DiskId, status.BootId = e.own.DiskID, e.own.BootID
 	status.WitnessedBootId, status.WitnessedMark = received.BootId, e.GetMark(nodeID, received.DiskId).Encode(nil)
 	if observation := e.observations[nodeID]; observation.DiskID != 0 {
@@ -104,8 +118,8 @@ func (e *Exchange) FillStatus(status *peerpb.Status, nodeID uint32, received *pe
 }
 
 // HandleStatus processes the protocol's fields of a peer's status. An error wraps ErrSuperseded.
-func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, error) {
-	var change Change
+func (e *WitnessExchange) HandleStatus(nodeID uint32, status *peerpb.Status) (WitnessChange, error) {
+	var change WitnessChange
 	if status.WitnessedBootId != e.own.BootID {
 		return change, nil // It can be older than this boot.
 	}
@@ -131,23 +145,23 @@ func (e *Exchange) HandleStatus(nodeID uint32, status *peerpb.Status) (Change, e
 	return change, nil
 }
 
-func decodeField(field []byte) Mark { return DecodeMark(new(codec.NewReader(field))) }
+func decodeField(field []byte) WitnessMark { return DecodeWitnessMark(new(codec.NewReader(field))) }
 
 // admitBoot records the mark of a boot that has compared its disk with verified, and reports whether it admits that boot.
-func (e *Exchange) admitBoot(nodeID uint32, mark, verified Mark) bool {
+func (e *WitnessExchange) admitBoot(nodeID uint32, mark, verified WitnessMark) bool {
 	held, wasAdmitted := e.GetMark(nodeID, mark.DiskID), e.IsAdmitted(nodeID, mark.BootID)
-	if mark == (Mark{}) || mark.BootID != held.BootID && verified != held {
+	if mark == (WitnessMark{}) || mark.BootID != held.BootID && verified != held {
 		return false
 	}
-	e.putMark(nodeID, heldMark{Mark: mark, isAdmitted: true})
+	e.putMark(nodeID, heldMark{WitnessMark: mark, isAdmitted: true})
 	return !wasAdmitted
 }
 
 // AcceptFrame records the mark of a Raft frame, and reports whether the frame's messages may be used.
-func (e *Exchange) AcceptFrame(nodeID uint32, mark Mark) bool {
+func (e *WitnessExchange) AcceptFrame(nodeID uint32, mark WitnessMark) bool {
 	if !e.IsAdmitted(nodeID, mark.BootID) {
 		return false
 	}
-	e.putMark(nodeID, heldMark{Mark: mark, isAdmitted: true})
+	e.putMark(nodeID, heldMark{WitnessMark: mark, isAdmitted: true})
 	return e.observations[nodeID].DiskID != 0
 }

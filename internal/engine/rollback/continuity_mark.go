@@ -1,4 +1,13 @@
-// Package continuity keeps, in memory that outlives a node's process but not its machine's boot, how far the
+package rollback
+
+import (
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// A ContinuityMark keeps, in memory that outlives a node's process but not its machine's boot, how far the
 // node's disk has come. A disk that still reaches this mark after a restart has lost nothing that the node promised.
 //
 // The mark is an array of 64-bit words in the machine's byte order. Each store is atomic, and the stores are
@@ -15,14 +24,6 @@
 //
 // A second mark of the same layout follows. It keeps that of a disk while the node runs on another one, as when its
 // volume is not mounted.
-package continuity
-
-import (
-	"slices"
-
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/storage"
-)
 
 const (
 	magicIndex = iota
@@ -35,8 +36,8 @@ const (
 	firstGroupIndex
 
 	markWordCount = firstGroupIndex + metadata.MaxGroupCount + 1
-	// WordCount is the length of the memory of both marks.
-	WordCount = 2 * markWordCount
+	// MarkFileWordCount is the length of the memory of both marks.
+	MarkFileWordCount = 2 * markWordCount
 
 	magic         = 1<<32 | 'F' | 'L'<<8 | 'C'<<16 | 'M'<<24
 	diskStateBits = 2
@@ -57,13 +58,13 @@ const (
 // IsOld reports whether there is evidence that the disk has lost writes.
 func (v DiskState) IsOld() bool { return v == RolledBack || v == Disputed }
 
-// Mark is a node's continuity mark. It is not safe for concurrent use.
-type Mark struct{ words []uint64 }
+// ContinuityMark is a node's continuity mark. It is not safe for concurrent use.
+type ContinuityMark struct{ words []uint64 }
 
-// Resume compares the mark in words, which has WordCount elements, with a disk that has just been opened, and
+// ResumeContinuityMark compares the mark in words, which has MarkFileWordCount elements, with a disk that has just been opened, and
 // continues the mark for the last of boots.
-func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *Mark {
-	m, spare, current := &Mark{words[:markWordCount]}, &Mark{words[markWordCount:]}, boots[len(boots)-1]
+func ResumeContinuityMark(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *ContinuityMark {
+	m, spare, current := &ContinuityMark{words[:markWordCount]}, &ContinuityMark{words[markWordCount:]}, boots[len(boots)-1]
 	words = m.words
 	switch {
 	case m.belongsTo(kernelBootID, diskID):
@@ -97,21 +98,21 @@ func Resume(words []uint64, kernelBootID, diskID uint64, boots []storage.Boot) *
 	return m
 }
 
-func (m *Mark) belongsTo(kernelBootID, diskID uint64) bool {
+func (m *ContinuityMark) belongsTo(kernelBootID, diskID uint64) bool {
 	return m.words[magicIndex] == magic && m.words[kernelBootIndex] == kernelBootID && m.words[diskIndex] == diskID
 }
 
-func (m *Mark) hasDiskStates() bool {
+func (m *ContinuityMark) hasDiskStates() bool {
 	return slices.ContainsFunc(m.words[firstGroupIndex:], func(word uint64) bool { return DiskState(word&diskStateMask) != Unknown })
 }
 
-func (m *Mark) copyFrom(source *Mark) {
+func (m *ContinuityMark) copyFrom(source *ContinuityMark) {
 	m.words[magicIndex] = 0
 	copy(m.words[magicIndex+1:], source.words[magicIndex+1:])
 	m.words[magicIndex] = magic
 }
 
-func (m *Mark) replaceCurrentDiskStates(diskState DiskState) {
+func (m *ContinuityMark) replaceCurrentDiskStates(diskState DiskState) {
 	m.ForgetOrigin()
 	for groupID, word := range m.words[firstGroupIndex:] {
 		if DiskState(word&diskStateMask) == Current {
@@ -121,10 +122,10 @@ func (m *Mark) replaceCurrentDiskStates(diskState DiskState) {
 }
 
 // Advance records a durable WAL position. It must precede every message and commit that relies on that position.
-func (m *Mark) Advance(position uint64) { m.words[positionIndex] = position }
+func (m *ContinuityMark) Advance(position uint64) { m.words[positionIndex] = position }
 
 // GetDiskState returns what is known about a replica.
-func (m *Mark) GetDiskState(groupID uint32, replicaID uint64) DiskState {
+func (m *ContinuityMark) GetDiskState(groupID uint32, replicaID uint64) DiskState {
 	switch word := m.words[firstGroupIndex+groupID]; {
 	case word>>diskStateBits == replicaID:
 		return DiskState(word & diskStateMask)
@@ -136,21 +137,23 @@ func (m *Mark) GetDiskState(groupID uint32, replicaID uint64) DiskState {
 }
 
 // SetDiskState records what is known about a replica.
-func (m *Mark) SetDiskState(groupID uint32, replicaID uint64, diskState DiskState) {
+func (m *ContinuityMark) SetDiskState(groupID uint32, replicaID uint64, diskState DiskState) {
 	m.words[firstGroupIndex+groupID] = replicaID<<diskStateBits | uint64(diskState)
 }
 
 // CoversNewReplicas reports whether CoverNewReplicas is in effect.
-func (m *Mark) CoversNewReplicas() bool { return m.words[firstNewReplicaIndex] != 0 }
+func (m *ContinuityMark) CoversNewReplicas() bool { return m.words[firstNewReplicaIndex] != 0 }
 
 // CoverNewReplicas makes Current the disk state of the replicas from firstReplicaID on, which must all be
 // allocated after the start of this boot.
-func (m *Mark) CoverNewReplicas(firstReplicaID uint64) {
+func (m *ContinuityMark) CoverNewReplicas(firstReplicaID uint64) {
 	m.words[firstNewReplicaIndex] = firstReplicaID
 }
 
 // IsFromFirstBoot reports whether the mark has followed the disk since its first boot.
-func (m *Mark) IsFromFirstBoot() bool { return m.words[firstBootIndex] != 0 }
+func (m *ContinuityMark) IsFromFirstBoot() bool { return m.words[firstBootIndex] != 0 }
 
 // ForgetOrigin ends CoversNewReplicas and IsFromFirstBoot, because the disk has had a state that the mark did not see.
-func (m *Mark) ForgetOrigin() { m.words[firstNewReplicaIndex], m.words[firstBootIndex] = 0, 0 }
+func (m *ContinuityMark) ForgetOrigin() {
+	m.words[firstNewReplicaIndex], m.words[firstBootIndex] = 0, 0
+}

@@ -1,4 +1,4 @@
-package continuity
+package rollback
 
 import (
 	"errors"
@@ -20,7 +20,7 @@ type Machine struct {
 }
 
 // ReadMachine describes the machine of this process.
-func (f *File) ReadMachine() Machine {
+func (f *MarkFile) ReadMachine() Machine {
 	return Machine{ID: readTrimmedFile("/etc/machine-id"), KernelBootID: f.kernelBootID, HardwareAddresses: listHardwareAddresses()}
 }
 
@@ -36,9 +36,9 @@ func (m Machine) hasHardwareOf(previous Machine) bool {
 	return len(previous.HardwareAddresses) > 0 && !slices.ContainsFunc(previous.HardwareAddresses, isMissing)
 }
 
-// Location says where a data directory's mark is. The directory stores it, so that a copy notices that the original
+// MarkLocation says where a data directory's mark is. The directory stores it, so that a copy notices that the original
 // may still have a mark.
-type Location struct {
+type MarkLocation struct {
 	Machine Machine
 	Path    string // Of the mark's file.
 	MountID string // Distinguishes equal paths in the containers of one kernel.
@@ -47,15 +47,15 @@ type Location struct {
 	IsMoved bool
 }
 
-// Encode returns the bytes that File.FindLocation reads.
-func (l Location) Encode() []byte {
+// Encode returns the bytes that MarkFile.FindLocation reads.
+func (l MarkLocation) Encode() []byte {
 	encoded := codec.AppendBytes(codec.AppendBytes(nil, []byte(l.Machine.ID)), []byte(l.Path))
 	encoded = codec.AppendUvarints(encoded, codec.EncodeBool(l.IsMoved), l.Machine.KernelBootID)
 	encoded = codec.AppendBytes(encoded, []byte(l.MountID))
 	return codec.AppendBytes(encoded, []byte(strings.Join(l.Machine.HardwareAddresses, " ")))
 }
 
-func decodeLocation(encoded []byte) (l Location) {
+func decodeLocation(encoded []byte) (l MarkLocation) {
 	reader := codec.NewReader(encoded)
 	l.Machine.ID, l.Path = string(reader.ReadBytes()), string(reader.ReadBytes())
 	l.IsMoved, l.Machine.KernelBootID = reader.ReadUvarint() != 0, reader.ReadUvarint()
@@ -64,9 +64,9 @@ func decodeLocation(encoded []byte) (l Location) {
 }
 
 // DetectMove returns l with IsMoved set, unless the mark that stored names is proven to be that of l or to be gone.
-// stored is the data directory's encoded Location, or nil. deleteMark is called for a mark of the running kernel,
+// stored is the data directory's encoded MarkLocation, or nil. deleteMark is called for a mark of the running kernel,
 // and reports whether only that of l remains.
-func (l Location) DetectMove(stored []byte, deleteMark func(previous Location) bool) Location {
+func (l MarkLocation) DetectMove(stored []byte, deleteMark func(previous MarkLocation) bool) MarkLocation {
 	if stored == nil {
 		return l
 	}
@@ -81,18 +81,18 @@ func (l Location) DetectMove(stored []byte, deleteMark func(previous Location) b
 	return l
 }
 
-// FindLocation returns the location of f. stored is the data directory's encoded Location, or nil.
+// FindLocation returns the location of f. stored is the data directory's encoded MarkLocation, or nil.
 // If that names another mark of the node on this machine, FindLocation deletes it, unless a process uses it.
-func (f *File) FindLocation(machine Machine, stored []byte) Location {
-	location := Location{Machine: machine, Path: f.file.Name(), MountID: findMountID(filepath.Dir(f.file.Name()))}
-	return location.DetectMove(stored, func(previous Location) bool {
+func (f *MarkFile) FindLocation(machine Machine, stored []byte) MarkLocation {
+	location := MarkLocation{Machine: machine, Path: f.file.Name(), MountID: findMountID(filepath.Dir(f.file.Name()))}
+	return location.DetectMove(stored, func(previous MarkLocation) bool {
 		directory := filepath.Dir(previous.Path)
 		return findMountID(directory) == previous.MountID && f.deleteOtherMark(directory) == nil
 	})
 }
 
 // deleteOtherMark returns nil once directory has no mark of this node other than f.
-func (f *File) deleteOtherMark(directory string) error {
+func (f *MarkFile) deleteOtherMark(directory string) error {
 	other, err := os.Open(filepath.Join(directory, filepath.Base(f.file.Name())))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

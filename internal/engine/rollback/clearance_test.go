@@ -1,4 +1,4 @@
-package clearance
+package rollback
 
 import (
 	"log/slog"
@@ -10,12 +10,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -24,16 +22,16 @@ import (
 const ownBootID = 20
 
 // fixture is node 1 after a reboot, with one replica whose applied voters are 1, 2 and 3. A replica's ID is
-// that of its node. The fixture is the Host and the Witnesses of its Set.
+// that of its node. The fixture is the Host and the Witnesses of its Clearance.
 type fixture struct {
 	replica.Host
 	t       *testing.T
-	set     *Set
+	set     *Clearance
 	replica *replica.Replica
 	cluster *metadatapb.Cluster
 	now     time.Duration
 
-	observations        map[uint32]witness.PeerObservation
+	observations        map[uint32]PeerObservation
 	peerMetadataVersion uint64
 	durableWaiters      []func()
 	finishSync          func(*fairlogv1.Failure) // Of the last SyncMetadata.
@@ -44,7 +42,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, members ...uint64) *fixture {
-	f := &fixture{t: t, peerStates: map[uint64]*peerpb.ReplicaState{}, observations: map[uint32]witness.PeerObservation{}, cluster: &metadatapb.Cluster{
+	f := &fixture{t: t, peerStates: map[uint64]*peerpb.ReplicaState{}, observations: map[uint32]PeerObservation{}, cluster: &metadatapb.Cluster{
 		Version: 1, FormatVersion: metadata.MaxFormatVersion, FoundingGroupCount: 1,
 		Groups: []*metadatapb.Group{{DesiredReplicas: members[:3], MemberReplicas: members}},
 	}}
@@ -52,8 +50,8 @@ func newFixture(t *testing.T, members ...uint64) *fixture {
 		f.cluster.Nodes = append(f.cluster.Nodes, &metadatapb.Node{Id: nodeID + 1, DiskId: 1})
 	}
 	boots := []storage.Boot{{ID: 10, Number: 1}, {ID: ownBootID, Number: 2}}
-	f.set = NewSet(Config{
-		NodeID: 1, Host: f, Witnesses: f, Mark: continuity.Resume(make([]uint64, continuity.WordCount), 1, 1, boots),
+	f.set = NewClearance(ClearanceConfig{
+		NodeID: 1, Host: f, Witnesses: f, Mark: ResumeContinuityMark(make([]uint64, MarkFileWordCount), 1, 1, boots),
 		Metadata: metadata.NewState(), Logger: slog.New(slog.DiscardHandler),
 	})
 	f.set.Metadata.Restore(f.cluster)
@@ -75,8 +73,8 @@ func (f *fixture) WaitUntilDurable(done func())                                {
 func (f *fixture) DismissEarlierBoots()                                        {}
 func (f *fixture) MayBeRecreated(uint32) bool                                  { return false }
 func (f *fixture) HandleStart(uint32)                                          {}
-func (f *fixture) GetOwnMark() witness.Mark                                    { return witness.Mark{BootID: ownBootID} }
-func (f *fixture) GetObservation(nodeID uint32) witness.PeerObservation {
+func (f *fixture) GetOwnMark() WitnessMark                                     { return WitnessMark{BootID: ownBootID} }
+func (f *fixture) GetObservation(nodeID uint32) PeerObservation {
 	return f.observations[nodeID]
 }
 func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool { return bootID == 1 }
@@ -149,7 +147,7 @@ func (f *fixture) expectProblem(text string) {
 func TestVoterBesideALostDiskWaitsForTheOperator(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
-	f.observations[3] = witness.PeerObservation{DiskID: 2}
+	f.observations[3] = PeerObservation{DiskID: 2}
 	f.expectStarted(false)
 	f.expectProblem("an answer from node 3.")
 	f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, DiskId: 2, FirstReplicaId: 1 << 16}
@@ -160,7 +158,7 @@ func TestVoterBesideALostDiskWaitsForTheOperator(t *testing.T) {
 }
 
 func TestLearnerBesideALostDiskIsClearedByAnswers(t *testing.T) {
-	for _, diskState := range []continuity.DiskState{continuity.Unknown, continuity.RolledBack} {
+	for _, diskState := range []DiskState{Unknown, RolledBack} {
 		f := newFixture(t, 1, 2, 4, 3)
 		f.set.Mark.SetDiskState(0, 1, diskState)
 		f.cluster.Nodes[2] = &metadatapb.Node{Id: 3, Lifecycle: metadatapb.Node_REMOVED}
@@ -195,7 +193,7 @@ func TestUnregisteredReplacementIsExcusedOnceItReportsNoNewerMetadata(t *testing
 	f.cluster.Nodes[3] = &metadatapb.Node{Id: 4}
 	f.receiveAnswers(makeState(2, 10, 1, 2, 3))
 	f.expectStarted(false)
-	f.observations[4], f.peerMetadataVersion = witness.PeerObservation{DiskID: 7}, 2
+	f.observations[4], f.peerMetadataVersion = PeerObservation{DiskID: 7}, 2
 	f.expectStarted(false) // The newer metadata can hold its registration.
 	f.expectProblem("an answer from node 4.")
 	f.peerMetadataVersion = 1
@@ -278,7 +276,7 @@ func TestTwoOldDisksWaitForARecovery(t *testing.T) {
 	for witnessID, expected := range map[uint32]bool{2: false, 3: true} {
 		f, old := newFixture(t, 1, 2, 3), makeState(3, 10, 1, 2, 3)
 		old.IsRolledBack = true
-		f.observations[witnessID] = witness.PeerObservation{LostMark: witness.Mark{BootID: 15}}
+		f.observations[witnessID] = PeerObservation{LostMark: WitnessMark{BootID: 15}}
 		f.receiveAnswers(makeState(2, 10, 1, 2, 3), old)
 		if _, failure := f.set.ConfirmDisk(0, false); failure.GetReason() != fairlogv1.Reason_FAILED_PRECONDITION {
 			t.Fatalf("failure of ConfirmDisk = %v, expected FAILED_PRECONDITION", failure)
@@ -315,7 +313,7 @@ func TestAcceptedDataLossPreventsALaterConfirmationOnlyWithARefutation(t *testin
 		f := newFixture(t, 1, 2, 3)
 		f.receiveAnswers(makeState(2, 10, 1, 2, 3))
 		if f.set.ConfirmDisk(0, true); isRefuted {
-			f.observations[2] = witness.PeerObservation{DiskID: 1, LostMark: witness.Mark{BootID: 15}}
+			f.observations[2] = PeerObservation{DiskID: 1, LostMark: WitnessMark{BootID: 15}}
 		}
 		f.expectStarted(false)
 		if _, failure := f.set.ConfirmDisk(0, false); (failure != nil) != isRefuted || f.set.IsRolledBack(0) != isRefuted {
@@ -328,14 +326,14 @@ func TestAcceptedDataLossPreventsALaterConfirmationOnlyWithARefutation(t *testin
 func TestTwoFoundingNodesStartOnlyAGroupWithoutHistory(t *testing.T) {
 	for term, expected := range map[uint64]bool{1: true, 2: false} {
 		f := newFixture(t, 1, 2, 3)
-		f.set.Mark = continuity.Resume(make([]uint64, continuity.WordCount), 1, 1, []storage.Boot{{ID: ownBootID, Number: 1}})
+		f.set.Mark = ResumeContinuityMark(make([]uint64, MarkFileWordCount), 1, 1, []storage.Boot{{ID: ownBootID, Number: 1}})
 		f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 2, Term: term})
 		f.expectStarted(expected)
 	}
 }
 
 func TestProblemNamesTheConfirmationThatReplacesAFounder(t *testing.T) {
-	for _, diskState := range []continuity.DiskState{continuity.Unknown, continuity.Current} {
+	for _, diskState := range []DiskState{Unknown, Current} {
 		f := newFixture(t, 1, 2, 3)
 		f.set.Mark.SetDiskState(0, 1, diskState)
 		f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 3, Term: 1})
@@ -345,7 +343,7 @@ func TestProblemNamesTheConfirmationThatReplacesAFounder(t *testing.T) {
 			t.Fatalf("problems with diskState %d = %v, expected one that names --accept-data-loss", diskState, problems)
 		}
 		f.set.ConfirmDisk(f.now, true)
-		needsRecovery := diskState != continuity.Current
+		needsRecovery := diskState != Current
 		if f.expectStarted(!needsRecovery); f.set.IsRolledBack(0) != needsRecovery {
 			t.Fatalf("IsRolledBack with diskState %d = %t, expected %t", diskState, !needsRecovery, needsRecovery)
 		}
@@ -355,7 +353,7 @@ func TestProblemNamesTheConfirmationThatReplacesAFounder(t *testing.T) {
 func TestUnusedDirectoriesDoNotFoundAnAddedGroup(t *testing.T) {
 	f := newFixture(t, 1, 2, 3)
 	f.cluster.FoundingGroupCount = 0
-	f.set.Mark = continuity.Resume(make([]uint64, continuity.WordCount), 1, 1, []storage.Boot{{ID: ownBootID, Number: 1}})
+	f.set.Mark = ResumeContinuityMark(make([]uint64, MarkFileWordCount), 1, 1, []storage.Boot{{ID: ownBootID, Number: 1}})
 	f.receiveAnswers(&peerpb.ReplicaState{ReplicaId: 2, Term: 1})
 	f.expectStarted(false)
 }
@@ -364,10 +362,10 @@ func TestUnusedDirectoriesDoNotFoundAnAddedGroup(t *testing.T) {
 func TestMemberThatTheDiskDoesNotKnowIsNoWitnessOfItsContinuity(t *testing.T) {
 	f := newFixture(t, 1, 2, 4)
 	f.replica.AbstainThrough(5)
-	f.set.Mark.SetDiskState(0, 1, continuity.Current)
-	f.observations[4] = witness.PeerObservation{DiskID: 1}
+	f.set.Mark.SetDiskState(0, 1, Current)
+	f.observations[4] = PeerObservation{DiskID: 1}
 	f.expectStarted(false)
-	f.observations[2] = witness.PeerObservation{DiskID: 1}
+	f.observations[2] = PeerObservation{DiskID: 1}
 	f.expectStarted(true)
 }
 
@@ -385,13 +383,13 @@ func TestAddedReplicaStartsBesideAMajorityOnlyAfterTheEarlierReplicas(t *testing
 	for _, isAllocatedInThisBoot := range []bool{false, true} {
 		f := newFixture(t, 1, 2, 3)
 		f.replica.AbstainThrough(5)
-		f.set.Mark.SetDiskState(0, 1, continuity.Current)
+		f.set.Mark.SetDiskState(0, 1, Current)
 		if f.set.Mark.CoverNewReplicas(1 << 16); isAllocatedInThisBoot {
 			f.set.setFirstNewReplica(1 << 16)
 		}
 		added := f.addGroup()
 		for _, nodeID := range []uint32{4, 3} {
-			f.observations[nodeID] = witness.PeerObservation{DiskID: 1}
+			f.observations[nodeID] = PeerObservation{DiskID: 1}
 			f.expectStarted(nodeID == 3)
 			if f.runRound(); added.IsStarted() != f.replica.IsStarted() {
 				t.Fatalf("with isAllocatedInThisBoot=%t and the mark of node %d, IsStarted = %t", isAllocatedInThisBoot, nodeID, added.IsStarted())
@@ -429,7 +427,7 @@ func TestOnlyANewRefutationEndsTheCoverOfNewReplicas(t *testing.T) {
 		expected           bool
 	}{{1, 15, false}, {7, 15, true}, {7, 16, false}} {
 		f.set.setFirstNewReplica(1 << 16)
-		f.observations[2] = witness.PeerObservation{DiskID: step.diskID, LostMark: witness.Mark{BootID: step.lostBootID}}
+		f.observations[2] = PeerObservation{DiskID: step.diskID, LostMark: WitnessMark{BootID: step.lostBootID}}
 		if err := f.set.HandleObservation(0, 2); err != nil || f.set.CoversNewReplicas() != step.expected {
 			t.Fatalf("after %+v: error = %v and CoversNewReplicas = %t", step, err, f.set.CoversNewReplicas())
 		}
@@ -450,9 +448,9 @@ func TestDataGroupStartsOnlyFromTheMinimumFormatVersion(t *testing.T) {
 	f.cluster.Groups[1].Id = 1
 	dataReplica := replica.New(replica.Options{Host: f, Random: rand.New(rand.NewPCG(1, 1))}, 1, []uint64{1, 2, 3})
 	f.set.AddReplica(1, dataReplica)
-	f.set.Mark.SetDiskState(0, 1, continuity.Current)
-	f.set.Mark.SetDiskState(1, 1, continuity.Current)
-	f.observations[2], f.observations[3] = witness.PeerObservation{DiskID: 1}, witness.PeerObservation{DiskID: 1}
+	f.set.Mark.SetDiskState(0, 1, Current)
+	f.set.Mark.SetDiskState(1, 1, Current)
+	f.observations[2], f.observations[3] = PeerObservation{DiskID: 1}, PeerObservation{DiskID: 1}
 	if f.expectStarted(true); dataReplica.IsStarted() {
 		t.Fatal("the data replica has started at format version 2")
 	}

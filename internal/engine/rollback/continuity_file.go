@@ -1,4 +1,4 @@
-package continuity
+package rollback
 
 import (
 	"errors"
@@ -14,24 +14,24 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-const fileBytes = 8 * WordCount
+const fileBytes = 8 * MarkFileWordCount
 
-// GetDefaultDirectory returns the runtime directory of a node that is given none. Its parent belongs to the cluster.
-func GetDefaultDirectory(clusterID [16]byte, nodeID uint32) string {
+// GetDefaultMarkDirectory returns the runtime directory of a node that is given none. Its parent belongs to the cluster.
+func GetDefaultMarkDirectory(clusterID [16]byte, nodeID uint32) string {
 	return filepath.Join(getMemoryDirectory(), fmt.Sprintf("fairlog-%d-%x", os.Geteuid(), clusterID[:8]), fmt.Sprint("node-", nodeID))
 }
 
-// File is the mapped file of a mark. It stays mapped and locked until Close or the end of the process.
-type File struct {
+// MarkFile is the mapped file of a mark. It stays mapped and locked until Close or the end of the process.
+type MarkFile struct {
 	file         *os.File
 	memory       []byte
 	kernelBootID uint64
 	isVolatile   bool
 }
 
-// OpenFile creates, locks and maps the mark of a node in directory. The error wraps vfs.ErrLocked if another
+// OpenMarkFile creates, locks and maps the mark of a node in directory. The error wraps vfs.ErrLocked if another
 // process has the mark open.
-func OpenFile(directory string, clusterID [16]byte, nodeID uint32) (*File, error) {
+func OpenMarkFile(directory string, clusterID [16]byte, nodeID uint32) (*MarkFile, error) {
 	kernelBootID, err := readKernelBootID()
 	if err != nil {
 		return nil, fmt.Errorf("read the kernel's boot ID: %w", err)
@@ -51,7 +51,7 @@ func OpenFile(directory string, clusterID [16]byte, nodeID uint32) (*File, error
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("continuity mark %q of node %d: %w", path, nodeID, err), file.Close())
 	}
-	return &File{file: file, memory: memory, kernelBootID: xxhash.Sum64String(kernelBootID), isVolatile: isMemoryFilesystem(int(file.Fd()))}, nil
+	return &MarkFile{file: file, memory: memory, kernelBootID: xxhash.Sum64String(kernelBootID), isVolatile: isMemoryFilesystem(int(file.Fd()))}, nil
 }
 
 func lockFile(file *os.File) error {
@@ -83,17 +83,17 @@ func mapFile(file *os.File) ([]byte, error) {
 }
 
 // IsInMemory reports whether the file is on a filesystem that no disk snapshot includes.
-func (f *File) IsInMemory() bool { return f.isVolatile }
+func (f *MarkFile) IsInMemory() bool { return f.isVolatile }
 
-// ResumeMark calls Resume on the file's content. Where the system has a tmpfs, a file elsewhere proves no continuity,
+// ResumeMark calls ResumeContinuityMark on the file's content. Where the system has a tmpfs, a file elsewhere proves no continuity,
 // because it can have been restored together with the data directory.
-func (f *File) ResumeMark(diskID uint64, boots []storage.Boot) *Mark {
-	mark := Resume(unsafe.Slice((*uint64)(unsafe.Pointer(&f.memory[0])), WordCount), f.kernelBootID, diskID, boots)
+func (f *MarkFile) ResumeMark(diskID uint64, boots []storage.Boot) *ContinuityMark {
+	mark := ResumeContinuityMark(unsafe.Slice((*uint64)(unsafe.Pointer(&f.memory[0])), MarkFileWordCount), f.kernelBootID, diskID, boots)
 	if HasMemoryFilesystem && !f.isVolatile && boots[len(boots)-1].Number > 1 {
 		mark.replaceCurrentDiskStates(Unknown)
 	}
 	return mark
 }
 
-// Close unmaps and unlocks the file. Its Mark must not be used afterwards.
-func (f *File) Close() error { return errors.Join(unix.Munmap(f.memory), f.file.Close()) }
+// Close unmaps and unlocks the file. Its ContinuityMark must not be used afterwards.
+func (f *MarkFile) Close() error { return errors.Join(unix.Munmap(f.memory), f.file.Close()) }

@@ -1,15 +1,4 @@
-// Package clearance decides when a replica may take part in its group after its node has started. The replica's
-// disk may be an old copy that has forgotten votes and acknowledgments, so the replica is cleared only if
-//
-//  1. the continuity mark shows that the disk is current, and a majority has witnessed nothing later; or
-//  2. every other voter has told it its term and the end of its log, after each of the others has done so once; or
-//  3. the operator confirms the disk, and a majority has witnessed nothing later.
-//
-// After the second, the replica never votes in the highest of those terms, and until it has caught up it supports
-// no log that ends before the highest of those ends, its floor. docs/disks.md has the reasoning.
-//
-// All of it runs on the node's event loop.
-package clearance
+package rollback
 
 import (
 	"cmp"
@@ -20,15 +9,13 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
 
-// Host connects a Set to its node.
-type Host interface {
+// ClearanceHost connects a Clearance to its node.
+type ClearanceHost interface {
 	// SendEnvelope sends a question or an answer, which may be lost.
 	SendEnvelope(nodeID uint32, envelope *peerpb.Envelope)
 	// GetPeerMetadataVersion returns the metadata version in a node's last status.
@@ -46,21 +33,21 @@ type Host interface {
 	HandleStart(groupID uint32)
 }
 
-// Witnesses is the part of witness.Exchange that a Set uses.
+// Witnesses is the part of WitnessExchange that a Clearance uses.
 type Witnesses interface {
-	GetOwnMark() witness.Mark
-	GetObservation(nodeID uint32) witness.PeerObservation
+	GetOwnMark() WitnessMark
+	GetObservation(nodeID uint32) PeerObservation
 	IsAdmitted(nodeID uint32, bootID uint64) bool
 	DismissEarlierBoots()
 }
 
-// Config holds what a Set is built from.
-type Config struct {
+// ClearanceConfig holds what a Clearance is built from.
+type ClearanceConfig struct {
 	NodeID       uint32
-	Host         Host
+	Host         ClearanceHost
 	Witnesses    Witnesses
-	Mark         *continuity.Mark
-	MarkLocation continuity.Location
+	Mark         *ContinuityMark
+	MarkLocation MarkLocation
 	Metadata     *metadata.State
 	Logger       *slog.Logger
 	// AssumeNoRollback has the effect of ConfirmDisk at every boot.
@@ -69,9 +56,9 @@ type Config struct {
 	LacksSeeds bool
 }
 
-// Set starts the replicas of one node, and answers the questions of other nodes about them.
-type Set struct {
-	Config
+// Clearance starts the replicas of one node, and answers the questions of other nodes about them.
+type Clearance struct {
+	ClearanceConfig
 	members []*member
 
 	isDiskConfirmed   bool
@@ -84,9 +71,9 @@ type Set struct {
 
 	// lostMarks has the last refutation by each node. It stays in the observation when that node's disk is replaced,
 	// but says nothing about the replicas that were allocated after it.
-	lostMarks map[uint32]witness.Mark
+	lostMarks map[uint32]WitnessMark
 	// lostMarksBeforeSync has those that preceded the last successful call of SyncMetadata.
-	lostMarksBeforeSync []witness.Mark
+	lostMarksBeforeSync []WitnessMark
 
 	mayStartNewReplicas, haveEarlierReplicasWitnesses bool // See hasWitnesses.
 }
@@ -115,22 +102,22 @@ const (
 	cleared                 // The continuity mark covers it.
 )
 
-// NewSet returns a set without replicas.
-func NewSet(config Config) *Set {
-	return &Set{Config: config, isDiskConfirmed: config.AssumeNoRollback, isAnswering: map[uint32]bool{}, lostMarks: map[uint32]witness.Mark{}}
+// NewClearance returns a Clearance without replicas.
+func NewClearance(config ClearanceConfig) *Clearance {
+	return &Clearance{ClearanceConfig: config, isDiskConfirmed: config.AssumeNoRollback, isAnswering: map[uint32]bool{}, lostMarks: map[uint32]WitnessMark{}}
 }
 
 // AddReplica adds a replica that has not started.
-func (s *Set) AddReplica(groupID uint32, r *replica.Replica) {
+func (s *Clearance) AddReplica(groupID uint32, r *replica.Replica) {
 	s.members = append(s.members, &member{groupID: groupID, replica: r, answers: map[uint64]answer{}})
 }
 
 // RemoveReplica removes the replica of a group.
-func (s *Set) RemoveReplica(groupID uint32) {
+func (s *Clearance) RemoveReplica(groupID uint32) {
 	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m.groupID == groupID })
 }
 
-func (s *Set) findMember(groupID uint32) *member {
+func (s *Clearance) findMember(groupID uint32) *member {
 	if index := slices.IndexFunc(s.members, func(m *member) bool { return m.groupID == groupID }); index >= 0 {
 		return s.members[index]
 	}
@@ -138,12 +125,12 @@ func (s *Set) findMember(groupID uint32) *member {
 }
 
 // AreAllCleared reports whether the continuity mark covers every replica.
-func (s *Set) AreAllCleared() bool {
+func (s *Clearance) AreAllCleared() bool {
 	return !slices.ContainsFunc(s.members, func(m *member) bool { return m.stage != cleared })
 }
 
 // Tick advances the replicas, and repeats the open questions.
-func (s *Set) Tick(now time.Duration) {
+func (s *Clearance) Tick(now time.Duration) {
 	s.coverNewReplicas()
 	s.AdvanceReplicas(now)
 	s.sendQuestions()
@@ -151,7 +138,7 @@ func (s *Set) Tick(now time.Duration) {
 }
 
 // coverNewReplicas finds the replica IDs that are still to be allocated. No lost state of this disk can have had them.
-func (s *Set) coverNewReplicas() {
+func (s *Clearance) coverNewReplicas() {
 	if s.isSyncingMetadata || s.CoversNewReplicas() {
 		return
 	}
@@ -171,22 +158,24 @@ func (s *Set) coverNewReplicas() {
 }
 
 // CoversNewReplicas reports whether a majority suffices for the replicas that are allocated from now on.
-func (s *Set) CoversNewReplicas() bool { return s.firstNewReplicaID != 0 && s.Mark.CoversNewReplicas() }
+func (s *Clearance) CoversNewReplicas() bool {
+	return s.firstNewReplicaID != 0 && s.Mark.CoversNewReplicas()
+}
 
-func (s *Set) setFirstNewReplica(replicaID uint64) {
+func (s *Clearance) setFirstNewReplica(replicaID uint64) {
 	if s.firstNewReplicaID = cmp.Or(s.firstNewReplicaID, replicaID); !s.Mark.CoversNewReplicas() {
 		s.Mark.CoverNewReplicas(replicaID)
 	}
 }
 
 // HandleRecovery follows a recovery of the metadata group by this node, which had no quorum for coverNewReplicas.
-func (s *Set) HandleRecovery() {
+func (s *Clearance) HandleRecovery() {
 	s.setFirstNewReplica(s.Metadata.GetGroup(metadata.GroupID).GetRecovery().GetReplicaId())
 }
 
 // HandleObservation follows a change of a peer's observation. If that refutes the continuity mark on which a replica has
-// started, the error wraps witness.ErrSuperseded. The node must then stop, and its next boot asks every voter.
-func (s *Set) HandleObservation(now time.Duration, nodeID uint32) error {
+// started, the error wraps ErrSuperseded. The node must then stop, and its next boot asks every voter.
+func (s *Clearance) HandleObservation(now time.Duration, nodeID uint32) error {
 	if observation := s.Witnesses.GetObservation(nodeID); observation.ProvesRollback() && observation.LostMark != s.lostMarks[nodeID] {
 		s.lostMarks[nodeID] = observation.LostMark
 		s.Logger.Error("the data directory is an old copy, or has lost synced writes",
@@ -195,7 +184,7 @@ func (s *Set) HandleObservation(now time.Duration, nodeID uint32) error {
 			s.revokeMark()
 		}
 		if slices.ContainsFunc(s.members, func(m *member) bool { return m.reliesOnMark }) {
-			return fmt.Errorf("%w: node %d has witnessed its boot %d", witness.ErrSuperseded, nodeID, observation.LostMark.BootNumber)
+			return fmt.Errorf("%w: node %d has witnessed its boot %d", ErrSuperseded, nodeID, observation.LostMark.BootNumber)
 		}
 	}
 	s.AdvanceReplicas(now)
@@ -204,48 +193,48 @@ func (s *Set) HandleObservation(now time.Duration, nodeID uint32) error {
 
 // precedesNewReplicas reports whether the boot of lostMark had reached its position before the replicas that the mark
 // covers were allocated. A vote or acknowledgment of one of them would have taken a later position to its witness.
-func (s *Set) precedesNewReplicas(lostMark witness.Mark) bool {
-	return slices.ContainsFunc(s.lostMarksBeforeSync, func(known witness.Mark) bool {
+func (s *Clearance) precedesNewReplicas(lostMark WitnessMark) bool {
+	return slices.ContainsFunc(s.lostMarksBeforeSync, func(known WitnessMark) bool {
 		return known.BootID == lostMark.BootID && known.Position >= lostMark.Position
 	})
 }
 
 // revokeMark ends the trust in the replicas that have not been cleared by the answers of their groups.
-func (s *Set) revokeMark() {
+func (s *Clearance) revokeMark() {
 	s.Mark.ForgetOrigin()
 	for _, m := range s.members {
-		if (m.stage == waiting || m.reliesOnMark) && s.getDiskState(m) == continuity.Current {
-			s.setDiskState(m, continuity.Unknown)
+		if (m.stage == waiting || m.reliesOnMark) && s.getDiskState(m) == Current {
+			s.setDiskState(m, Unknown)
 		}
 	}
 }
 
 // DissolveReplica removes the replica of a group that this node rebuilds. If the disk was not known to be current, the
 // recovery has given up what its earlier boots wrote, so a returning witness of those proves nothing.
-func (s *Set) DissolveReplica(groupID uint32) {
-	if m := s.findMember(groupID); m != nil && s.getDiskState(m) != continuity.Current {
+func (s *Clearance) DissolveReplica(groupID uint32) {
+	if m := s.findMember(groupID); m != nil && s.getDiskState(m) != Current {
 		s.Witnesses.DismissEarlierBoots()
 	}
 	s.RemoveReplica(groupID)
 }
 
 // IsRolledBack reports whether the replica of a group has lost writes, and has not caught up.
-func (s *Set) IsRolledBack(groupID uint32) bool {
+func (s *Clearance) IsRolledBack(groupID uint32) bool {
 	m := s.findMember(groupID)
 	return m != nil && m.stage <= catchingUp && s.countsAsOld(m)
 }
 
 // countsAsOld reports whether there is evidence that m has lost writes, or the operator assumes it.
-func (s *Set) countsAsOld(m *member) bool {
+func (s *Clearance) countsAsOld(m *member) bool {
 	diskState := s.getDiskState(m)
-	return diskState.IsOld() || diskState == continuity.Unknown && m.isDoubted
+	return diskState.IsOld() || diskState == Unknown && m.isDoubted
 }
 
 // ConfirmDisk records the operator's statement that this boot's disk is not an old copy, and fails if it is known to
 // be one. With acceptsDataLoss, the statement is that it may be one: the waiting replicas then count as rolled back,
 // so that a recovery can replace them. That includes those that know of no election, which a lost state may have held.
 // It returns the groups whose replicas were waiting.
-func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []uint32, _ *fairlogv1.Failure) {
+func (s *Clearance) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []uint32, _ *fairlogv1.Failure) {
 	isRolledBack := func(m *member) bool { return s.getDiskState(m).IsOld() }
 	if !acceptsDataLoss && slices.ContainsFunc(s.members, isRolledBack) {
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
@@ -271,13 +260,13 @@ func (s *Set) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupIDs []u
 	return groupIDs, nil
 }
 
-func (s *Set) getDiskState(m *member) continuity.DiskState {
+func (s *Clearance) getDiskState(m *member) DiskState {
 	if s.mayBeRecreated(m) {
-		return continuity.RolledBack
+		return RolledBack
 	}
 	return s.Mark.GetDiskState(m.groupID, m.replica.GetID())
 }
 
-func (s *Set) setDiskState(m *member, diskState continuity.DiskState) {
+func (s *Clearance) setDiskState(m *member, diskState DiskState) {
 	s.Mark.SetDiskState(m.groupID, m.replica.GetID(), diskState)
 }

@@ -1,4 +1,4 @@
-package witness
+package rollback
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 func TestMarkOutsideTheBootHistoryIsDetected(t *testing.T) {
 	boots := []storage.Boot{{ID: 50, Number: 5, EndPosition: 100}, {ID: 60, Number: 6}}
-	for mark, expected := range map[Mark]bool{
+	for mark, expected := range map[WitnessMark]bool{
 		{}: true,
 		{DiskID: 1, BootID: 40, BootNumber: 4, Position: 9}:   true,
 		{DiskID: 1, BootID: 50, BootNumber: 5, Position: 100}: true,

@@ -1,4 +1,4 @@
-package clearance
+package rollback
 
 import (
 	"fmt"
@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
@@ -29,7 +28,7 @@ const (
 )
 
 // ListProblems says what each replica that does not vote waits for, and what the operator can do.
-func (s *Set) ListProblems() []*fairlogv1.Problem {
+func (s *Clearance) ListProblems() []*fairlogv1.Problem {
 	var problems []*fairlogv1.Problem
 	groupIDsByCause := map[string][]uint32{}
 	for _, m := range s.members {
@@ -49,7 +48,7 @@ func (s *Set) ListProblems() []*fairlogv1.Problem {
 	return problems
 }
 
-func (s *Set) describeWait(m *member) (kind, cause string) {
+func (s *Clearance) describeWait(m *member) (kind, cause string) {
 	if divergence := m.replica.GetDivergence(); divergence != nil {
 		return KindDiverged, fmt.Sprintf("it has committed entry %d in term %d, but node %d leads with term %d there. "+
 			"Its data directory holds acknowledged writes that the group has lost. "+
@@ -69,8 +68,8 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 	}
 	diskState := s.getDiskState(m)
 	silent := slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), s.hasReturnedMark)
-	lacksWitnesses := diskState == continuity.Current && m.quorumSince != 0 && !s.hasWitnesses(m)
-	if diskState == continuity.Current && !lacksWitnesses || s.isOperatorConfirmed(m) {
+	lacksWitnesses := diskState == Current && m.quorumSince != 0 && !s.hasWitnesses(m)
+	if diskState == Current && !lacksWitnesses || s.isOperatorConfirmed(m) {
 		return KindUnconfirmed, fmt.Sprintf("it waits for a majority, and has not heard from %s. "+
 			"If their disks are lost for good, run 'fairlog node recover %d'",
 			formatNodes(silent), s.NodeID)
@@ -84,7 +83,7 @@ func (s *Set) describeWait(m *member) (kind, cause string) {
 		obstacle = "it has not heard from " + formatNodes(silent)
 	} else if missing := s.listMissingAnswers(m); len(missing) > 0 {
 		obstacle = "it waits for an answer from " + formatNodes(missing)
-	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && diskState == continuity.RolledBack {
+	} else if nodeID := s.findSecondFailedNode(m); nodeID != 0 && diskState == RolledBack {
 		obstacle = fmt.Sprintf("node %d has lost writes too", nodeID)
 	} else if nodeID := s.findLostVoterNode(m); nodeID != 0 {
 		obstacle = fmt.Sprintf("the disk of node %d is lost, so no answer covers what the two have committed", nodeID)
@@ -128,7 +127,7 @@ func formatIDs(noun string, ids []uint32) string {
 	return strings.TrimSpace(english.PluralWord(len(ids), noun, "") + " " + english.WordSeries(words, "and"))
 }
 
-func (s *Set) logProblems(now time.Duration) {
+func (s *Clearance) logProblems(now time.Duration) {
 	switch problems := s.ListProblems(); {
 	case len(problems) == 0:
 		s.nextLogTime = 0

@@ -1,34 +1,31 @@
-package clearance
+package rollback
 
 import (
 	"testing"
-
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
 
 // newReplicaID is above the replica IDs of every fixture.
 const newReplicaID = 1 << 16
 
-func (f *fixture) receiveRefutation(nodeID uint32, lostMark witness.Mark) {
+func (f *fixture) receiveRefutation(nodeID uint32, lostMark WitnessMark) {
 	f.t.Helper()
-	f.observations[nodeID] = witness.PeerObservation{DiskID: 1, LostMark: lostMark}
+	f.observations[nodeID] = PeerObservation{DiskID: 1, LostMark: lostMark}
 	if err := f.set.HandleObservation(0, nodeID); err != nil {
 		f.t.Fatal(err)
 	}
 }
 
 func TestLateRefutationDoubtsNewReplicasUnlessItIsKnownFromBeforeTheSync(t *testing.T) {
-	first := witness.Mark{BootID: 15, Position: 100}
+	first := WitnessMark{BootID: 15, Position: 100}
 	for name, test := range map[string]struct {
 		isFirstDuringSync bool
-		late              witness.Mark
-		expected          continuity.DiskState
+		late              WitnessMark
+		expected          DiskState
 	}{
-		"same position":         {late: first, expected: continuity.Current},
-		"earlier position":      {late: witness.Mark{BootID: 15, Position: 99}, expected: continuity.Current},
-		"another boot":          {late: witness.Mark{BootID: 16}, expected: continuity.Unknown},
-		"first during the sync": {isFirstDuringSync: true, late: first, expected: continuity.Unknown},
+		"same position":         {late: first, expected: Current},
+		"earlier position":      {late: WitnessMark{BootID: 15, Position: 99}, expected: Current},
+		"another boot":          {late: WitnessMark{BootID: 16}, expected: Unknown},
+		"first during the sync": {isFirstDuringSync: true, late: first, expected: Unknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, 2, 3)

@@ -1,4 +1,4 @@
-package witness
+package rollback
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ func TestMarkOfAForgottenBootIsComparedByPosition(t *testing.T) {
 	for endPosition, expected := range map[uint64]bool{99: true, 100: false, 4096: false} {
 		witness, first := startPair(t)
 		restarted := startNode(first.id, 31)
-		restarted.Exchange = NewExchange(uint64(first.id), []storage.Boot{{ID: 30, Number: 50, EndPosition: endPosition}, {ID: 31, Number: 51}})
+		restarted.WitnessExchange = NewWitnessExchange(uint64(first.id), []storage.Boot{{ID: 30, Number: 50, EndPosition: endPosition}, {ID: 31, Number: 51}})
 		sendStatuses(t, restarted, witness, 4)
 		if actual := restarted.GetObservation(witness.id).ProvesRollback(); actual != expected {
 			t.Errorf("ProvesRollback = %v with endPosition=%d, expected %v", actual, endPosition, expected)

@@ -1,4 +1,4 @@
-package continuity
+package rollback
 
 import (
 	"errors"
@@ -48,12 +48,12 @@ func TestDiskStateAfterARestart(t *testing.T) {
 		"interrupted start and a boot without the mark": {1, 1, setEmpty(makeBoots(100, 10, 20, 25, 26, 30), 26), Unknown},
 		"initialized again":                             {1, 1, makeBoots(100, 30), Unknown},
 	} {
-		words := make([]uint64, WordCount)
-		mark := Resume(words, 1, 1, makeBoots(0, 10, 20))
+		words := make([]uint64, MarkFileWordCount)
+		mark := ResumeContinuityMark(words, 1, 1, makeBoots(0, 10, 20))
 		mark.SetDiskState(1, 500, Current)
 		mark.CoverNewReplicas(700)
 		mark.Advance(100)
-		mark = Resume(words, test.kernelBootID, test.diskID, test.boots)
+		mark = ResumeContinuityMark(words, test.kernelBootID, test.diskID, test.boots)
 		if actual := mark.GetDiskState(1, 500); actual != test.expected {
 			t.Errorf("%s: diskState of a cleared replica = %d, expected %d", name, actual, test.expected)
 		}
@@ -68,16 +68,16 @@ func TestDiskStateAfterARestart(t *testing.T) {
 
 func TestMarkOutlivesStartsOnEmptyDirectories(t *testing.T) {
 	for endPosition, expected := range map[uint64]DiskState{100: Current, 99: RolledBack} {
-		words := make([]uint64, WordCount)
-		mark := Resume(words, 1, 1, makeBoots(0, 10))
+		words := make([]uint64, MarkFileWordCount)
+		mark := ResumeContinuityMark(words, 1, 1, makeBoots(0, 10))
 		mark.SetDiskState(1, 500, Current)
 		mark.Advance(100)
 		for _, diskID := range []uint64{7, 8} {
-			if actual := Resume(words, 1, diskID, makeBoots(0, 50)).GetDiskState(1, 500); actual != Unknown {
+			if actual := ResumeContinuityMark(words, 1, diskID, makeBoots(0, 50)).GetDiskState(1, 500); actual != Unknown {
 				t.Errorf("diskState on disk %d = %d, expected Unknown", diskID, actual)
 			}
 		}
-		if actual := Resume(words, 1, 1, makeBoots(endPosition, 10, 20)).GetDiskState(1, 500); actual != expected {
+		if actual := ResumeContinuityMark(words, 1, 1, makeBoots(endPosition, 10, 20)).GetDiskState(1, 500); actual != expected {
 			t.Errorf("diskState at WAL position %d = %d, expected %d", endPosition, actual, expected)
 		}
 	}
@@ -85,13 +85,13 @@ func TestMarkOutlivesStartsOnEmptyDirectories(t *testing.T) {
 
 func TestFileKeepsTheMarkAndExcludesASecondProcess(t *testing.T) {
 	directory := makeMemoryDirectory(t) + "/runtime"
-	first := disktest.Must(OpenFile(directory, [16]byte{1}, 2))
+	first := disktest.Must(OpenMarkFile(directory, [16]byte{1}, 2))
 	first.ResumeMark(1, makeBoots(0, 10)).SetDiskState(4096, 500, Current)
-	if _, err := OpenFile(directory, [16]byte{1}, 2); !errors.Is(err, vfs.ErrLocked) {
-		t.Errorf("error of a second OpenFile = %v, expected ErrLocked", err)
+	if _, err := OpenMarkFile(directory, [16]byte{1}, 2); !errors.Is(err, vfs.ErrLocked) {
+		t.Errorf("error of a second OpenMarkFile = %v, expected ErrLocked", err)
 	}
 	disktest.Check(first.Close())
-	second := disktest.Must(OpenFile(directory, [16]byte{1}, 2))
+	second := disktest.Must(OpenMarkFile(directory, [16]byte{1}, 2))
 	if actual := second.ResumeMark(1, makeBoots(0, 10, 20)).GetDiskState(4096, 500); actual != Current {
 		t.Errorf("diskState after reopening = %d, expected Current", actual)
 	}
@@ -99,7 +99,7 @@ func TestFileKeepsTheMarkAndExcludesASecondProcess(t *testing.T) {
 }
 
 func TestMarkOnADiskProvesNoContinuity(t *testing.T) {
-	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	file := disktest.Must(OpenMarkFile(t.TempDir(), [16]byte{1}, 2))
 	file.isVolatile = false
 	if mark := file.ResumeMark(1, makeBoots(0, 10)); mark.IsFromFirstBoot() {
 		mark.SetDiskState(1, 500, Current)
@@ -113,10 +113,10 @@ func TestMarkOnADiskProvesNoContinuity(t *testing.T) {
 }
 
 func TestDirectoryCountsAsMovedWhileAnotherMarkCanExist(t *testing.T) {
-	original, other := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2)), disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	original, other := disktest.Must(OpenMarkFile(t.TempDir(), [16]byte{1}, 2)), disktest.Must(OpenMarkFile(t.TempDir(), [16]byte{1}, 2))
 	first, second := Machine{ID: "first"}, Machine{ID: "second"}
 	stored := original.FindLocation(first, nil)
-	expectMoved := func(description string, location Location, expected bool) {
+	expectMoved := func(description string, location MarkLocation, expected bool) {
 		if location.IsMoved != expected {
 			t.Errorf("%s: IsMoved = %t, expected %t", description, location.IsMoved, expected)
 		}
@@ -135,7 +135,7 @@ func TestDirectoryCountsAsMovedWhileAnotherMarkCanExist(t *testing.T) {
 }
 
 func TestOnlyHardwareAddressesProveAReboot(t *testing.T) {
-	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	file := disktest.Must(OpenMarkFile(t.TempDir(), [16]byte{1}, 2))
 	for _, machineID := range []string{"", "cloned"} {
 		for _, test := range []struct {
 			before, after []string
@@ -160,7 +160,7 @@ func TestOnlyHardwareAddressesProveAReboot(t *testing.T) {
 }
 
 func TestMarkOnAnotherMountOfTheSamePathCountsAsMoved(t *testing.T) {
-	file := disktest.Must(OpenFile(t.TempDir(), [16]byte{1}, 2))
+	file := disktest.Must(OpenMarkFile(t.TempDir(), [16]byte{1}, 2))
 	stored := file.FindLocation(file.ReadMachine(), nil)
 	stored.MountID += "0"
 	if !file.FindLocation(file.ReadMachine(), stored.Encode()).IsMoved {

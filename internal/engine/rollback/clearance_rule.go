@@ -1,20 +1,18 @@
-package clearance
+package rollback
 
 import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/engine/witness"
 )
 
 // minorityTimeout is how long a replica for which a majority suffices waits for the other members nevertheless.
 const minorityTimeout = 300 * time.Millisecond
 
 // AdvanceReplicas starts the replicas that may start, and extends the continuity mark to those that have caught up.
-func (s *Set) AdvanceReplicas(now time.Duration) {
+func (s *Clearance) AdvanceReplicas(now time.Duration) {
 	if slices.ContainsFunc(s.members, func(m *member) bool { return m.stage == waiting }) {
 		s.assessEarlierReplicas()
 	}
@@ -29,11 +27,11 @@ func (s *Set) AdvanceReplicas(now time.Duration) {
 }
 
 // awaitsUpgrade keeps the data groups from starting below metadata.MinFormatVersion, so no code in them checks for it.
-func (s *Set) awaitsUpgrade(m *member) bool {
+func (s *Clearance) awaitsUpgrade(m *member) bool {
 	return m.groupID != metadata.GroupID && !s.Metadata.HasFormatVersion(metadata.MinFormatVersion)
 }
 
-func (s *Set) startIfCleared(now time.Duration, m *member) {
+func (s *Clearance) startIfCleared(now time.Duration, m *member) {
 	others := s.listOtherMembers(m)
 	s.evaluateObservations(m, others)
 	if m.quorumSince == 0 && s.hasQuorum(m, s.hasReturnedMark) {
@@ -45,9 +43,9 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 	hasAllMarks := hasMajority && len(slices.DeleteFunc(others, s.hasReturnedMark)) == 0
 	diskState := s.getDiskState(m)
 	switch {
-	case diskState == continuity.Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
+	case diskState == Current && (hasAllMarks || hasWaited && s.hasWitnesses(m)):
 		m.reliesOnMark = !s.isNew(m)
-	case (diskState != continuity.Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m), s.mayBeRecreated(m) && s.isKnownNonvoter(m):
+	case (diskState != Current || hasWaited) && !isSoleMember && s.hasAllAnswers(m), s.mayBeRecreated(m) && s.isKnownNonvoter(m):
 		m.replica.AbstainThrough(m.findHighestTerm())
 		m.replica.SetFloor(m.findFloor())
 	case hasWaited && s.isOperatorConfirmed(m):
@@ -57,7 +55,7 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 		return
 	}
 	if s.mayBeRecreated(m) { // The mark can still have the disk state of the deleted replica.
-		s.setDiskState(m, continuity.RolledBack)
+		s.setDiskState(m, RolledBack)
 	}
 	m.stage = catchingUp
 	m.replica.Start()
@@ -67,13 +65,13 @@ func (s *Set) startIfCleared(now time.Duration, m *member) {
 
 // mayBeRecreated reports whether this node can have deleted the waiting replica m, with its votes and entries, on
 // metadata that a recovery has lost. The recovered metadata then lists it again.
-func (s *Set) mayBeRecreated(m *member) bool {
+func (s *Clearance) mayBeRecreated(m *member) bool {
 	return m.stage == waiting && m.replica.GetLastIndex() <= 1 &&
 		s.Host.MayBeRecreated(m.groupID) && s.Metadata.GetNode(s.NodeID).GetMayHaveLostAppends()
 }
 
 // isKnownNonvoter reports whether every other member has answered, and no log that reaches the floor has m as a voter.
-func (s *Set) isKnownNonvoter(m *member) bool {
+func (s *Clearance) isKnownNonvoter(m *member) bool {
 	others := s.listOtherMembers(m)
 	_, appliedIndex := m.findNewestVoters()
 	hasAllAnswers := len(m.listStaleAnswers(others)) == 0 && len(slices.DeleteFunc(others, m.hasAnswer)) == 0
@@ -81,26 +79,26 @@ func (s *Set) isKnownNonvoter(m *member) bool {
 }
 
 // evaluateObservations changes the disk state of m if another member has witnessed writes that its disk lacks.
-func (s *Set) evaluateObservations(m *member, others []uint64) {
+func (s *Clearance) evaluateObservations(m *member, others []uint64) {
 	for _, replicaID := range others {
 		if !s.getObservation(replicaID).ProvesRollback() {
 			continue
 		}
-		if s.getDiskState(m) == continuity.Unknown {
-			s.setDiskState(m, continuity.Disputed)
+		if s.getDiskState(m) == Unknown {
+			s.setDiskState(m, Disputed)
 		}
 		failedNodeID := s.findSecondFailedNode(m)
 		isWitnessSound := failedNodeID != 0 && failedNodeID != metadata.GetNodeID(replicaID) && !m.answers[replicaID].GetIsRolledBack()
-		if s.getDiskState(m) == continuity.Disputed && isWitnessSound {
-			s.setDiskState(m, continuity.RolledBack)
+		if s.getDiskState(m) == Disputed && isWitnessSound {
+			s.setDiskState(m, RolledBack)
 		}
 	}
 }
 
 // coverIfCaughtUp gives a replica that has reached its floor the disk state Current. The floor is not persisted:
 // a node that restarts before that asks again.
-func (s *Set) coverIfCaughtUp(m *member) {
-	if s.getDiskState(m) == continuity.Disputed { // A second old disk must not lower the floor.
+func (s *Clearance) coverIfCaughtUp(m *member) {
+	if s.getDiskState(m) == Disputed { // A second old disk must not lower the floor.
 		s.evaluateObservations(m, s.listOtherMembers(m))
 	}
 	if s.isOperatorConfirmed(m) {
@@ -115,10 +113,10 @@ func (s *Set) coverIfCaughtUp(m *member) {
 	m.stage, m.answers = syncing, nil
 	cover := func() {
 		if m.stage = cleared; s.findMember(m.groupID) == m {
-			s.setDiskState(m, continuity.Current)
+			s.setDiskState(m, Current)
 		}
 	}
-	if s.getDiskState(m) == continuity.Current {
+	if s.getDiskState(m) == Current {
 		cover()
 	} else {
 		s.Witnesses.DismissEarlierBoots()
@@ -128,11 +126,11 @@ func (s *Set) coverIfCaughtUp(m *member) {
 
 // isOperatorConfirmed reports whether the operator's statement lets m start beside a majority. That never holds for an old
 // disk: its history would fork with the IDs, log epochs and metadata versions of the lost one.
-func (s *Set) isOperatorConfirmed(m *member) bool {
+func (s *Clearance) isOperatorConfirmed(m *member) bool {
 	switch diskState := s.getDiskState(m); {
 	case diskState.IsOld():
 		return false
-	case s.acceptsDataLoss && diskState == continuity.Current:
+	case s.acceptsDataLoss && diskState == Current:
 		return true
 	default:
 		return s.isDiskConfirmed && len(s.listMissingFounders(m)) == 0 && !s.mayHaveOriginal(m)
@@ -141,12 +139,12 @@ func (s *Set) isOperatorConfirmed(m *member) bool {
 
 // mayHaveOriginal reports whether m must be answered by every voter, so that each can refute the mark of the
 // directory from which this one was copied.
-func (s *Set) mayHaveOriginal(m *member) bool {
-	return s.MarkLocation.IsMoved && m.stage == waiting && s.getDiskState(m) != continuity.Current && len(s.listOtherMembers(m)) > 0
+func (s *Clearance) mayHaveOriginal(m *member) bool {
+	return s.MarkLocation.IsMoved && m.stage == waiting && s.getDiskState(m) != Current && len(s.listOtherMembers(m)) > 0
 }
 
 // isNew reports whether the replica's ID was allocated during this boot, so that no copy of the disk can have used it.
-func (s *Set) isNew(m *member) bool {
+func (s *Clearance) isNew(m *member) bool {
 	return s.firstNewReplicaID != 0 && m.replica.GetID() >= s.firstNewReplicaID
 }
 
@@ -155,7 +153,7 @@ func (s *Set) isNew(m *member) bool {
 //
 // A replica that knows no election can have been new to the copy. The copy therefore starts a new replica beside a
 // majority only after an earlier one, and the original only if all its earlier ones have witnesses.
-func (s *Set) hasWitnesses(m *member) bool {
+func (s *Clearance) hasWitnesses(m *member) bool {
 	switch {
 	case s.isNew(m):
 		return s.mayStartNewReplicas || m.isSoleVoter()
@@ -171,7 +169,7 @@ func (m *member) knowsVoters() bool {
 }
 
 // assessEarlierReplicas describes the replicas from before this boot that know their voters.
-func (s *Set) assessEarlierReplicas() {
+func (s *Clearance) assessEarlierReplicas() {
 	var earlierCount, startedCount, witnessedCount int
 	for _, m := range s.members {
 		if s.isNew(m) || !m.knowsVoters() {
@@ -189,9 +187,9 @@ func (s *Set) assessEarlierReplicas() {
 }
 
 // hasAllAnswers reports whether the answers bound every vote and acknowledgment that m can have forgotten.
-func (s *Set) hasAllAnswers(m *member) bool {
+func (s *Clearance) hasAllAnswers(m *member) bool {
 	// An entry that only failed disks have committed is in no answer.
-	haveTwoFailed := s.getDiskState(m) == continuity.RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
+	haveTwoFailed := s.getDiskState(m) == RolledBack && s.findSecondFailedNode(m) != 0 && s.mayBeVoter(m)
 	hasSoleVoterFailed := s.countsAsOld(m) && m.isSoleVoter()
 	hasLostVoter := s.findLostVoterNode(m) != 0 || s.votesWithUnlistedReplica(m)
 	return len(s.listMissingAnswers(m)) == 0 && !haveTwoFailed && !hasSoleVoterFailed && !hasLostVoter
@@ -199,7 +197,7 @@ func (s *Set) hasAllAnswers(m *member) bool {
 
 // votesWithUnlistedReplica reports whether the newest voters include m and a replica that a recovery of the metadata has
 // lost. Its node deletes such a replica, with what the two have committed.
-func (s *Set) votesWithUnlistedReplica(m *member) bool {
+func (s *Clearance) votesWithUnlistedReplica(m *member) bool {
 	voters, members := m.listVoters(), s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
 	return slices.Contains(voters, m.replica.GetID()) && slices.ContainsFunc(voters, func(replicaID uint64) bool {
 		return !slices.Contains(members, replicaID) && s.Metadata.PrecedesMetadataRecovery(replicaID)
@@ -208,7 +206,7 @@ func (s *Set) votesWithUnlistedReplica(m *member) bool {
 
 // mayBeVoter reports whether m can have been part of a quorum. If it is in no known configuration, its promotion
 // needed a voter that would have answered with it, unless that voter has been deleted.
-func (s *Set) mayBeVoter(m *member) bool {
+func (s *Clearance) mayBeVoter(m *member) bool {
 	members := s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
 	return slices.ContainsFunc(m.listVoters(), func(replicaID uint64) bool {
 		return replicaID == m.replica.GetID() || !slices.Contains(members, replicaID)
@@ -217,7 +215,7 @@ func (s *Set) mayBeVoter(m *member) bool {
 
 // findLostVoterNode returns another node whose lost voter can have been a quorum with m, or 0. What the two have
 // committed is in no answer, so it is lost if the disk of m is an old copy.
-func (s *Set) findLostVoterNode(m *member) uint32 {
+func (s *Clearance) findLostVoterNode(m *member) uint32 {
 	for _, replicaID := range m.listVoters() {
 		if nodeID := metadata.GetNodeID(replicaID); nodeID != s.NodeID && s.isLost(replicaID) && s.mayBeVoter(m) {
 			return nodeID
@@ -227,7 +225,7 @@ func (s *Set) findLostVoterNode(m *member) uint32 {
 }
 
 // listMissingAnswers returns the replicas that must answer and have not or, once all have, those that must answer again.
-func (s *Set) listMissingAnswers(m *member) []uint64 {
+func (s *Clearance) listMissingAnswers(m *member) []uint64 {
 	voters, members := m.listVoters(), s.Metadata.GetGroup(m.groupID).GetMemberReplicas()
 	hasLeft := func(replicaID uint64) bool {
 		return !slices.Contains(members, replicaID) && slices.ContainsFunc(members, func(id uint64) bool { return id > replicaID })
@@ -253,7 +251,7 @@ func (s *Set) listMissingAnswers(m *member) []uint64 {
 }
 
 // findSecondFailedNode returns another node whose voter is lost or old, or 0.
-func (s *Set) findSecondFailedNode(m *member) uint32 {
+func (s *Clearance) findSecondFailedNode(m *member) uint32 {
 	voters := m.listVoters()
 	for _, replicaID := range s.Metadata.GetGroup(m.groupID).GetMemberReplicas() {
 		hasFailed := s.isLost(replicaID) || m.answers[replicaID].GetIsRolledBack()
@@ -265,13 +263,13 @@ func (s *Set) findSecondFailedNode(m *member) uint32 {
 }
 
 // isLost reports whether the metadata has given up the disk that held a replica.
-func (s *Set) isLost(replicaID uint64) bool {
+func (s *Clearance) isLost(replicaID uint64) bool {
 	return metadata.IsReplicaLost(s.Metadata.GetNode(metadata.GetNodeID(replicaID)), replicaID)
 }
 
 // awaitsRegistration reports whether a replica's node runs and knows of no registered disk of its own. Such a node
 // cannot answer, and its registration needs the metadata group.
-func (s *Set) awaitsRegistration(replicaID uint64) bool {
+func (s *Clearance) awaitsRegistration(replicaID uint64) bool {
 	nodeID := metadata.GetNodeID(replicaID)
 	diskID := s.Metadata.GetNode(nodeID).GetDiskId()
 	isUnregistered, isRunning := diskID == 0 || diskID == metadata.LostDiskID, s.getObservation(replicaID).DiskID != 0
@@ -279,26 +277,26 @@ func (s *Set) awaitsRegistration(replicaID uint64) bool {
 }
 
 // listOtherMembers returns the group's other replicas that are not lost.
-func (s *Set) listOtherMembers(m *member) []uint64 {
+func (s *Clearance) listOtherMembers(m *member) []uint64 {
 	return slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), func(replicaID uint64) bool {
 		return replicaID == m.replica.GetID() || s.isLost(replicaID)
 	})
 }
 
-func (s *Set) getObservation(replicaID uint64) witness.PeerObservation {
+func (s *Clearance) getObservation(replicaID uint64) PeerObservation {
 	return s.Witnesses.GetObservation(metadata.GetNodeID(replicaID))
 }
 
 // hasReturnedMark reports whether the disk that holds replicaID has returned its mark of this node. A node with
 // a new disk has forgotten what it witnessed.
-func (s *Set) hasReturnedMark(replicaID uint64) bool {
+func (s *Clearance) hasReturnedMark(replicaID uint64) bool {
 	nodeID, diskID := metadata.GetNodeID(replicaID), s.getObservation(replicaID).DiskID
 	owner := s.Metadata.GetNode(nodeID)
 	return nodeID == s.NodeID || diskID != 0 && diskID == owner.GetDiskId() && replicaID >= owner.GetFirstReplicaId()
 }
 
 // hasQuorum accepts a majority of the desired replicas too, because the applied voters can be gone.
-func (s *Set) hasQuorum(m *member, accept func(replicaID uint64) bool) bool {
+func (s *Clearance) hasQuorum(m *member, accept func(replicaID uint64) bool) bool {
 	desired := replica.Configuration{Voters: s.Metadata.GetGroup(m.groupID).GetDesiredReplicas()}
 	applied := m.replica.GetConfiguration()
 	return desired.HasQuorum(accept) || len(applied.Voters) > 0 && applied.HasQuorum(accept)

@@ -1,11 +1,10 @@
-package clearance
+package rollback
 
 import (
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/continuity"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -21,10 +20,10 @@ type answer struct {
 
 // sendQuestions asks all members, since any of them can have the newest configuration. A replica that is
 // catching up without a leader asks too, because its floor may have to be lowered.
-func (s *Set) sendQuestions() {
+func (s *Clearance) sendQuestions() {
 	groupIDsByNode := map[uint32][]uint32{}
 	for _, m := range s.members {
-		needsNoAnswer := s.getDiskState(m) == continuity.Current && !s.isUnfounded(m) && (m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
+		needsNoAnswer := s.getDiskState(m) == Current && !s.isUnfounded(m) && (m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
 		if m.stage > catchingUp || m.replica.GetLeaderID() != 0 || needsNoAnswer {
 			continue
 		}
@@ -45,7 +44,7 @@ func (s *Set) sendQuestions() {
 
 // HandleQuestion answers a boot that has been admitted, so that no message of an earlier one is accepted after the
 // answer. Replicas that wait answer too.
-func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) {
+func (s *Clearance) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) {
 	if s.isAnswering[nodeID] || !s.Witnesses.IsAdmitted(nodeID, question.BootId) {
 		return
 	}
@@ -68,16 +67,16 @@ func (s *Set) HandleQuestion(nodeID uint32, question *peerpb.ClearanceQuestion) 
 }
 
 // awaitsObservation reports whether the mark of a voter can still change the disk state of m from Unknown to old.
-func (s *Set) awaitsObservation(m *member) bool {
+func (s *Clearance) awaitsObservation(m *member) bool {
 	voters := m.listVoters()
-	return m.stage == waiting && s.getDiskState(m) == continuity.Unknown &&
+	return m.stage == waiting && s.getDiskState(m) == Unknown &&
 		slices.ContainsFunc(s.listOtherMembers(m), func(replicaID uint64) bool {
 			return slices.Contains(voters, replicaID) && (!s.hasReturnedMark(replicaID) || s.getObservation(replicaID).ProvesRollback())
 		})
 }
 
 // HandleAnswer records an answer to a question of this boot.
-func (s *Set) HandleAnswer(now time.Duration, received *peerpb.ClearanceAnswer) {
+func (s *Clearance) HandleAnswer(now time.Duration, received *peerpb.ClearanceAnswer) {
 	if received.BootId != s.Witnesses.GetOwnMark().BootID {
 		return
 	}
