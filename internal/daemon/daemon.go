@@ -218,7 +218,7 @@ func (d *daemon) startServer() error {
 		return fmt.Errorf("--http-address: %w", err)
 	}
 	options := server.Options{
-		NodeID: d.config.NodeID, Loop: d.loop, Engine: d.engine, Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
+		NodeID: d.config.NodeID, Engine: d.engine, Shards: d.engine.ListShards(), Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
 		GetClusterTime: d.engine.GetClusterTime, HasClusterTime: d.engine.HasClusterTime,
 		HasUnsavedRevocation: d.engine.HasUnsavedRevocation,
 		Memory:               d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,

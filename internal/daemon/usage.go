@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/server/usagehistory"
@@ -27,7 +28,9 @@ func (d *daemon) openUsageHistory() (err error) {
 
 // startUsageHistory must precede the start of the event loop. The result saves the last measurements.
 func (d *daemon) startUsageHistory(ctx context.Context) (flush func(timeout time.Duration)) {
-	d.engine.SetUsageSink(d.usage.AddPeriod)
+	for _, shard := range d.engine.ListShards() {
+		shard.SetUsageSink(d.usage.AddPeriod)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
@@ -35,10 +38,14 @@ func (d *daemon) startUsageHistory(ctx context.Context) (flush func(timeout time
 		close(stopped)
 	}()
 	return func(timeout time.Duration) {
-		d.loop.Post(func() {
-			d.engine.FlushUsage()
-			stop()
-		})
+		shards, flushedCount := d.engine.ListShards(), new(atomic.Int32)
+		for _, shard := range shards {
+			shard.GetLoop().Post(func() {
+				if shard.FlushUsage(); int(flushedCount.Add(1)) == len(shards) {
+					stop()
+				}
+			})
+		}
 		select {
 		case <-stopped:
 		case <-time.After(timeout):

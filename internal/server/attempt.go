@@ -19,6 +19,7 @@ type attempt struct {
 	tenantlimit.Append
 	server       *Server
 	account      *tenantlimit.Account
+	inbox        *tenantlimit.Inbox // Of the shard that has a bulk append.
 	grantedBytes atomic.Uint32
 	grantWakeup  chan struct{}
 	completion   chan nodeapi.AppendResult
@@ -59,7 +60,8 @@ func (a *attempt) submit(ctx context.Context) {
 	}
 	a.account = a.server.limiter.GetAccount(a.TenantID)
 	if a.isBulk() {
-		a.account.Post(func() { a.server.engine.SubmitAppends(a.getRequest()) })
+		a.inbox = a.account.FindInbox()
+		a.inbox.Post(a.account, func() { a.inbox.Shard.SubmitAppends(a.getRequest()) })
 		return
 	}
 	costBytes := fairlogv1.ComputeCost(int(a.BodyBytes)+len(a.Headers), int(a.RecordCount))
@@ -71,11 +73,11 @@ func (a *attempt) submit(ctx context.Context) {
 }
 
 func (a *attempt) addChunk(chunk *bufferpool.Buffer) {
-	a.account.Post(func() { a.server.engine.AddChunk(a.getRequest(), chunk) })
+	a.inbox.Post(a.account, func() { a.inbox.Shard.AddChunk(a.getRequest(), chunk) })
 }
 
 func (a *attempt) cancel() {
 	if a.isBulk() {
-		a.account.Post(func() { a.server.engine.CancelAppend(a.getRequest()) })
+		a.inbox.Post(a.account, func() { a.inbox.Shard.CancelAppend(a.getRequest()) })
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 )
 
@@ -158,7 +159,9 @@ func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.T
 	if !isForwarded {
 		s.writeAuditStart(ctx, entry)
 	}
-	failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.TransferLeader(request.GroupId, request.NodeId, done) })
+	failure := s.runShard(ctx, s.limiter.FindGroupInbox(request.GroupId), func(shard nodeapi.Shard, done func(*fairlogv1.Failure)) {
+		shard.TransferLeader(request.GroupId, request.NodeId, done)
+	})
 	if failure.GetReason() == fairlogv1.Reason_TIMEOUT && s.waitForSuccessor(ctx, request) {
 		failure = nil
 	}

@@ -169,8 +169,8 @@ func (r *restoreStream) commitStep(step nodeapi.RestoreStep) (nodeapi.RestoreRes
 		return nodeapi.RestoreResult{}, failure
 	}
 	step.TenantID = r.tenantID
-	return callEngine(r.ctx, r.server, func(done func(nodeapi.RestoreResult, *fairlogv1.Failure)) {
-		r.server.engine.RestoreLog(step, done)
+	return callTenantShard(r.ctx, r.server, r.tenantID, func(shard nodeapi.Shard, done func(nodeapi.RestoreResult, *fairlogv1.Failure)) {
+		shard.RestoreLog(step, done)
 	})
 }
 

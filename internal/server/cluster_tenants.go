@@ -13,6 +13,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 )
 
@@ -204,8 +205,8 @@ func withHalfOfDeadline(ctx context.Context) (context.Context, context.CancelFun
 }
 
 func (s *Server) getLocalUsage(ctx context.Context, tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure) {
-	return callEngine(ctx, s, func(done func(*fairlogv1.TenantUsage, *fairlogv1.Failure)) {
-		done(s.engine.GetTenantUsage(tenantID))
+	return callTenantShard(ctx, s, tenantID, func(shard nodeapi.Shard, done func(*fairlogv1.TenantUsage, *fairlogv1.Failure)) {
+		done(shard.GetTenantUsage(tenantID))
 	})
 }
 
@@ -255,8 +256,8 @@ func (s clusterService) CheckDeletion(
 		return nil, newStatusError(failure)
 	}
 	request.TenantId = tenant.Id
-	response, failure := callEngine(ctx, s.Server, func(done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
-		s.engine.CheckDeletion(tenant.Id, request, done)
+	response, failure := callTenantShard(ctx, s.Server, tenant.Id, func(shard nodeapi.Shard, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
+		shard.CheckDeletion(tenant.Id, request, done)
 	})
 	if shouldForward(ctx, failure) {
 		failure = s.callLeader(ctx, metadata.GetServingGroupID(tenant), failure.LeaderNodeId, func(connection grpc.ClientConnInterface) (err error) {

@@ -77,10 +77,10 @@ func startFixture(t testing.TB, changeOptions ...func(*Options)) *fixture {
 		})
 	}
 	for index, nodeSpec := range spec.Nodes {
-		engine := &mockEngine{mockCluster: f.cluster, nodeID: nodeSpec.ID, metadata: metadata.NewState(), uploads: map[*nodeapi.Append][]byte{}}
+		engine := &mockEngine{mockCluster: f.cluster, loop: f.loop, nodeID: nodeSpec.ID, metadata: metadata.NewState(), uploads: map[*nodeapi.Append][]byte{}}
 		engine.metadata.Restore(must(metadata.NewCluster(spec)))
 		f.cluster.engines = append(f.cluster.engines, engine)
-		options := Options{NodeID: nodeSpec.ID, Loop: f.loop, Engine: engine, Metadata: engine.metadata, Key: f.key, Logger: slog.New(slog.DiscardHandler)}
+		options := Options{NodeID: nodeSpec.ID, Engine: engine, Shards: []nodeapi.Shard{engine}, Metadata: engine.metadata, Key: f.key, Logger: slog.New(slog.DiscardHandler)}
 		options.Usage = must(usagehistory.Open(usagehistory.Options{
 			FS: vfs.NewOS(), Directory: t.TempDir(), Source: usagehistory.Source{NodeID: nodeSpec.ID}, Logger: options.Logger,
 		}))

@@ -18,8 +18,10 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
 // remoteWatchTimeout limits how long a forwarded Tail waits at a leader that has gone silent.
@@ -260,11 +262,21 @@ func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.Tail
 
 // getLeaders returns the leaders that this node knows, by group.
 func (s *Server) getLeaders(ctx context.Context, groupIDs []uint32) (map[uint32]uint32, *fairlogv1.Failure) {
-	return callEngine(ctx, s, func(done func(map[uint32]uint32, *fairlogv1.Failure)) {
-		leaders := make(map[uint32]uint32, len(groupIDs))
-		for _, groupID := range groupIDs {
-			leaders[groupID] = s.engine.GetLeader(groupID)
+	groupIDsByInbox := map[*tenantlimit.Inbox][]uint32{}
+	for _, groupID := range groupIDs {
+		inbox := s.limiter.FindGroupInbox(groupID)
+		groupIDsByInbox[inbox] = append(groupIDsByInbox[inbox], groupID)
+	}
+	leaders := make(map[uint32]uint32, len(groupIDs))
+	for inbox, shardGroupIDs := range groupIDsByInbox {
+		if failure := s.runShard(ctx, inbox, func(shard nodeapi.Shard, done func(*fairlogv1.Failure)) {
+			for _, groupID := range shardGroupIDs {
+				leaders[groupID] = shard.GetLeader(groupID)
+			}
+			done(nil)
+		}); failure != nil {
+			return nil, failure
 		}
-		done(leaders, nil)
-	})
+	}
+	return leaders, nil
 }

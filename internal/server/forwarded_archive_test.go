@@ -12,8 +12,8 @@ import (
 func TestArchivedPositionDoesNotDelayTheRestOfAForwardedTail(t *testing.T) {
 	waitingReads := make(chan func(), 100)
 	f := startFixture(t, func(options *Options) {
-		engine := options.Engine
-		options.Engine = readHookEngine{engine, func(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		engine := options.Shards[0]
+		options.Shards[0] = readHookEngine{engine, func(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
 			switch {
 			case options.NodeID != 1 || request.TenantID != options.Metadata.GetTenantByName("alpha").Id:
 				return false

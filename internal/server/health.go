@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 )
 
 const (
@@ -35,7 +36,9 @@ var GetBuild = sync.OnceValue(func() string {
 func (s *Server) getReport(ctx context.Context) (*fairlogv1.NodeReport, *fairlogv1.Failure) {
 	rankingContext, cancel := context.WithTimeout(ctx, rankingTimeout)
 	defer cancel()
-	_ = s.runEngine(rankingContext, func(done func(*fairlogv1.Failure)) { s.engine.RankTenants(func() { done(nil) }) })
+	for _, inbox := range s.limiter.ListInboxes() {
+		_ = s.runShard(rankingContext, inbox, func(shard nodeapi.Shard, done func(*fairlogv1.Failure)) { shard.RankTenants(func() { done(nil) }) })
+	}
 	report, failure := s.getReportWithLastRanking(ctx)
 	if failure == nil {
 		report.MetadataChecksum = describeChecksum(s.metadata)

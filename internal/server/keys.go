@@ -32,8 +32,8 @@ func (s *Server) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, sc
 		return nil, failure
 	}
 	query.FirstSentTime = cmp.Or(query.FirstSentTime, findCreationTime(query.Key))
-	response, failure := callEngine(ctx, s, func(done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
-		s.engine.QueryKey(query, done)
+	response, failure := callTenantShard(ctx, s, query.TenantID, func(shard nodeapi.Shard, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
+		shard.QueryKey(query, done)
 	})
 	switch {
 	case !shouldForward(ctx, failure):

@@ -47,7 +47,7 @@ func (s *Server) createLimits() error {
 	s.connections = &connectionTable{maxCount: connectionCount + max(connectionCount/spareSocketDivisor, minSpareSockets)}
 	growDescriptorTable(min(2*s.connections.maxCount, int(min(descriptors.Cur, math.MaxInt32))))
 	s.limiter = tenantlimit.New(tenantlimit.Options{
-		Loop: options.Loop, Engine: options.Engine, Metadata: options.Metadata,
+		Shards: options.Shards, GetShardIndex: options.Engine.GetShardIndex, Metadata: options.Metadata,
 		CoreCount:       min(float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())), cgroup.ReadLimits().CoreCount),
 		ConnectionCount: connectionCount,
 		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.CallBytes/callBytes),

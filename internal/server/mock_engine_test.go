@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -28,10 +29,11 @@ type mockCluster struct {
 	intercept func(nodeID uint32, request *nodeapi.Append) bool
 }
 
-// mockEngine is an in-memory nodeapi.Engine. Its metadata changes only when it proposes or syncs.
+// mockEngine is an in-memory nodeapi.Engine and its one nodeapi.Shard. Its metadata changes only when it proposes or syncs.
 type mockEngine struct {
 	nodeapi.Restorer
 	*mockCluster
+	loop           eventloop.Loop
 	nodeID         uint32
 	metadata       *metadata.State
 	appliedCount   int
@@ -46,6 +48,10 @@ type mockEngine struct {
 	startOffset    uint64      // Of every log.
 	readAnswers    chan func() // Receives the answer of each read instead of its caller, if set.
 }
+
+func (e *mockEngine) GetLoop() eventloop.Loop { return e.loop }
+
+func (e *mockEngine) GetShardIndex(uint32) int { return 0 }
 
 func (e *mockEngine) checkLeader() *fairlogv1.Failure {
 	if e.nodeID == e.leaderNodeID {

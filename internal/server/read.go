@@ -210,11 +210,11 @@ func (s *Server) readFromEngine(
 	ctx context.Context, account *tenantlimit.Account, query nodeapi.ReadRequest,
 ) (nodeapi.ReadResult, *fairlogv1.Failure) {
 	var isClaimed atomic.Bool // By the side that releases the reservation.
-	result, failure := callEngine(ctx, s, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
+	result, failure := callTenantShard(ctx, s, query.TenantID, func(shard nodeapi.Shard, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 		if isClaimed.Swap(true) {
 			return
 		}
-		s.engine.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
+		shard.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 			byteCount := sumBodyBytes(result.Appends)
 			account.ChargeWork(time.Duration(len(result.Appends))*tenantlimit.ReadAppendWork + time.Duration(byteCount)*tenantlimit.ByteWork)
 			account.Release(tenantlimit.Reads, 1)

@@ -17,13 +17,13 @@ import (
 
 // readHookEngine lets a test answer reads.
 type readHookEngine struct {
-	nodeapi.Engine
+	nodeapi.Shard
 	takeRead func(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool
 }
 
 func (e readHookEngine) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	if !e.takeRead(request, done) {
-		e.Engine.Read(request, done)
+		e.Shard.Read(request, done)
 	}
 }
 
@@ -32,7 +32,7 @@ func startFixtureWithReadHook(
 	t *testing.T, takeRead func(*fixture, nodeapi.ReadRequest, func(nodeapi.ReadResult, *fairlogv1.Failure)) bool,
 ) (f *fixture) {
 	started := startFixture(t, func(options *Options) {
-		options.Engine = readHookEngine{options.Engine, func(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		options.Shards[0] = readHookEngine{options.Shards[0], func(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
 			return takeRead(f, request, done)
 		}}
 	})
@@ -171,7 +171,7 @@ func TestFirstSentTimeOfAnAppendDefaultsToTheTimeOfItsUUID(t *testing.T) {
 
 // trimEngine refuses the trim of a tenant that its metadata lacks, as the real engine does.
 type trimEngine struct {
-	nodeapi.Engine
+	nodeapi.Shard
 	state *metadata.State
 }
 
@@ -180,11 +180,11 @@ func (e trimEngine) Trim(request nodeapi.TrimRequest, done func(uint64, *fairlog
 		done(0, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "the tenant with that tenant_id does not exist"))
 		return
 	}
-	e.Engine.Trim(request, done)
+	e.Shard.Trim(request, done)
 }
 
 func TestTrimByNameAtANodeWithStaleMetadataCanBeRepeated(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.Engine = trimEngine{options.Engine, options.Metadata} })
+	f := startFixture(t, func(options *Options) { options.Shards[0] = trimEngine{options.Shards[0], options.Metadata} })
 	f.runOnLoop(func() { f.cluster.leaderNodeID = 2 })
 	request := &fairlogv1.TrimRequest{Tenant: "alpha"}
 	must(f.follower.log.Trim(f.admin, request))

@@ -21,7 +21,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
@@ -44,8 +43,8 @@ const MaxShutdownOverrun = 100 * time.Millisecond
 // Options configures a Server.
 type Options struct {
 	NodeID   uint32
-	Loop     eventloop.Loop
 	Engine   nodeapi.Engine
+	Shards   []nodeapi.Shard // By index.
 	Metadata *metadata.State
 	Key      clusterkey.Key
 	Logger   *slog.Logger
@@ -78,7 +77,6 @@ type Options struct {
 // Server is the API of one node.
 type Server struct {
 	options  Options
-	loop     eventloop.Loop
 	engine   nodeapi.Engine
 	metadata *metadata.State
 	verifier *auth.Verifier
@@ -128,7 +126,6 @@ func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{
 		options:  options,
-		loop:     options.Loop,
 		engine:   options.Engine,
 		metadata: options.Metadata,
 		verifier: auth.NewVerifier(options.Key, options.GetClusterTime),
@@ -204,44 +201,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.markStopped()
 	s.peers.close()
 	s.largePagePeers.close()
-}
-
-// callEngine runs start on the event loop, in the turn of the caller's account, and waits
-// until it calls done, unless the caller's token has ended by then. If ctx ends first, the outcome is UNKNOWN, because the engine continues.
-func callEngine[T any](ctx context.Context, s *Server, start func(done func(T, *fairlogv1.Failure))) (T, *fairlogv1.Failure) {
-	var zero T
-	if ctx.Err() != nil {
-		return zero, newTimeoutRefusal()
-	}
-	type answer struct {
-		value   T
-		failure *fairlogv1.Failure
-	}
-	answers := make(chan answer, 1)
-	s.getAccount(ctx).Post(func() {
-		if ctx.Err() != nil {
-			return
-		}
-		if failure := s.checkCallToken(ctx); failure != nil {
-			answers <- answer{zero, failure}
-			return
-		}
-		start(func(value T, failure *fairlogv1.Failure) { answers <- answer{value, failure} })
-	})
-	select {
-	case received := <-answers:
-		return received.value, received.failure
-	case <-ctx.Done():
-		return zero, newTimeoutUnknown()
-	}
-}
-
-// runEngine is callEngine for a method without a result.
-func (s *Server) runEngine(ctx context.Context, start func(done func(*fairlogv1.Failure))) *fairlogv1.Failure {
-	_, failure := callEngine(ctx, s, func(done func(struct{}, *fairlogv1.Failure)) {
-		start(func(failure *fairlogv1.Failure) { done(struct{}{}, failure) })
-	})
-	return failure
 }
 
 // withDefaultTimeout applies timeout if ctx has no deadline.

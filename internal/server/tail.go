@@ -42,7 +42,7 @@ type tailStream struct {
 	isResumed    bool // See sdk.ResumedTailHeader.
 	wakeup       chan struct{}
 	activeCount  atomic.Int64
-	cancelByName map[string]func() // The engine's watches. Used on the event loop only.
+	watches      map[*tenantlimit.Inbox]watchTable // Has every inbox, and is not modified.
 	archiveQueue archiveQueue
 	groupQueues  groupQueues
 	retryQueue   archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
@@ -112,10 +112,14 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	}
 	stream := &tailStream{
 		server: s, call: &lockedStream{ServerStream: call}, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
-		wakeup: make(chan struct{}, 1), cancelByName: map[string]func(){},
+		wakeup: make(chan struct{}, 1), watches: map[*tenantlimit.Inbox]watchTable{},
 		isResumed: slices.Contains(grpcmetadata.ValueFromIncomingContext(ctx, sdk.ResumedTailHeader), "1"),
 	}
-	context.AfterFunc(ctx, func() { c.account.Post(stream.cancelWatches) })
+	for _, inbox := range s.limiter.ListInboxes() {
+		watches := watchTable{}
+		stream.watches[inbox] = watches
+		context.AfterFunc(ctx, func() { inbox.Post(c.account, watches.cancelWatches) })
+	}
 	stream.addPositions(request.Positions)
 	// The first worker that ends decides the result, and stops the others.
 	var workers sync.WaitGroup
@@ -161,8 +165,11 @@ func (s *lockedStream) SendMsg(message any) error {
 	return s.ServerStream.SendMsg(message)
 }
 
-func (t *tailStream) cancelWatches() {
-	for _, cancelWatch := range t.cancelByName {
+// watchTable has, by tenant name, the functions that cancel a stream's watches in one shard. Only that shard's loop uses it.
+type watchTable map[string]func()
+
+func (w watchTable) cancelWatches() {
+	for _, cancelWatch := range w {
 		cancelWatch()
 	}
 }
@@ -430,18 +437,19 @@ func (t *tailStream) watchPosition(position *tailPosition) {
 	s, account := t.server, t.caller.account
 	switch {
 	case !position.isRemote:
-		account.Post(func() {
+		inbox := s.limiter.FindTenantInbox(position.tenantID)
+		inbox.Post(account, func() {
 			if t.ctx.Err() != nil {
 				return
 			}
 			isNotified := false
-			cancelWatch := s.engine.Watch(position.tenantID, position.offset, func() {
+			cancelWatch := inbox.Shard.Watch(position.tenantID, position.offset, func() {
 				isNotified = true
-				delete(t.cancelByName, position.name)
+				delete(t.watches[inbox], position.name)
 				t.markReady(position)
 			})
 			if !isNotified {
-				t.cancelByName[position.name] = cancelWatch
+				t.watches[inbox][position.name] = cancelWatch
 			}
 		})
 	case time.Now().After(position.nextWatchTime) && account.GetHolder(tenantlimit.RemoteWatches).TryAcquire(1):

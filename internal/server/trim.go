@@ -51,8 +51,8 @@ func (s *Server) runTrim(ctx context.Context, request *fairlogv1.TrimRequest) (*
 // trimLocally logs the start of a trim that may delete records before it proposes it. The response is never nil.
 func (s *Server) trimLocally(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, *fairlogv1.Failure) {
 	response := new(fairlogv1.TrimResponse)
-	preview, failure := callEngine(ctx, s, func(done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
-		s.engine.CheckDeletion(request.TenantId, &fairlogv1.CheckDeletionRequest{TrimOffset: request.Offset}, done)
+	preview, failure := callTenantShard(ctx, s, request.TenantId, func(shard nodeapi.Shard, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure)) {
+		shard.CheckDeletion(request.TenantId, &fairlogv1.CheckDeletionRequest{TrimOffset: request.Offset}, done)
 	})
 	switch {
 	case ctx.Err() != nil:
@@ -65,8 +65,8 @@ func (s *Server) trimLocally(ctx context.Context, request *fairlogv1.TrimRequest
 	if failure != nil || preview.DeletedRecordCount > 0 && request.Offset <= preview.EndOffset {
 		s.writeAuditStart(ctx, describeTrim(request, response))
 	}
-	response.StartOffset, failure = callEngine(ctx, s, func(done func(uint64, *fairlogv1.Failure)) {
-		s.engine.Trim(nodeapi.TrimRequest{TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset}, done)
+	response.StartOffset, failure = callTenantShard(ctx, s, request.TenantId, func(shard nodeapi.Shard, done func(uint64, *fairlogv1.Failure)) {
+		shard.Trim(nodeapi.TrimRequest{TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset}, done)
 	})
 	return response, failure
 }

@@ -24,7 +24,7 @@ func (t *filterSnapshotTable) getSlot(tenantID uint64) *atomic.Pointer[keyindex.
 	return &t[tenantID%uint64(len(t))]
 }
 
-// PrepareAppend implements nodeapi.Engine.
+// PrepareAppend implements nodeapi.Shard.
 func (s *Set) PrepareAppend(request *nodeapi.Append) {
 	request.PreparedKey = s.hasher.MakeKey(request.TenantID, request.Key)
 	if filterSnapshot := s.filterSnapshots.getSlot(request.TenantID).Load(); filterSnapshot != nil {
@@ -32,7 +32,7 @@ func (s *Set) PrepareAppend(request *nodeapi.Append) {
 	}
 }
 
-// SubmitAppends implements nodeapi.Engine.
+// SubmitAppends implements nodeapi.Shard.
 func (s *Set) SubmitAppends(requests ...*nodeapi.Append) {
 	now := s.loop.Now()
 	for batch := range slices.Chunk(requests, cpucache.BatchSize) {

@@ -6,7 +6,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
-// CheckDeletion implements nodeapi.Engine.
+// CheckDeletion implements nodeapi.Shard.
 func (s *Set) CheckDeletion(
 	tenantID uint64, request *fairlogv1.CheckDeletionRequest, done func(*fairlogv1.CheckDeletionResponse, *fairlogv1.Failure),
 ) {

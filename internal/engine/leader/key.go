@@ -25,7 +25,7 @@ type resolution struct {
 	fenceToken uint64
 }
 
-// QueryKey implements nodeapi.Engine.
+// QueryKey implements nodeapi.Shard.
 func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
 	if query.Resolve {
 		now := s.loop.Now()

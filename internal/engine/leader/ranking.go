@@ -43,7 +43,7 @@ type tenantScan struct {
 	waiters                                   []func()
 }
 
-// RankTenants implements nodeapi.Engine.
+// RankTenants implements nodeapi.Shard.
 func (s *Set) RankTenants(done func()) {
 	if scan := s.statistics.scan; scan != nil {
 		scan.waiters = append(scan.waiters, done)

@@ -82,7 +82,7 @@ func (t *tenant) refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Fai
 // waits as long before it confirms a deletion.
 const maxUnconfirmedTailTime = 100 * time.Millisecond
 
-// Read implements nodeapi.Engine.
+// Read implements nodeapi.Shard.
 func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	runQuery(s, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 		hasLedRecently := s.loop.Now() < t.leadership.unconfirmedTailDeadline
@@ -153,7 +153,7 @@ func (t *tenant) readLog(log *groupstate.Log, request nodeapi.ReadRequest, done 
 	})
 }
 
-// Watch implements nodeapi.Engine.
+// Watch implements nodeapi.Shard.
 func (s *Set) Watch(tenantID, offset uint64, notify func()) (cancel func()) {
 	var (
 		watched    *tenant

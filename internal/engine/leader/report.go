@@ -38,7 +38,7 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 	}
 }
 
-// GetTenantUsage implements nodeapi.Engine.
+// GetTenantUsage implements nodeapi.Shard.
 func (s *Set) GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure) {
 	record := s.metadata.GetTenant(tenantID)
 	if record == nil {

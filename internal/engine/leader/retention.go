@@ -14,7 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
-// Trim implements nodeapi.Engine.
+// Trim implements nodeapi.Shard.
 func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, failure *fairlogv1.Failure)) {
 	offset := request.Offset
 	runQuery(s, request.TenantID, done, func(t *tenant, done func(uint64, *fairlogv1.Failure)) {

@@ -25,10 +25,10 @@ type tenantUsage struct {
 	meter               usage.Meter
 }
 
-// SetUsageSink implements nodeapi.Engine.
+// SetUsageSink implements nodeapi.Shard.
 func (s *Set) SetUsageSink(sink func(usage.Period)) { s.statistics.recorder.OnPeriod = sink }
 
-// FlushUsage implements nodeapi.Engine.
+// FlushUsage implements nodeapi.Shard.
 func (s *Set) FlushUsage() { s.statistics.recorder.EndPeriod() }
 
 // countRefusal counts the failure of an append.
@@ -43,7 +43,7 @@ func (op *operation) countRefusal(failure *fairlogv1.Failure) {
 	}
 }
 
-// CountThrottled implements nodeapi.Engine.
+// CountThrottled implements nodeapi.Shard.
 func (s *Set) CountThrottled(tenantID, appendCount uint64) {
 	s.statistics.recorder.CountTenantRefusals(tenantID, fairlogv1.Reason_THROTTLED, appendCount)
 }

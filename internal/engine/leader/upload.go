@@ -77,7 +77,7 @@ func (op *operation) recordUploadProgress(now time.Duration) {
 	}
 }
 
-// AddChunk implements nodeapi.Engine.
+// AddChunk implements nodeapi.Shard.
 func (s *Set) AddChunk(request *nodeapi.Append, buffer *bufferpool.Buffer) {
 	op, data := s.uploads.byRequest[request], buffer.Data
 	if op == nil || op.stage != stageWaiting {
@@ -109,7 +109,7 @@ func (op *operation) computeUploadCost(sizeBytes uint32) int {
 	return int(int64(op.item.Cost) * int64(sizeBytes) / int64(max(op.request.BodyBytes, 1)))
 }
 
-// CancelAppend implements nodeapi.Engine.
+// CancelAppend implements nodeapi.Shard.
 func (s *Set) CancelAppend(request *nodeapi.Append) {
 	if op := s.uploads.byRequest[request]; op != nil {
 		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the bulk append was canceled before it was published"))

@@ -80,7 +80,7 @@ func writeFixture(t *testing.T, directory string) {
 		}
 		h.resolveKey("payments", stage+"-fenced")
 		requireResult(h, func(done func(uint64, *fairlogv1.Failure)) {
-			h.engine.Trim(nodeapi.TrimRequest{TenantID: h.getTenantID("payments"), Offset: trimOffsets[stage]}, done)
+			h.shard.Trim(nodeapi.TrimRequest{TenantID: h.getTenantID("payments"), Offset: trimOffsets[stage]}, done)
 		})
 		h.loop.Advance(idleTimes[stage])
 		if actual, expected := h.store.GetCheckpointCount() > checkpointCount, stage != tailStage; actual != expected {

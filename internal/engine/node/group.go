@@ -62,7 +62,7 @@ func (g *group) getLeaderNodeID() uint32 {
 	return metadata.GetNodeID(g.replica.GetLeaderID())
 }
 
-// GetLeader implements nodeapi.Engine.
+// GetLeader implements nodeapi.Shard.
 func (n *Node) GetLeader(groupID uint32) uint32 {
 	if g := n.groupsByID[groupID]; g != nil {
 		return g.getLeaderNodeID()

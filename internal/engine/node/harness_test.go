@@ -35,6 +35,7 @@ type harness struct {
 	store    *storage.Store
 	metadata *metadata.State
 	engine   nodeapi.Engine
+	shard    nodeapi.Shard
 }
 
 // nullTransport is the transport of a node without peers.
@@ -76,7 +77,7 @@ func openHarness(t *testing.T, directory string, startTime time.Duration) *harne
 	})
 	requireNoError(t, err)
 	engine.SetSeeds(nil)
-	h.engine = engine
+	h.engine, h.shard = engine, engine.ListShards()[0]
 	h.loop.Advance(2 * time.Second) // For the elections.
 	return h
 }
@@ -131,7 +132,7 @@ type appendSink struct {
 
 func (s *appendSink) GrantBytes(request *nodeapi.Append, grantedBytes uint32) {
 	for chunk := range slices.Chunk(s.body[s.sentBytes:grantedBytes], fairlogv1.MaxChunkBytes) {
-		s.harness.loop.Post(func() { s.harness.engine.AddChunk(request, bufferpool.Wrap(chunk)) })
+		s.harness.loop.Post(func() { s.harness.shard.AddChunk(request, bufferpool.Wrap(chunk)) })
 	}
 	s.sentBytes = grantedBytes
 }
@@ -153,7 +154,7 @@ func (h *harness) submitAppend(a testAppend, fenceToken uint64) nodeapi.AppendRe
 	}
 	result, _ := waitForResult(h, func(done func(nodeapi.AppendResult, *fairlogv1.Failure)) {
 		sink.done = done
-		h.engine.SubmitAppends(request)
+		h.shard.SubmitAppends(request)
 	})
 	return result
 }
@@ -161,13 +162,13 @@ func (h *harness) submitAppend(a testAppend, fenceToken uint64) nodeapi.AppendRe
 func (h *harness) resolveKey(tenant, key string) *fairlogv1.KeyResponse {
 	h.t.Helper()
 	return requireResult(h, func(done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
-		h.engine.QueryKey(nodeapi.KeyQuery{TenantID: h.getTenantID(tenant), Key: []byte(key), Resolve: true}, done)
+		h.shard.QueryKey(nodeapi.KeyQuery{TenantID: h.getTenantID(tenant), Key: []byte(key), Resolve: true}, done)
 	})
 }
 
 func (h *harness) readLog(tenant string, offset uint64) (nodeapi.ReadResult, *fairlogv1.Failure) {
 	h.t.Helper()
 	return waitForResult(h, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-		h.engine.Read(nodeapi.ReadRequest{TenantID: h.getTenantID(tenant), Offset: offset, MaxBytes: 1 << 20}, done)
+		h.shard.Read(nodeapi.ReadRequest{TenantID: h.getTenantID(tenant), Offset: offset, MaxBytes: 1 << 20}, done)
 	})
 }

@@ -122,6 +122,15 @@ type Node struct {
 
 var _ nodeapi.Engine = (*Node)(nil)
 
+// ListShards returns the node's shards by index.
+func (n *Node) ListShards() []nodeapi.Shard { return []nodeapi.Shard{n} }
+
+// GetShardIndex implements nodeapi.Engine.
+func (n *Node) GetShardIndex(uint32) int { return 0 }
+
+// GetLoop implements nodeapi.Shard.
+func (n *Node) GetLoop() eventloop.Loop { return n.loop }
+
 // New recovers a node from its store, and starts it. It blocks while it replays the WAL. An error
 // that wraps vfs.ErrCorrupt means that the data directory must be quarantined.
 func New(config Config) (*Node, error) {

@@ -31,7 +31,7 @@ func (n *Node) recordShares(status *peerpb.Status) {
 	n.scheduler.RecordEstablishedShares(n.loop.Now(), shares)
 }
 
-// GetAnnouncedShareRate implements nodeapi.Engine.
+// GetAnnouncedShareRate implements nodeapi.Shard.
 func (n *Node) GetAnnouncedShareRate(tenantID uint64) uint64 {
 	return n.scheduler.GetAnnouncedShareRate(tenantID)
 }

@@ -38,7 +38,7 @@ type transfer struct {
 	done          func(*fairlogv1.Failure) // May be nil.
 }
 
-// TransferLeader implements nodeapi.Engine.
+// TransferLeader implements nodeapi.Shard.
 func (n *Node) TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure)) {
 	l := n.findLeadership(groupID)
 	if l == nil || l.transfer != nil {

@@ -10,17 +10,21 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-// Engine serves the requests of the groups that a node leads, and answers NOT_LEADER for the others.
+// Shard serves the requests of the groups that it holds and that its node leads, and answers NOT_LEADER for the others.
 //
-// Every method must be called on the node's event loop, unless it says otherwise. Callbacks run there too, exactly once and
-// within a bounded time, possibly before the method returns. They must not block or call the
+// Every method must be called on the shard's event loop, unless it says otherwise. Callbacks run there too, exactly once and
+// within a bounded time, possibly before the method returns. They must not block, or call a Shard or the
 // Engine. The caller has authorized and validated each request. A Failure may be shared between
 // requests, and must not be modified.
-type Engine interface {
+type Shard interface {
+	// GetLoop returns the shard's event loop. It is safe for concurrent use.
+	GetLoop() eventloop.Loop
+
 	Restorer
 
 	// PrepareAppend does the work for an append that needs no state of the loop. It is safe for concurrent
@@ -58,6 +62,22 @@ type Engine interface {
 	FlushUsage()
 	// GetTenantUsage returns the leader's measurements of a tenant.
 	GetTenantUsage(tenantID uint64) (*fairlogv1.TenantUsage, *fairlogv1.Failure)
+	// RankTenants renews the Tenants and TenantCounts of later reports. It visits a few tenants in each round of
+	// the loop, so that commits continue meanwhile. Concurrent calls share one scan.
+	RankTenants(done func())
+
+	// GetLeader returns the node that leads a group, or 0 if this shard does not know.
+	GetLeader(groupID uint32) uint32
+	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
+	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
+}
+
+// Engine serves the requests that concern the whole node or the cluster. The rules of Shard apply to it, on the control
+// loop, which is that of the metadata group's shard.
+type Engine interface {
+	// GetShardIndex returns the index of the shard that holds a group's replica, or 0 if the node has none.
+	// It is safe for concurrent use.
+	GetShardIndex(groupID uint32) int
 
 	// ProposeMetadata commits command from any node. On success this node's metadata includes it.
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
@@ -65,10 +85,6 @@ type Engine interface {
 	// Concurrent calls share their messages.
 	SyncMetadata(done func(*fairlogv1.Failure))
 
-	// GetLeader returns the node that leads a group, or 0 if this node does not know.
-	GetLeader(groupID uint32) uint32
-	// TransferLeader hands a group that this node leads to nodeID, or to its best follower if nodeID is 0.
-	TransferLeader(groupID, nodeID uint32, done func(*fairlogv1.Failure))
 	// SalvageMetadata returns the metadata that a recovery of the metadata group on this node starts from. It changes nothing.
 	// maxLogID is the highest one in the nodes' reports.
 	SalvageMetadata(maxLogID uint64) *metadata.State
@@ -78,9 +94,6 @@ type Engine interface {
 	// to be one, it fails. With acceptsDataLoss, its waiting replicas count as rolled back instead, which a recovery replaces.
 	// It returns the groups in which the node was waiting for that.
 	ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure)
-	// RankTenants renews the Tenants and TenantCounts of later reports. It visits a few tenants in each round of
-	// the loop, so that commits continue meanwhile. Concurrent calls share one scan.
-	RankTenants(done func())
 	// GetReport returns every field of the report but Process.
 	GetReport() *fairlogv1.NodeReport
 	// Shutdown hands off every leadership, declines new ones, and calls done when the node may exit.

@@ -6,7 +6,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-// Restorer fills the logs of restored tenants. The rules of Engine apply to it.
+// Restorer fills the logs of restored tenants. The rules of Shard apply to it.
 type Restorer interface {
 	// RestoreLog commits one step, as bulk work of the tenant. It refuses a step while another is in progress.
 	RestoreLog(step RestoreStep, done func(RestoreResult, *fairlogv1.Failure))

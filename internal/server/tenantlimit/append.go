@@ -40,6 +40,7 @@ const (
 type Append struct {
 	nodeapi.Append
 	account         *Account
+	inbox           *Inbox // Set by SubmitAppends.
 	arrivalTime     time.Duration
 	metadataVersion uint64 // On arrival.
 	chargedBytes    int    // Of AppendBytes. An append with a Refusal holds one of KeyChecks instead.
@@ -105,7 +106,8 @@ func (a *Account) tryReserve(request *Append, costBytes int, now time.Duration) 
 func (a *Account) countRefusal(request *Append) *fairlogv1.Failure {
 	a.limiter.pools[KeyChecks].countRefusal()
 	if a.uncountedRefusals.Add(1) == 1 {
-		a.Post(func() { a.limiter.options.Engine.CountThrottled(a.tenantID, a.uncountedRefusals.Swap(0)) })
+		inbox := a.FindInbox()
+		inbox.Post(a, func() { inbox.Shard.CountThrottled(a.tenantID, a.uncountedRefusals.Swap(0)) })
 	}
 	return request.Refusal
 }
@@ -155,7 +157,7 @@ func (a *Account) isOverShare(totalBytes int, now time.Duration) bool {
 // getShareBytes returns the cost that the tenant's share covers in duration. A new leader has had no result of
 // the tenant, so only the previous leader's announcement has its share.
 func (a *Account) getShareBytes(duration time.Duration) float64 {
-	announcedRate := a.limiter.options.Engine.GetAnnouncedShareRate(a.tenantID)
+	announcedRate := a.FindInbox().Shard.GetAnnouncedShareRate(a.tenantID)
 	return float64(max(a.weight.Load(), a.shareRate.Load(), announcedRate)) * duration.Seconds()
 }
 

@@ -19,7 +19,7 @@ func TestNewFloodsLeaveMemoryForATenantWithinItsShare(t *testing.T) {
 
 func TestNewLeaderAdmitsABurstOfTheAnnouncedShare(t *testing.T) {
 	l := startScarceGate(0)
-	l.options.Engine.(*recordingEngine).announcedRates = map[uint64]uint64{1: 1e6}
+	l.options.Shards[0].(*recordingEngine).announcedRates = map[uint64]uint64{1: 1e6}
 	if refusal := submitAppends(l, 1, 150, 0).Refusal; refusal != nil {
 		t.Errorf("refusal of a burst of 150 ms at the announced share = %v, expected none", refusal)
 	}

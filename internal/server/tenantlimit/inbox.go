@@ -24,18 +24,21 @@ const (
 
 var inboxRefusal = newThrottled(maxInboxTime/4, "the tenant is over its share of the node's event loop")
 
-// inbox passes the tenants' work to the event loop, at most roundWork in one round and in order for each
+// Inbox passes the tenants' work to the event loop of one shard, at most roundWork in one round and in order for each
 // tenant. What does not fit waits in the accounts' queues, which are served by start-time fair queuing
 // in proportion to the guaranteed rates.
-type inbox struct {
+type Inbox struct {
+	// Shard may be called by the posted events.
+	Shard nodeapi.Shard
+
+	index      int // Of Shard.
 	loop       eventloop.Loop
-	engine     Engine
 	roundEvent func() // runRound.
 
 	mutex       sync.Mutex
 	next        []entry // The next round, as far as it was filled while no account had a queue.
 	nextWork    int
-	backlogged  accountHeap
+	backlogged  queueHeap
 	virtualTime float64
 	keyChecks   []entry // Bounded by the pool KeyChecks.
 	isPosted    bool
@@ -53,22 +56,44 @@ type entry struct {
 }
 
 type accountQueue struct {
+	account     *Account
 	entries     []entry
 	startTime   float64 // The virtual time of the first entry.
-	isScheduled bool    // The account is in inbox.backlogged.
+	isScheduled bool    // It is in Inbox.backlogged.
 	isPaused    bool    // Until the tenant has paid its debt of processor time.
 }
 
-func (b *inbox) initialize(loop eventloop.Loop, engine Engine) {
-	b.loop, b.engine, b.roundEvent = loop, engine, b.runRound
+func newInbox(index int, shard nodeapi.Shard) *Inbox {
+	b := &Inbox{Shard: shard, index: index, loop: shard.GetLoop()}
+	b.roundEvent = b.runRound
+	return b
 }
 
-// SubmitAppends passes admitted appends to the engine. If the loop is idle, the caller runs it briefly.
+// SubmitAppends passes admitted appends to their tenants' shards. If a shard's loop is idle, the caller runs it briefly.
+// It overwrites the elements of requests.
 func (l *Limiter) SubmitAppends(requests ...*Append) {
 	for _, request := range requests {
-		l.inbox.engine.PrepareAppend(&request.Append)
+		request.inbox = request.account.FindInbox()
+		request.inbox.Shard.PrepareAppend(&request.Append)
 	}
-	b := &l.inbox
+	// A shard may reuse its requests as soon as it has them, so those of the others are set aside first.
+	for len(requests) > 0 {
+		b, count := requests[0].inbox, 0
+		var others []*Append
+		for _, request := range requests {
+			if request.inbox == b {
+				requests[count] = request
+				count++
+			} else {
+				others = append(others, request)
+			}
+		}
+		b.addAppends(requests[:count])
+		requests = others
+	}
+}
+
+func (b *Inbox) addAppends(requests []*Append) {
 	b.mutex.Lock()
 	for _, request := range requests {
 		if request.Refusal != nil {
@@ -80,33 +105,33 @@ func (l *Limiter) SubmitAppends(requests ...*Append) {
 	b.unlockAndPost()
 }
 
-// Post runs event on the loop, after the tenant's earlier events and appends, as SubmitAppends does.
+// Post runs event on the shard's loop, after the earlier events and appends of account in b, as SubmitAppends does.
 // The caller holds a reservation, such as its call, that bounds the number of its events.
-func (a *Account) Post(event func()) {
-	b := &a.limiter.inbox
-	if a.IsShared() {
+func (b *Inbox) Post(account *Account, event func()) {
+	if account.IsShared() {
 		b.loop.Post(event)
 		return
 	}
 	b.mutex.Lock()
-	b.addEntry(a, entry{event: event, work: eventWork})
+	b.addEntry(account, entry{event: event, work: eventWork})
 	b.unlockAndPost()
 }
 
-func (b *inbox) addEntry(account *Account, added entry) {
-	if len(b.backlogged) == 0 && b.nextWork < roundWork && !account.queue.isPaused {
+func (b *Inbox) addEntry(account *Account, added entry) {
+	queue := &account.queues[b.index]
+	if len(b.backlogged) == 0 && b.nextWork < roundWork && !queue.isPaused {
 		b.next = append(b.next, added)
 		b.nextWork += added.work
 		return
 	}
-	account.queue.entries = append(account.queue.entries, added)
-	b.scheduleAccount(account)
+	queue.entries = append(queue.entries, added)
+	b.scheduleQueue(queue)
 }
 
-func (b *inbox) scheduleAccount(account *Account) {
-	if queue := &account.queue; len(queue.entries) > 0 && !queue.isScheduled && !queue.isPaused {
+func (b *Inbox) scheduleQueue(queue *accountQueue) {
+	if len(queue.entries) > 0 && !queue.isScheduled && !queue.isPaused {
 		queue.startTime, queue.isScheduled = max(queue.startTime, b.virtualTime), true
-		heap.Push(&b.backlogged, account)
+		heap.Push(&b.backlogged, queue)
 	}
 }
 
@@ -116,23 +141,24 @@ func (a *Account) ChargeSharedStreamWork(work time.Duration) {
 	if a.ChargeWork(work); a.meter.getDelay() <= maxStartedWorkDelay {
 		return
 	}
-	b := &a.limiter.inbox
+	b := a.FindInbox()
+	queue := &a.queues[b.index]
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if a.queue.isPaused {
+	if queue.isPaused {
 		return
 	}
-	a.queue.isPaused = true
+	queue.isPaused = true
 	go func() {
 		a.AwaitWork(nil, 0) // In turn with the tenant's other calls, which would otherwise never see it without debt.
 		b.mutex.Lock()
-		a.queue.isPaused = false
-		b.scheduleAccount(a)
+		queue.isPaused = false
+		b.scheduleQueue(queue)
 		b.unlockAndPost()
 	}()
 }
 
-func (b *inbox) unlockAndPost() {
+func (b *Inbox) unlockAndPost() {
 	wasPosted := b.isPosted
 	b.isPosted = true
 	b.mutex.Unlock()
@@ -141,7 +167,7 @@ func (b *inbox) unlockAndPost() {
 	}
 }
 
-func (b *inbox) runRound() {
+func (b *Inbox) runRound() {
 	now := ReadClock()
 	round, hasMore := b.takeRound()
 	if hasMore {
@@ -161,9 +187,9 @@ func (b *inbox) runRound() {
 	b.spare = round[:0]
 }
 
-func (b *inbox) submitRequests() {
+func (b *Inbox) submitRequests() {
 	if len(b.requests) > 0 {
-		b.engine.SubmitAppends(b.requests...)
+		b.Shard.SubmitAppends(b.requests...)
 		clear(b.requests)
 		b.requests = b.requests[:0]
 	}
@@ -179,7 +205,7 @@ func (r *Append) recordInboxTime(now time.Duration) {
 	}
 }
 
-func (b *inbox) takeRound() (round []entry, hasMore bool) {
+func (b *Inbox) takeRound() (round []entry, hasMore bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	round, work := b.next, b.nextWork
@@ -198,13 +224,12 @@ func (b *inbox) takeRound() (round []entry, hasMore bool) {
 }
 
 // takeEntry removes the entry with the earliest virtual start time.
-func (b *inbox) takeEntry() entry {
-	account := b.backlogged[0]
-	queue := &account.queue
+func (b *Inbox) takeEntry() entry {
+	queue := b.backlogged[0]
 	taken := queue.entries[0]
 	queue.entries[0] = entry{}
 	b.virtualTime = queue.startTime
-	queue.startTime += float64(taken.work) / float64(account.weight.Load())
+	queue.startTime += float64(taken.work) / float64(queue.account.weight.Load())
 	if queue.entries = queue.entries[1:]; len(queue.entries) == 0 {
 		queue.entries = nil
 	}
@@ -216,17 +241,17 @@ func (b *inbox) takeEntry() entry {
 	return taken
 }
 
-// accountHeap implements heap.Interface, ordered by the start times of the accounts' queues.
-type accountHeap []*Account
+// queueHeap implements heap.Interface, ordered by the start times of the queues.
+type queueHeap []*accountQueue
 
-func (h accountHeap) Len() int           { return len(h) }
-func (h accountHeap) Less(i, j int) bool { return h[i].queue.startTime < h[j].queue.startTime }
-func (h accountHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *accountHeap) Push(account any)  { *h = append(*h, account.(*Account)) }
+func (h queueHeap) Len() int           { return len(h) }
+func (h queueHeap) Less(i, j int) bool { return h[i].startTime < h[j].startTime }
+func (h queueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *queueHeap) Push(queue any)    { *h = append(*h, queue.(*accountQueue)) }
 
-func (h *accountHeap) Pop() any {
+func (h *queueHeap) Pop() any {
 	last := len(*h) - 1
-	account := (*h)[last]
+	queue := (*h)[last]
 	*h = (*h)[:last]
-	return account
+	return queue
 }

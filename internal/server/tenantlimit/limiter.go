@@ -3,7 +3,7 @@
 //
 // Each tenant has one Account, however many connections it uses. The account holds its part of each
 // pool (resource.go), meters its work off the loop (work.go), admits its point appends and sizes its
-// clients' windows (append.go), and has its queue in the inbox of the loop (inbox.go).
+// clients' windows (append.go), and has a queue in the inbox of each shard (inbox.go).
 // Everything here is safe for concurrent use.
 package tenantlimit
 
@@ -16,7 +16,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 )
 
@@ -27,19 +26,12 @@ const (
 	minWeight = 1024
 )
 
-// Engine is the part of nodeapi.Engine that the limiter calls.
-type Engine interface {
-	PrepareAppend(request *nodeapi.Append)
-	SubmitAppends(requests ...*nodeapi.Append)
-	CountThrottled(tenantID, appendCount uint64)
-	GetAnnouncedShareRate(tenantID uint64) uint64
-}
-
 // Options configures a Limiter.
 type Options struct {
-	Loop     eventloop.Loop
-	Engine   Engine
-	Metadata *metadata.State
+	Shards []nodeapi.Shard
+	// GetShardIndex is nodeapi.Engine.GetShardIndex.
+	GetShardIndex func(groupID uint32) int
+	Metadata      *metadata.State
 
 	CoreCount       float64 // A cgroup's quota can be a fraction.
 	ConnectionCount int
@@ -57,7 +49,7 @@ type Limiter struct {
 
 	options       Options
 	pools         [resourceCount]pool
-	inbox         inbox
+	inboxes       []*Inbox // By shard index.
 	shared        *Account
 	anonymous     *Account
 	handshakes    *Account
@@ -95,7 +87,8 @@ type Account struct {
 	uncountedRefusals atomic.Uint64
 	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
 	meter             workMeter
-	queue             accountQueue // Protected by inbox.mutex.
+	route             atomic.Pointer[route]
+	queues            []accountQueue // By shard index. The mutex of that inbox protects each.
 }
 
 // New returns a Limiter whose pools are empty.
@@ -103,7 +96,9 @@ func New(options Options) *Limiter {
 	l := &Limiter{MaxThrottleTime: maxThrottleTime, options: options, accounts: map[uint64]*Account{}, pruneCount: minPrunedCount}
 	l.MaxStreamWaitTime = maxStreamWaitTime
 	l.createPools()
-	l.inbox.initialize(options.Loop, options.Engine)
+	for index, shard := range options.Shards {
+		l.inboxes = append(l.inboxes, newInbox(index, shard))
+	}
 	l.shared, l.anonymous, l.handshakes = l.newAccount(0), l.newAccount(math.MaxUint64), l.newAccount(math.MaxUint64)
 	l.frames, l.unattributed = l.newAccount(math.MaxUint64), l.newAccount(math.MaxUint64)
 	l.countBusyGoroutines = countBusyGoroutines
@@ -111,7 +106,10 @@ func New(options Options) *Limiter {
 }
 
 func (l *Limiter) newAccount(tenantID uint64) *Account {
-	account := &Account{limiter: l, tenantID: tenantID}
+	account := &Account{limiter: l, tenantID: tenantID, queues: make([]accountQueue, len(l.inboxes))}
+	for index := range account.queues {
+		account.queues[index].account = account
+	}
 	account.weight.Store(minWeight)
 	account.meter.firstWaiter, account.meter.firstDecoder = make(chan struct{}, 1), make(chan struct{}, 1)
 	for resource := range account.holders {

@@ -18,6 +18,8 @@ import (
 
 // recordingEngine keeps the appends of each round.
 type recordingEngine struct {
+	nodeapi.Shard
+	loop           eventloop.Loop
 	rounds         [][]*nodeapi.Append
 	announcedRates map[uint64]uint64 // By tenant ID.
 }
@@ -25,6 +27,8 @@ type recordingEngine struct {
 func (e *recordingEngine) SubmitAppends(requests ...*nodeapi.Append) {
 	e.rounds = append(e.rounds, slices.Clone(requests))
 }
+
+func (e *recordingEngine) GetLoop() eventloop.Loop { return e.loop }
 
 func (e *recordingEngine) CountThrottled(uint64, uint64) {}
 
@@ -42,9 +46,10 @@ func (e *recordingEngine) countAppends(round int, tenantID uint64) (appendCount 
 }
 
 func newTestGate() (*Limiter, *eventloop.Manual, *recordingEngine) {
-	loop, engine := eventloop.NewManual(), new(recordingEngine)
+	loop := eventloop.NewManual()
+	engine := &recordingEngine{loop: loop}
 	return New(Options{
-		Loop: loop, Engine: engine, Metadata: metadata.NewState(), CoreCount: 4, ConnectionCount: 1, CallCount: 1, RequestBytes: 1 << 30,
+		Shards: []nodeapi.Shard{engine}, Metadata: metadata.NewState(), CoreCount: 4, ConnectionCount: 1, CallCount: 1, RequestBytes: 1 << 30,
 	}), loop, engine
 }
 

@@ -11,7 +11,7 @@ import (
 // runOnRealLoop replaces the manual loop of l, to which only one goroutine may post.
 func runOnRealLoop(t *testing.T, l *Limiter) {
 	loop := eventloop.NewRunner()
-	l.inbox.loop = loop
+	l.inboxes[0].loop = loop
 	go loop.Run(t.Context())
 }
 
@@ -38,7 +38,7 @@ func TestPausedInboxQueueResumesOnceTheDebtIsPaid(t *testing.T) {
 	account, rounds := l.GetAccount(1), make(chan [][]*nodeapi.Append)
 	account.ChargeSharedStreamWork(5 * workBurstTime)
 	submitAppends(l, 1, 1, ReadClock())
-	account.Post(func() { rounds <- engine.rounds })
+	account.FindInbox().Post(account, func() { rounds <- engine.rounds })
 	if roundCount, delay := len(<-rounds), account.meter.getDelay(); roundCount != 1 || delay > 0 {
 		t.Errorf("%d rounds ran at a delay of %v, expected 1 without a delay, at which the tenant's other calls run too", roundCount, delay)
 	}

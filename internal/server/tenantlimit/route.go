@@ -1,0 +1,38 @@
+package tenantlimit
+
+import "github.com/hollowmere/fairlog/internal/engine/metadata"
+
+// A route can be stale when its work runs, because tenants move. The shard then answers NOT_LEADER.
+
+// ListInboxes returns the inboxes by shard index. The caller must not modify the slice.
+func (l *Limiter) ListInboxes() []*Inbox { return l.inboxes }
+
+// FindGroupInbox returns the inbox of the shard that serves groupID. That of metadata.GroupID is on the control loop.
+func (l *Limiter) FindGroupInbox(groupID uint32) *Inbox {
+	return l.inboxes[l.options.GetShardIndex(groupID)]
+}
+
+// FindTenantInbox returns the inbox of the shard that serves tenantID, which need not exist.
+func (l *Limiter) FindTenantInbox(tenantID uint64) *Inbox {
+	return l.FindGroupInbox(metadata.GetServingGroupID(l.options.Metadata.GetTenant(tenantID)))
+}
+
+// route is a tenant's group in metadata of at least metadataVersion.
+type route struct {
+	metadataVersion uint64
+	groupID         uint32
+}
+
+// FindInbox is FindTenantInbox for the account's tenant. It takes no lock while the metadata is unchanged.
+func (a *Account) FindInbox() *Inbox {
+	l := a.limiter
+	if len(l.inboxes) == 1 {
+		return l.inboxes[0]
+	}
+	cached, version := a.route.Load(), l.options.Metadata.GetVersion()
+	if cached == nil || cached.metadataVersion != version {
+		cached = &route{metadataVersion: version, groupID: metadata.GetServingGroupID(l.options.Metadata.GetTenant(a.tenantID))}
+		a.route.Store(cached)
+	}
+	return l.FindGroupInbox(cached.groupID)
+}
