@@ -346,11 +346,6 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 | `TestProbeOfTheClientMarkerFindsTheAppendMarker` | It served the CLI of 77f9a9b. Later ones probe the append marker | None. The changelog has the step |
 | `TestCopyOfFormatVersion2WithASnapshotButWithoutItsRecordsIsQuarantined`, an expected failure | This program can no longer write such a WAL | None. The known issue stays, for old backups |
 | `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade` | A leader always sets the clock | The same check, on a state from which the test removes the clock |
-
-## Four reproduction scripts that gave `--memory-limit` twice
-
-Their harnesses pass a default limit, which the script overrode with a second flag. `fairlog serve` now [refuses that](bugs/misread-settings.md). The copies omit the harness's value, so the nodes have the same limit, and the checks are unchanged.
-They are `trimmed-records-stay-in-bucket`, `restored-cluster-never-archives-trimmed-keys`, `restore-of-restored-cluster-rejects-gap` and `known-44-read-in-tail-handler`. No second model has checked them.
 | The case of `TestKilledImportOfARewrittenFileIsNotStoredAgainWithATokenThatCannotRead` with an earlier node | Every supported node searches the log for an import | The other case. `TestKilledImportIsNotStoredAgainWithATokenThatCannotRead` now accepts one error instead of two |
 | `TestRollingUpgradeUnderLoad` from cd4b575 and 77f9a9b | Such an upgrade is refused | The same test from c141ecf, with holds and deletions too, and `TestRollingUpgradeFromAnOlderReleaseIsRefused` |
 | `TestHoldDuringAnUpgradeDoesNotSplitTheMetadata`, `TestDeletionDuringAnUpgradeDiscardsItsOffsets` | They need a live old node | `TestVersion1IgnoresLaterFieldsAsTheFirstReleaseDoes` still covers the replay |

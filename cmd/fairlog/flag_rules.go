@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/hollowmere/fairlog/internal/platform/decimal"
@@ -46,9 +47,15 @@ func (v *singleValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
+// overridesAnnotation marks a command whose settings are layered, so that a later flag overrides an earlier one.
+const overridesAnnotation = "overrides"
+
 // validateSingleValues refuses a flag with several values. An error from Set would print the value, which can be a token.
-func validateSingleValues(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(flag *pflag.Flag) {
+func validateSingleValues(command *cobra.Command) (err error) {
+	if _, hasOverrides := command.Annotations[overridesAnnotation]; hasOverrides {
+		return nil
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
 		if value, ok := flag.Value.(*singleValue); ok && len(value.texts) > 1 {
 			err = newUsageError("--%s is given with %d different values, expected one", flag.Name, len(value.texts))
 		}

@@ -25,7 +25,6 @@ func TestFlagWithTwoValuesIsRefused(t *testing.T) {
 		"--timeout 1s read payments --timeout 2s": "--timeout",
 		"read payments -n 1 --limit 2":            "--limit",
 		"append payments --json --json=false":     "--json",
-		"serve --data-dir a --data-dir b":         "--data-dir",
 	} {
 		runner.checkCommand(commandLine, "x\n", exitUsage, name+" is given with 2 different values")
 	}

@@ -109,7 +109,7 @@ func instrumentCommands(parent *cobra.Command, onRun func()) {
 		if run := command.RunE; run != nil {
 			command.RunE = func(selected *cobra.Command, arguments []string) error {
 				onRun()
-				if err := cmp.Or(validateSingleValues(selected.Flags()), validateClusterSelection(selected)); err != nil {
+				if err := cmp.Or(validateSingleValues(selected), validateClusterSelection(selected)); err != nil {
 					return err
 				}
 				return run(selected, arguments)

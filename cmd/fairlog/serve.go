@@ -28,8 +28,9 @@ func newServeCommand() *cobra.Command {
 	config := daemon.Config{ArchiveLocalAge: archiver.DefaultLocalAge}
 	var policyName, logLevel, logFormat string
 	command := &cobra.Command{
-		Use:   "serve",
-		Short: "Run one node",
+		Use:         "serve",
+		Short:       "Run one node",
+		Annotations: map[string]string{overridesAnnotation: ""},
 		Long: `Run one node until SIGTERM or SIGINT, then hand off its leaderships and exit.
 
 Each flag can also be set by a variable, such as FAIRLOG_DATA_DIR, or by a key in the --config

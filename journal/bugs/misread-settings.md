@@ -13,7 +13,7 @@ Found by a model that used the product as a new user, and then by reading each d
 | `--grpc-address HOST:` | A random port | The net package reads it as 0 | Refused |
 | `FAIRLOG_NODE_ID` for `init` | Missing | Only `serve` read variables | `init` shares `applyVariables` |
 
-**Choices.** A flag that repeats the same value is accepted, because nothing is lost. The local cluster relied on the last value for `--node-argument`, and now removes the overridden flag itself.
+**Choices.** A flag that repeats the same value is accepted, because nothing is lost. `serve` keeps the last value, as it lets a flag override a variable or a file. Refusing it there was tried: it broke the local cluster's `--node-argument`, and four reproduction scripts that append `--memory-limit` to a default, as a wrapper would.
 An unknown `FAIRLOG_` variable cannot be refused, because Kubernetes sets some for a service named `fairlog`.
 
 **Other spellings.** Of 53 variants of a spec and a node's file, as editors and people save them, 42 gave the original's result and 11 were refused. None was misread.

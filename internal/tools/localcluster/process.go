@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -93,14 +92,13 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	for _, argument := range c.wrapper {
 		command = append(command, strings.ReplaceAll(argument, "{id}", nodeID))
 	}
-	command = append(command, c.options.Binary, "serve")
-	flags := []string{"--node-id", nodeID,
+	command = append(command, c.options.Binary, "serve", "--node-id", nodeID,
 		"--data-dir", c.getDataDirectory(nodeSpec.ID), "--cluster-key-file", c.getPath(keyFileName),
 		"--grpc-address", nodeSpec.GRPCAddress, "--http-address", nodeSpec.HTTPAddress,
-		"--peer-address", nodeSpec.PeerAddress, "--join", c.formatSeeds()}
+		"--peer-address", nodeSpec.PeerAddress, "--join", c.formatSeeds())
 	addIf := func(condition bool, arguments ...string) {
 		if condition {
-			flags = append(flags, arguments...)
+			command = append(command, arguments...)
 		}
 	}
 	model := c.options.Model
@@ -113,23 +111,10 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 	addIf(model.OperationsPerSecond > 0, "--model-disk-iops", fmt.Sprint(model.OperationsPerSecond))
 	addIf(model.RefillInterval > 0, "--model-disk-refill-interval", model.RefillInterval.String())
 	addIf(model.ZoneRoundTrip > 0, "--model-zone-rtt", model.ZoneRoundTrip.String())
-	addIf(c.options.ArchiveURL != "", "--archive-url", c.options.ArchiveURL)
-	return append(command, removeOverriddenFlags(append(flags, c.options.ExtraArguments...))...)
-}
-
-// removeOverriddenFlags keeps the last occurrence of each flag, because `fairlog serve` refuses two values. --join is a list.
-func removeOverriddenFlags(arguments []string) (kept []string) {
-	isOverridden := false
-	for index, argument := range arguments {
-		if name, _, _ := strings.Cut(argument, "="); strings.HasPrefix(name, "--") {
-			isOverridden = name != "--join" &&
-				slices.ContainsFunc(arguments[index+1:], func(later string) bool { return later == name || strings.HasPrefix(later, name+"=") })
-		}
-		if !isOverridden {
-			kept = append(kept, argument)
-		}
+	if c.options.ArchiveURL != "" {
+		command = append(command, "--archive-url", c.options.ArchiveURL)
 	}
-	return kept
+	return append(command, c.options.ExtraArguments...)
 }
 
 // hostCoreCount is read before a load generator in this process lowers its own GOMAXPROCS.
