@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,7 +90,15 @@ func newTokenRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, response, "revoked token %s", arguments[0])
+		if err := printResult(command, response, "revoked token %s", arguments[0]); err != nil || len(response.UnconfirmedNodeIds) == 0 {
+			return err
+		}
+		var nodes []string
+		for _, nodeID := range response.UnconfirmedNodeIds {
+			nodes = append(nodes, fmt.Sprint("node ", nodeID))
+		}
+		return &exitError{exitOutcomeUnknown, fmt.Errorf("the revocation is committed, but not confirmed by %s, where the token may still be accepted: "+
+			"repeat this command, or stop those nodes", strings.Join(nodes, ", "))}
 	})
 	return command
 }

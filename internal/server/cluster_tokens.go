@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -40,26 +41,24 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	return &fairlogv1.CreateTokenResponse{Token: token, TokenId: claims.TokenID, ExpireTime: timestamppb.New(claims.ExpireTime)}, nil
 }
 
-func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.RevokeTokenRequest) (*fairlogv1.Empty, error) {
+func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.RevokeTokenRequest) (*fairlogv1.RevokeTokenResponse, error) {
 	if failure := requireAdmin(ctx); failure != nil {
-		return answerEmpty(failure)
+		return nil, newStatusError(failure)
 	}
 	if getCaller(ctx).NodeID != 0 { // From spreadRevocation.
 		failure := s.syncMetadata(ctx)
-		s.awaitSavedRevocations(ctx)
-		return answerEmpty(failure)
+		return &fairlogv1.RevokeTokenResponse{}, newStatusError(cmp.Or(failure, s.awaitSavedRevocations(ctx)))
 	}
 	if err := auth.ValidateTokenID(request.TokenId); err != nil {
-		return answerEmpty(newInvalidArgument("%v", err))
+		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
 	if !request.Force && !auth.IsIssuedTokenID(s.options.Key, request.TokenId) {
-		return answerEmpty(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS,
+		return nil, newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS,
 			"nothing was revoked: token_id %s is mistyped or from another cluster; "+
 				"if a node of format version 1 created the token, repeat with force", request.TokenId))
 	}
-	failure := s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}})
-	if failure == nil {
-		s.spreadRevocation(ctx, request)
+	if failure := s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}}); failure != nil {
+		return nil, newStatusError(failure)
 	}
-	return answerEmpty(failure)
+	return &fairlogv1.RevokeTokenResponse{UnconfirmedNodeIds: s.spreadRevocation(ctx, request)}, nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 )
@@ -72,37 +71,49 @@ func (s *Server) recordRemoteRevocation(ctx context.Context, failure *fairlogv1.
 	}
 }
 
-// awaitSavedRevocations waits until this node has saved the revocations of its metadata, or ctx ends.
-func (s *Server) awaitSavedRevocations(ctx context.Context) {
-	for s.options.HasUnsavedRevocation() && ctx.Err() == nil {
+// awaitSavedRevocations waits until this node has saved the revocations of its metadata. It fails if ctx ends first.
+func (s *Server) awaitSavedRevocations(ctx context.Context) *fairlogv1.Failure {
+	for s.options.HasUnsavedRevocation() {
+		if ctx.Err() != nil {
+			return newUnavailable("node %d is still saving its revocations", s.options.NodeID)
+		}
 		time.Sleep(revocationSavePollInterval)
 	}
+	return nil
 }
 
-// spreadRevocation waits until each node that answers in time has saved a committed revocation.
-// The others fetch it once they reach a peer.
-func (s *Server) spreadRevocation(ctx context.Context, request *fairlogv1.RevokeTokenRequest) {
+// spreadRevocation asks each node to save a committed revocation, and returns those that have not confirmed it in time.
+// They fetch it once they reach a peer.
+func (s *Server) spreadRevocation(ctx context.Context, request *fairlogv1.RevokeTokenRequest) (unconfirmedNodeIDs []uint32) {
 	// The calls do not name the caller's token, which may be the revoked one.
 	spreadContext, cancel := context.WithTimeout(context.Background(), revocationSaveTimeout)
 	defer cancel()
 	if deadline, ok := ctx.Deadline(); ok {
 		defer time.AfterFunc(time.Until(deadline)/2, cancel).Stop()
 	}
+	nodes := s.listRegisteredNodes()
+	isConfirmed := make([]bool, len(nodes))
 	var calls sync.WaitGroup
-	for _, node := range s.listRegisteredNodes() {
-		if node.Id != s.options.NodeID {
-			calls.Go(func() {
-				if connection, failure := s.peers.connectNode(spreadContext, node.Id); failure == nil {
-					// Below format version 3, a node may propose RevokeToken again. ListTenants only updates its metadata.
-					if !s.metadata.HasFormatVersion(metadata.FormatVersion3) {
-						_, _ = fairlogv1.NewClusterServiceClient(connection).ListTenants(spreadContext, &fairlogv1.ListTenantsRequest{PageSize: 1})
-						return
-					}
-					_, _ = fairlogv1.NewClusterServiceClient(connection).RevokeToken(spreadContext, request)
-				}
-			})
+	for index, node := range nodes {
+		calls.Go(func() { isConfirmed[index] = s.confirmRevocation(spreadContext, node.Id, request) })
+	}
+	calls.Wait()
+	for index, node := range nodes {
+		if !isConfirmed[index] {
+			unconfirmedNodeIDs = append(unconfirmedNodeIDs, node.Id)
 		}
 	}
-	s.awaitSavedRevocations(spreadContext)
-	calls.Wait()
+	return unconfirmedNodeIDs
+}
+
+func (s *Server) confirmRevocation(ctx context.Context, nodeID uint32, request *fairlogv1.RevokeTokenRequest) bool {
+	if nodeID == s.options.NodeID {
+		return s.awaitSavedRevocations(ctx) == nil
+	}
+	connection, failure := s.peers.connectNode(ctx, nodeID)
+	if failure != nil {
+		return false
+	}
+	_, err := fairlogv1.NewClusterServiceClient(connection).RevokeToken(ctx, request)
+	return err == nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/auth"
@@ -135,16 +135,22 @@ func TestRevocationHasReachedEveryNodeWhenItReturns(t *testing.T) {
 	}
 }
 
-func TestRevocationDuringAnUpgradeHasReachedEveryNodeWhenItReturns(t *testing.T) {
+func TestRevocationNamesTheNodesThatHaveNotConfirmedIt(t *testing.T) {
+	t.Parallel()
+	var isUnsaved atomic.Bool
 	f := startFixture(t, func(options *Options) {
-		cluster := options.Metadata.Snapshot()
-		cluster.FormatVersion = metadata.FormatVersion2
-		options.Metadata.Restore(cluster)
+		if options.NodeID == 2 {
+			options.HasUnsavedRevocation = isUnsaved.Load
+		}
 	})
-	token := f.createToken("", "read")
-	f.revokeToken(token)
-	for _, node := range f.nodes {
-		f.expectRefusal("GetRoutes", getError(node.cluster.GetRoutes(f.withToken(token.Token), &fairlogv1.GetRoutesRequest{})), unauthenticated)
+	request := &fairlogv1.RevokeTokenRequest{TokenId: f.createToken("", "read").TokenId}
+	for _, expected := range [][]uint32{{2}, nil} {
+		isUnsaved.Store(expected != nil)
+		for index, node := range f.nodes {
+			if actual := must(node.cluster.RevokeToken(f.admin, request)).UnconfirmedNodeIds; !slices.Equal(actual, expected) {
+				t.Errorf("unconfirmed_node_ids at node %d = %v, expected %v", index+1, actual, expected)
+			}
+		}
 	}
 }
 

@@ -105,7 +105,7 @@ type ClusterServiceClient interface {
 	AddGroups(ctx context.Context, in *AddGroupsRequest, opts ...grpc.CallOption) (*Empty, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*Empty, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
-	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*Empty, error)
+	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 	// SetFaults replaces the injected faults of the node that receives the call.
 	// The node must run with --enable-fault-injection.
 	SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -412,9 +412,9 @@ func (c *clusterServiceClient) CreateToken(ctx context.Context, in *CreateTokenR
 	return out, nil
 }
 
-func (c *clusterServiceClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *clusterServiceClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(RevokeTokenResponse)
 	err := c.cc.Invoke(ctx, ClusterService_RevokeToken_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -485,7 +485,7 @@ type ClusterServiceServer interface {
 	AddGroups(context.Context, *AddGroupsRequest) (*Empty, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*Empty, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
-	RevokeToken(context.Context, *RevokeTokenRequest) (*Empty, error)
+	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	// SetFaults replaces the injected faults of the node that receives the call.
 	// The node must run with --enable-fault-injection.
 	SetFaults(context.Context, *SetFaultsRequest) (*Empty, error)
@@ -586,7 +586,7 @@ func (UnimplementedClusterServiceServer) TransferLeader(context.Context, *Transf
 func (UnimplementedClusterServiceServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
 }
-func (UnimplementedClusterServiceServer) RevokeToken(context.Context, *RevokeTokenRequest) (*Empty, error) {
+func (UnimplementedClusterServiceServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
 }
 func (UnimplementedClusterServiceServer) SetFaults(context.Context, *SetFaultsRequest) (*Empty, error) {
