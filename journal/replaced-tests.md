@@ -364,3 +364,10 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 | `TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed` | It stopped the nodes before any had used the new bucket, which now needs no record | The same name, with separate buckets and a segment in the new one. It also reads every record after the recovery |
 | `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` | An expected failure | The same steps, with an assertion. It also restores from both buckets |
 | `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | The cluster now completes the outdated copy | The same checks, with the old bucket hidden and `--old-bucket-lost` |
+
+## Revocations and reservations
+
+| Changed | Reason |
+|---|---|
+| `TestRecoverRevivesNoTokenWhoseRevocationItLoses` expects exit code 3 from its revocation | A node is down, which [the command now reports](bugs/revocation-omits-unreached-node.md) |
+| `TestReservationLowersOtherGuaranteesOnlyByItsExcess` runs at format version 3 | Version 4 [refuses](bugs/reservation-takes-all-guarantees.md) its last two cases. The rates do not depend on the version |

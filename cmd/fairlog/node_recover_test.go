@@ -85,7 +85,7 @@ func TestRecoverRevivesNoTokenWhoseRevocationItLoses(t *testing.T) {
 	revoked, valid := createToken(), createToken()
 	c.checkCommand("append payments", "record\n", 0, "")
 	c.applyToNodes(c.Terminate, 3)
-	c.checkCommand("token revoke "+revoked.TokenId, "", 0, "")
+	c.checkCommand("token revoke "+revoked.TokenId, "", exitOutcomeUnknown, "not confirmed by node 3")
 	c.applyToNodes(c.Kill, 1, 2)
 	time.Sleep(time.Second) // The resolution of a token's issue time.
 	c.applyToNodes(c.Restart, 3)

@@ -31,7 +31,7 @@ func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusReq
 	if failure != nil {
 		return nil, newStatusError(failure)
 	}
-	status := view.buildStatus()
+	status := view.buildStatus(s.listReservationProblems())
 	status.FormatVersion, status.PointCapacity = s.metadata.GetFormatVersion(), s.metadata.GetPointCapacity()
 	status.LatencyTargetMs = float64(s.metadata.GetLatencyTarget()) / float64(time.Millisecond)
 	s.addBalanceStatus(status)

@@ -261,3 +261,11 @@ func formatNames(totalCount int, noun string, names []string) string {
 	}
 	return text
 }
+
+func (s *Server) listReservationProblems() (problems problemList) {
+	if nodeIDs, reservableRate := s.metadata.ListOverbookedNodes(); len(nodeIDs) > 0 {
+		problems.add("overbooked", severityWarning, "The reservations on nodes %v exceed %d bytes per second, which leaves the other tenants little "+
+			"or no guaranteed rate: lower a reserved_rate, raise point_capacity, or add nodes.", nodeIDs, reservableRate)
+	}
+	return problems
+}

@@ -203,7 +203,8 @@ func hasStalledDisk(report *fairlogv1.NodeReport) bool {
 	return report.GetDisk().GetOldestFsyncAgeMs() >= stalledFsyncMs
 }
 
-func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
+// buildStatus adds metadataProblems to those that the reports show.
+func (v *clusterView) buildStatus(metadataProblems problemList) *fairlogv1.GetStatusResponse {
 	response := new(fairlogv1.GetStatusResponse)
 	for _, group := range v.groups {
 		leader := v.leaders[group.Id]
@@ -229,7 +230,7 @@ func (v *clusterView) buildStatus() *fairlogv1.GetStatusResponse {
 			PeerAddress: node.PeerAddress, Report: report,
 		})
 	}
-	response.ProblemDetails = v.findProblems(time.Now())
+	response.ProblemDetails = append(v.findProblems(time.Now()), metadataProblems...)
 	for _, problem := range response.ProblemDetails {
 		response.Problems = append(response.Problems, problem.Message)
 	}

@@ -1966,6 +1966,53 @@ func (x *RevokeTokenRequest) GetForce() bool {
 	return false
 }
 
+// The revocation is committed.
+type RevokeTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that have not confirmed it, and may accept the token until they reach a node that has it.
+	// A repetition of the request asks them again.
+	UnconfirmedNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=unconfirmed_node_ids,json=unconfirmedNodeIds,proto3" json:"unconfirmed_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
+	if x != nil {
+		return x.UnconfirmedNodeIds
+	}
+	return nil
+}
+
 type SetFaultsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FsyncDelay *durationpb.Duration   `protobuf:"bytes,1,opt,name=fsync_delay,json=fsyncDelay,proto3" json:"fsync_delay,omitempty"`
@@ -1993,7 +2040,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2052,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2065,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -2115,7 +2162,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2174,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2216,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2228,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2279,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2291,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2346,7 @@ type RecoverNodeResponse_Group struct {
 
 func (x *RecoverNodeResponse_Group) Reset() {
 	*x = RecoverNodeResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2358,7 @@ func (x *RecoverNodeResponse_Group) String() string {
 func (*RecoverNodeResponse_Group) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2402,7 @@ type RecoverNodeResponse_Tenant struct {
 
 func (x *RecoverNodeResponse_Tenant) Reset() {
 	*x = RecoverNodeResponse_Tenant{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2414,7 @@ func (x *RecoverNodeResponse_Tenant) String() string {
 func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2641,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"expireTime\"E\n" +
 	"\x12RevokeTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xe5\x04\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"G\n" +
+	"\x13RevokeTokenResponse\x120\n" +
+	"\x14unconfirmed_node_ids\x18\x01 \x03(\rR\x12unconfirmedNodeIds\"\xe5\x04\n" +
 	"\x10SetFaultsRequest\x12:\n" +
 	"\vfsync_delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"fsyncDelay\x12\x1f\n" +
@@ -2614,7 +2663,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0esynthetic_keys\x18* \x03(\v2/.fairlog.v1.SetFaultsRequest.SyntheticKeysEntryR\rsyntheticKeys\x1a@\n" +
 	"\x12SyntheticKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xcd\x11\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xdb\x11\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2649,8 +2698,8 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rUpdateCluster\x12 .fairlog.v1.UpdateClusterRequest\x1a\x11.fairlog.v1.Empty\x12<\n" +
 	"\tAddGroups\x12\x1c.fairlog.v1.AddGroupsRequest\x1a\x11.fairlog.v1.Empty\x12F\n" +
 	"\x0eTransferLeader\x12!.fairlog.v1.TransferLeaderRequest\x1a\x11.fairlog.v1.Empty\x12N\n" +
-	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12@\n" +
-	"\vRevokeToken\x12\x1e.fairlog.v1.RevokeTokenRequest\x1a\x11.fairlog.v1.Empty\x12<\n" +
+	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12N\n" +
+	"\vRevokeToken\x12\x1e.fairlog.v1.RevokeTokenRequest\x1a\x1f.fairlog.v1.RevokeTokenResponse\x12<\n" +
 	"\tSetFaults\x12\x1c.fairlog.v1.SetFaultsRequest\x1a\x11.fairlog.v1.EmptyB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -2665,7 +2714,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
@@ -2696,59 +2745,60 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*CreateTokenRequest)(nil),         // 26: fairlog.v1.CreateTokenRequest
 	(*CreateTokenResponse)(nil),        // 27: fairlog.v1.CreateTokenResponse
 	(*RevokeTokenRequest)(nil),         // 28: fairlog.v1.RevokeTokenRequest
-	(*SetFaultsRequest)(nil),           // 29: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),     // 30: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil),    // 31: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil),    // 32: fairlog.v1.GetRoutesResponse.Route
-	(*RecoverNodeResponse_Group)(nil),  // 33: fairlog.v1.RecoverNodeResponse.Group
-	(*RecoverNodeResponse_Tenant)(nil), // 34: fairlog.v1.RecoverNodeResponse.Tenant
-	nil,                                // 35: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	(*durationpb.Duration)(nil),        // 36: google.protobuf.Duration
-	(*TenantUsage)(nil),                // 37: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),      // 38: google.protobuf.Timestamp
-	(*ListDeletionsRequest)(nil),       // 39: fairlog.v1.ListDeletionsRequest
-	(*RestoreTenantRequest)(nil),       // 40: fairlog.v1.RestoreTenantRequest
-	(*RestoreLogRequest)(nil),          // 41: fairlog.v1.RestoreLogRequest
-	(*GetUsageHistoryRequest)(nil),     // 42: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 43: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 44: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 45: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 46: fairlog.v1.GetNodeReportRequest
-	(*ListDeletionsResponse)(nil),      // 47: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 48: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 49: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 50: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 51: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 52: fairlog.v1.NodeReport
+	(*RevokeTokenResponse)(nil),        // 29: fairlog.v1.RevokeTokenResponse
+	(*SetFaultsRequest)(nil),           // 30: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),     // 31: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil),    // 32: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil),    // 33: fairlog.v1.GetRoutesResponse.Route
+	(*RecoverNodeResponse_Group)(nil),  // 34: fairlog.v1.RecoverNodeResponse.Group
+	(*RecoverNodeResponse_Tenant)(nil), // 35: fairlog.v1.RecoverNodeResponse.Tenant
+	nil,                                // 36: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	(*durationpb.Duration)(nil),        // 37: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 38: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 39: google.protobuf.Timestamp
+	(*ListDeletionsRequest)(nil),       // 40: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 41: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 42: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 43: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 44: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 45: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 46: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 47: fairlog.v1.GetNodeReportRequest
+	(*ListDeletionsResponse)(nil),      // 48: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 49: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 50: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 51: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 52: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 53: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	30, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	31, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	32, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	36, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	36, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	37, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	36, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	36, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	36, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	36, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	31, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	32, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	33, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	37, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	37, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	38, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	37, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	37, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	37, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	37, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	36, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	36, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	36, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	36, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	36, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	37, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	37, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	37, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	37, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	37, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
 	22, // 17: fairlog.v1.ConfirmDiskResponse.recoveries:type_name -> fairlog.v1.RecoverNodeResponse
-	33, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	34, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	33, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	34, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	36, // 22: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	38, // 23: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	36, // 24: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	36, // 25: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	35, // 26: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	34, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	35, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	34, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	35, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	37, // 22: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	39, // 23: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	37, // 24: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	37, // 25: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	36, // 26: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
 	1,  // 27: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
 	4,  // 28: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
 	5,  // 29: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
@@ -2758,15 +2808,15 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	10, // 33: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
 	11, // 34: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
 	12, // 35: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	39, // 36: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	40, // 37: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	41, // 38: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	40, // 36: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	41, // 37: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	42, // 38: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
 	13, // 39: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	42, // 40: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	43, // 41: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	44, // 42: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	45, // 43: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	46, // 44: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	43, // 40: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	44, // 41: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	45, // 42: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	46, // 43: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	47, // 44: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
 	15, // 45: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
 	18, // 46: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
 	18, // 47: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
@@ -2779,7 +2829,7 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	25, // 54: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
 	26, // 55: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
 	28, // 56: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	29, // 57: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	30, // 57: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
 	2,  // 58: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
 	3,  // 59: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
 	8,  // 60: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
@@ -2789,15 +2839,15 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	3,  // 64: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
 	3,  // 65: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
 	0,  // 66: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	47, // 67: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	48, // 67: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
 	3,  // 68: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	48, // 69: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	49, // 69: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
 	14, // 70: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	49, // 71: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	50, // 72: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	50, // 71: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	51, // 72: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
 	0,  // 73: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	51, // 74: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	52, // 75: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	52, // 74: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	53, // 75: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
 	0,  // 76: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
 	0,  // 77: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
 	0,  // 78: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
@@ -2809,7 +2859,7 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	0,  // 84: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
 	0,  // 85: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
 	27, // 86: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	0,  // 87: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.Empty
+	29, // 87: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
 	0,  // 88: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
 	58, // [58:89] is the sub-list for method output_type
 	27, // [27:58] is the sub-list for method input_type
@@ -2828,14 +2878,14 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -147,6 +147,32 @@ func (t shareTable) countTenant(tenant *metadatapb.Tenant, sign int64) {
 	}
 }
 
+// getReservableRate returns what a node's tenants may reserve of pointCapacity. The last quarter is left to the weights,
+// so that reservations cannot take the other tenants' guarantees.
+func (s *State) getReservableRate(pointCapacity uint64) uint64 {
+	if !s.HasFormatVersion(FormatVersion4) {
+		return pointCapacity
+	}
+	return pointCapacity - pointCapacity/4
+}
+
+// ListOverbookedNodes returns the IDs of the nodes whose tenants have reserved more than reservableRate, in ascending order.
+// An earlier format version or the removal of a node can cause that.
+func (s *State) ListOverbookedNodes() (nodeIDs []uint32, reservableRate uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	reservableRate = s.getReservableRate(s.pointCapacity)
+	for _, group := range s.shares {
+		for _, node := range group.nodes {
+			if uint64(node.reservedRate) > reservableRate {
+				nodeIDs = append(nodeIDs, node.nodeID)
+			}
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs), reservableRate
+}
+
 // findOverbookedNode returns one of nodes whose reservations plus extraRate exceed capacity, or nil.
 func findOverbookedNode(nodes []*nodeShare, extraRate, capacity uint64) *nodeShare {
 	for _, node := range nodes {

@@ -203,6 +203,7 @@ func TestReservationLowersOtherGuaranteesOnlyByItsExcess(t *testing.T) {
 		{[4]uint64{64e6, 0, 0, 0}, [4]uint64{64e6, 0, 0, 0}},
 	} {
 		s := newTestState(t, 3, 2)
+		s.formatVersion.Store(FormatVersion3) // Reservations of that version can take all of point_capacity, and stay in force.
 		var actual [4]uint64
 		for index, reservedRate := range test.reserved {
 			applyCommands(t, s, newCreate(&tenantRequest{Name: fmt.Sprint("t", index), ReservedRate: reservedRate}))
@@ -213,6 +214,25 @@ func TestReservationLowersOtherGuaranteesOnlyByItsExcess(t *testing.T) {
 		}
 		if actual != test.expected {
 			t.Errorf("guaranteed rates with reservations %v = %v, expected %v", test.reserved, actual, test.expected)
+		}
+	}
+}
+
+func TestReservationsLeaveTheOtherTenantsAGuarantee(t *testing.T) {
+	for _, formatVersion := range []uint32{FormatVersion3, FormatVersion4} {
+		s := newTestState(t, 3, 2)
+		s.formatVersion.Store(formatVersion)
+		applyCommands(t, s, newCreate(&tenantRequest{Name: "neighbor"}), newCreate(&tenantRequest{Name: "a", ReservedRate: 48e6}))
+		failure := s.Apply(s.GetVersion()+1, newCreate(&tenantRequest{Name: "b", ReservedRate: 16e6}))
+		s.formatVersion.Store(FormatVersion4)
+		overbookedIDs, _ := s.ListOverbookedNodes()
+		guaranteedRate := s.GetGuaranteedRate(s.GetTenantByName("neighbor"))
+		if formatVersion == FormatVersion3 && (failure != nil || !slices.Equal(overbookedIDs, []uint32{1, 2, 3})) {
+			t.Errorf("at format version 3, failure = %v and overbooked nodes = %v, expected a success that overbooks all three", failure, overbookedIDs)
+		}
+		if formatVersion == FormatVersion4 && (failure == nil || len(overbookedIDs) > 0 || guaranteedRate != 16e6) {
+			t.Errorf("failure = %v, overbooked nodes = %v and the neighbor's guaranteed rate = %d, expected a refusal, none and 16000000",
+				failure, overbookedIDs, guaranteedRate)
 		}
 	}
 }

@@ -104,12 +104,13 @@ func (s *State) findTenant(name string) (*metadatapb.Tenant, *fairlogv1.Failure)
 
 // checkReservation refuses to reserve extraRate more for a tenant on nodes that cannot honor it.
 func (s *State) checkReservation(name string, nodes []*nodeShare, extraRate uint64) *fairlogv1.Failure {
-	node := findOverbookedNode(nodes, extraRate, s.pointCapacity)
+	reservableRate := s.getReservableRate(s.pointCapacity)
+	node := findOverbookedNode(nodes, extraRate, reservableRate)
 	if extraRate == 0 || node == nil {
 		return nil
 	}
-	return newPreconditionFailure("reserved_rate of tenant %q needs %d more on node %d, which has reserved %d of its point_capacity %d",
-		name, extraRate, node.nodeID, node.reservedRate, s.pointCapacity)
+	return newPreconditionFailure("reserved_rate of tenant %q needs %d more on node %d, which has reserved %d and may reserve %d of its point_capacity %d",
+		name, extraRate, node.nodeID, node.reservedRate, reservableRate, s.pointCapacity)
 }
 
 func (s *State) createTenants(requests []*fairlogv1.CreateTenantRequest) *fairlogv1.Failure {
@@ -138,9 +139,9 @@ func (s *State) createTenant(request *fairlogv1.CreateTenantRequest) *fairlogv1.
 	}
 	groupID := request.GroupId
 	if groupID == 0 {
-		if groupID = s.shares.chooseGroup(request.ReservedRate, s.pointCapacity); groupID == 0 {
-			return newPreconditionFailure("no group can honor reserved_rate %d of tenant %q within point_capacity %d",
-				request.ReservedRate, request.Name, s.pointCapacity)
+		if groupID = s.shares.chooseGroup(request.ReservedRate, s.getReservableRate(s.pointCapacity)); groupID == 0 {
+			return newPreconditionFailure("no group can honor reserved_rate %d of tenant %q: a node may reserve %d of its point_capacity %d",
+				request.ReservedRate, request.Name, s.getReservableRate(s.pointCapacity), s.pointCapacity)
 		}
 	}
 	if failure := s.checkGroupExists(groupID); failure != nil {

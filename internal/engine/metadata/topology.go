@@ -61,7 +61,7 @@ func (s *State) buildLayout() *placement.Layout {
 
 // addReservations counts a moving tenant in both of its groups.
 func (s *State) addReservations(layout *placement.Layout) {
-	layout.PointCapacity = s.pointCapacity
+	layout.ReservableRate = s.getReservableRate(s.pointCapacity)
 	for groupID := range layout.Groups {
 		layout.Groups[groupID].ReservedRate = uint64(s.shares[groupID].reservedRate)
 	}
@@ -172,11 +172,12 @@ func (s *State) retireNode(nodeID uint32, lifecycle metadatapb.Node_Lifecycle) *
 }
 
 func (s *State) checkReservationsAfterDrain(drained *metadatapb.Node, groups []*metadatapb.Group) *fairlogv1.Failure {
+	reservableRate := s.getReservableRate(s.pointCapacity)
 	for _, group := range s.shares.rebuild(groups, s.movingTenants) {
 		for _, node := range group.nodes {
-			if uint64(node.reservedRate) > s.pointCapacity && findNode(s.nodes, node.nodeID).Zone == drained.Zone {
-				return newPreconditionFailure("draining node %d would reserve %d on node %d, above its point_capacity %d: add a node to zone %q first",
-					drained.Id, node.reservedRate, node.nodeID, s.pointCapacity, drained.Zone)
+			if uint64(node.reservedRate) > reservableRate && findNode(s.nodes, node.nodeID).Zone == drained.Zone {
+				return newPreconditionFailure("draining node %d would reserve %d on node %d, which may reserve %d of its point_capacity %d: add a node to zone %q first",
+					drained.Id, node.reservedRate, node.nodeID, reservableRate, s.pointCapacity, drained.Zone)
 			}
 		}
 	}

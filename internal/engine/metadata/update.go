@@ -37,10 +37,11 @@ func validateUpdateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.F
 
 func (s *State) updateCluster(request *fairlogv1.UpdateClusterRequest) *fairlogv1.Failure {
 	if request.PointCapacity != nil && *request.PointCapacity < s.pointCapacity {
+		reservableRate := s.getReservableRate(*request.PointCapacity)
 		for _, group := range s.shares {
-			if node := findOverbookedNode(group.nodes, 0, *request.PointCapacity); node != nil {
-				return newPreconditionFailure("point_capacity %d is below the %d that tenants have reserved on node %d",
-					*request.PointCapacity, node.reservedRate, node.nodeID)
+			if node := findOverbookedNode(group.nodes, 0, reservableRate); node != nil {
+				return newPreconditionFailure("point_capacity %d permits reservations of %d, below the %d that tenants have reserved on node %d",
+					*request.PointCapacity, reservableRate, node.reservedRate, node.nodeID)
 			}
 		}
 	}

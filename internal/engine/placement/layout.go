@@ -34,8 +34,8 @@ type Layout struct {
 	Nodes []Node // Sorted by ID.
 	// Groups is indexed by group ID. Group 0 holds the metadata and does not count as load.
 	Groups []Group
-	// PointCapacity bounds the sum of ReservedRate that FillNode moves to a node for balance.
-	PointCapacity uint64
+	// ReservableRate bounds the sum of ReservedRate that FillNode moves to a node for balance.
+	ReservableRate uint64
 }
 
 // holder is an eligible node with its data groups.

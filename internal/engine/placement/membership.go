@@ -57,7 +57,7 @@ func (l *Layout) FillNode(nodeID uint32) {
 	}
 	canMove := func(groupID int) bool {
 		group := &l.Groups[groupID]
-		return group.canReceive(nodeID) && (group.ReservedRate == 0 || reservedRate+group.ReservedRate <= l.PointCapacity)
+		return group.canReceive(nodeID) && (group.ReservedRate == 0 || reservedRate+group.ReservedRate <= l.ReservableRate)
 	}
 	for {
 		var best *holder
