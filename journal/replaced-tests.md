@@ -371,3 +371,16 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 |---|---|
 | `TestRecoverRevivesNoTokenWhoseRevocationItLoses` expects exit code 3 from its revocation | A node is down, which [the command now reports](bugs/revocation-omits-unreached-node.md) |
 | `TestReservationLowersOtherGuaranteesOnlyByItsExcess` runs at format version 3 | Version 4 [refuses](bugs/reservation-takes-all-guarantees.md) its last two cases. The rates do not depend on the version |
+## The stricter defaults of `node recover`
+
+No second model has checked these yet.
+
+| Test or script | Change |
+|---|---|
+| The expected failures `TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget`, `TestTargetOfALostMoveThatIsRecoveredLikeItsSourceKeepsItsAppends`, `TestTenantContinuesInAGroupThatWasAddedAfterALostCommand/node_add`, `TestSurvivorOfALostRecoveryServesItsAppends`, `TestRecoveryKeepsTheAppendsThatOnlyTheSuccessorsOfLostDrainsHave` and `TestSoleDownNodeReportsAGroupThatItSharedWithALostMetadataMember` | They built a recovery that [is now refused](bugs/metadata-recovery-exempts-down-zones.md). `recovery_down_nodes_test.go` has each scenario with the real trigger, and requires the refusal and then a read of every append |
+| `TestMetadataRecoveryRefusesAReleaseWithoutTokenSuspension` | Deleted with its check: no live peer is older than c141ecf |
+| The simulator's tests that rebuild the metadata beside down nodes | They set `recoversBesideDownNodes`, and keep their checks. They now cover the state that c141ecf leaves |
+| Tests that write after a recovery and before a refill | They add `--allow-single-voter`, and keep their checks |
+| `TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss` | It expected the exemption of two zones, and now expects a refusal and `--lost-zones` |
+| `TestLastRoundScansNoCopiedKeysOfAnIdleTenant` | Its setup could miss the proposal of the last round, and failed at 5 of 6 seeds without any change. It now counts entries from the start of the move, and slows that commit. The limit is unchanged, and all 6 pass |
+| The scripts `recover-fences-lost-keys`, `restore-applies-trim-that-recovery-lost` and `resumed-restore-joins-two-histories` | They append before a refill. Their copies add `--allow-single-voter` |

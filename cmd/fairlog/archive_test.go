@@ -257,7 +257,7 @@ func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
 	c.applyToNodes(c.Kill, 1, 2)
 	c.applyToNodes(c.Restart, 3)
 	restorePacks := hidePacks(t, address)
-	c.waitForOutput("node recover 3 --accept-data-loss", "payments")
+	c.waitForOutput("node recover 3 --accept-data-loss --allow-single-voter", "payments")
 	restorePacks()
 	c.checkCommand("append payments", "later\n", 0, "")
 	c.waitForEviction("payments")

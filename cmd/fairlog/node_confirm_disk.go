@@ -22,19 +22,23 @@ command a majority suffices. It needs no quorum. If the statement is false, ackn
 
 With --accept-data-loss, the disk may be an old copy. The groups that have no quorum without it are then rebuilt from
 their newest running replicas, as by 'fairlog node recover': writes that only the nodes that are down have are lost, and
-the disks of those nodes are given up. Power them off first.`,
+the disks of those nodes are given up. Power them off first. The other flags then work as in that command.`,
 		Example: "  fairlog node confirm-disk 2",
 	}
 	request := &fairlogv1.ConfirmDiskRequest{}
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "rebuild the groups that have no quorum without this disk, which may be an old copy")
-	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
-		request.NodeId = nodeID
+	flags := addRecoveryFlags(command)
+	return setNodeAction(command, func(connection *client.Client, nodeID uint32) (err error) {
+		request.NodeId, request.LostZones, request.AllowSingleVoter = nodeID, flags.lostZones, flags.allowsSingleVoter
+		if request.LostNodeIds, err = flags.parseLostNodeIDs(); err != nil {
+			return err
+		}
 		response, err := connection.Cluster().ConfirmDisk(command.Context(), request)
 		if err != nil {
 			return err
 		}
 		if len(response.Recoveries) > 0 {
-			return printRecoveries(command, response)
+			return printRecoveries(command, request, response)
 		}
 		if len(response.GroupIds) == 0 {
 			return printResult(command, response, "node %d is not waiting: its disk needs no confirmation", nodeID)
@@ -44,9 +48,9 @@ the disks of those nodes are given up. Power them off first.`,
 }
 
 // printRecoveries fails like 'fairlog node recover' if a report is incomplete.
-func printRecoveries(command *cobra.Command, response *fairlogv1.ConfirmDiskResponse) error {
+func printRecoveries(command *cobra.Command, request *fairlogv1.ConfirmDiskRequest, response *fairlogv1.ConfirmDiskResponse) error {
 	makeRequest := func(recovery *fairlogv1.RecoverNodeResponse) *fairlogv1.RecoverNodeRequest {
-		return &fairlogv1.RecoverNodeRequest{NodeId: recovery.Groups[0].SourceNodeId, AcceptDataLoss: true}
+		return &fairlogv1.RecoverNodeRequest{NodeId: recovery.Groups[0].SourceNodeId, AcceptDataLoss: true, AllowSingleVoter: request.AllowSingleVoter}
 	}
 	err := printTable(command, response, func(table io.Writer) {
 		for _, recovery := range response.Recoveries {

@@ -14,6 +14,31 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
+// recoveryFlags are the flags of every command that can rebuild a group.
+type recoveryFlags struct {
+	lostNodes, lostZones []string
+	allowsSingleVoter    bool
+}
+
+func addRecoveryFlags(command *cobra.Command) *recoveryFlags {
+	flags := &recoveryFlags{}
+	command.Flags().StringSliceVar(&flags.lostNodes, "lost-nodes", nil, "further nodes whose disks are lost for good and are given up, as NODE,...")
+	command.Flags().StringSliceVar(&flags.lostZones, "lost-zones", nil, "zones whose disks are all lost for good and are given up, as ZONE,...")
+	command.Flags().BoolVar(&flags.allowsSingleVoter, "allow-single-voter", false, "let the rebuilt groups acknowledge writes on one disk")
+	return flags
+}
+
+func (f *recoveryFlags) parseLostNodeIDs() (nodeIDs []uint32, _ error) {
+	for _, text := range f.lostNodes {
+		nodeID, err := parseIDArgument("--lost-nodes", text)
+		if err != nil {
+			return nil, err
+		}
+		nodeIDs = append(nodeIDs, nodeID)
+	}
+	return nodeIDs, nil
+}
+
 func newNodeRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover NODE",
@@ -22,22 +47,21 @@ func newNodeRecoverCommand() *cobra.Command {
 
 Acknowledged writes that NODE lacks are lost. The disks of the groups' missing nodes are given up, and are
 quarantined if they return. Power those machines off first: two that still run can go on acknowledging writes.
-Start every other node first, because it can have later metadata.
+The metadata group is rebuilt only if every other node runs on its data directory, which can have later metadata,
+or is named in --lost-nodes or --lost-zones.
+A rebuilt group serves only reads until it has a second voter. --allow-single-voter lets it acknowledge writes on
+one disk, and also applies to the groups that NODE has already rebuilt.
 Without --accept-data-loss, the command only prints what it would do. With no group to rebuild, it prints
 the offsets of the earlier recoveries again.`,
-		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss",
+		Example: "  fairlog node recover 3\n  fairlog node recover 3 --accept-data-loss\n  fairlog node recover 3 --lost-zones a,b --accept-data-loss",
 	}
 	request := &fairlogv1.RecoverNodeRequest{}
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "carry out the recovery")
-	lostNodes := command.Flags().StringSlice("lost-nodes", nil, "further nodes whose disks are lost for good and are given up, as NODE,...")
-	return setNodeAction(command, func(connection *client.Client, nodeID uint32) error {
-		request.NodeId = nodeID
-		for _, text := range *lostNodes {
-			lostID, err := parseIDArgument("--lost-nodes", text)
-			if err != nil {
-				return err
-			}
-			request.LostNodeIds = append(request.LostNodeIds, lostID)
+	flags := addRecoveryFlags(command)
+	return setNodeAction(command, func(connection *client.Client, nodeID uint32) (err error) {
+		request.NodeId, request.LostZones, request.AllowSingleVoter = nodeID, flags.lostZones, flags.allowsSingleVoter
+		if request.LostNodeIds, err = flags.parseLostNodeIDs(); err != nil {
+			return err
 		}
 		response, err := connection.Cluster().RecoverNode(command.Context(), request)
 		if err != nil {
@@ -66,6 +90,9 @@ func checkRecoveryResult(request *fairlogv1.RecoverNodeRequest, response *fairlo
 func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, response *fairlogv1.RecoverNodeResponse) {
 	if len(response.Groups) == 0 {
 		fmt.Fprintf(table, "Node %d has no group to recover.\n", request.NodeId)
+		if request.AllowSingleVoter {
+			fmt.Fprintln(table, "The groups that it has rebuilt may acknowledge writes on one disk.")
+		}
 		if len(response.EarlierLosses) > 0 {
 			fmt.Fprintln(table, "\nEarlier recoveries may have lost writes:")
 			writeLosses(table, response.EarlierLosses)
@@ -83,14 +110,14 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 		summary = "Rebuilt groups %v on node %d, and gave up the disks of nodes %v.\n"
 		nextStep = "The groups have one voter. Start the lost nodes on empty directories, or remove them."
 	}
+	if !request.AllowSingleVoter {
+		nextStep += "\nA rebuilt group with several replicas serves only reads until it has a second voter, unless you add --allow-single-voter."
+	}
 	fmt.Fprintf(table, summary, groupIDs, request.NodeId, response.LostNodeIds)
 	for _, group := range response.Groups {
 		if group.Id == metadata.GroupID {
 			fmt.Fprintln(table, "Group 0 is the metadata group: the last changes of tenants, nodes and tokens may be lost.")
 			fmt.Fprintln(table, "Its recovery suspends every earlier token but this one: repeat the last revocations, holds and retention changes, then run 'fairlog token accept-earlier'.")
-			if !request.AcceptDataLoss {
-				fmt.Fprintln(table, "First start every node whose disk is intact: it can have later metadata, such as the end of a move.")
-			}
 		} else if group.SourceNodeId == 0 {
 			fmt.Fprintf(table, "Group %d has no replica left: all its records are lost.\n", group.Id)
 		}

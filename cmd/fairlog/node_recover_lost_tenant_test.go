@@ -25,7 +25,7 @@ func TestRecoverServesAndReportsATenantThatOnlyTheArchiveHas(t *testing.T) {
 	const notice = `Any tenant that was created after tenant "payments" and before the last recovery of group 0 may be missing`
 	name := fmt.Sprintf("recovered-%d", tenant.TenantId)
 	c.waitForOutput("node recover 3", notice)
-	c.waitForOutput("node recover 3 --accept-data-loss", "2 tenants may have lost writes")
+	c.waitForOutput("node recover 3 --accept-data-loss --allow-single-voter", "2 tenants may have lost writes")
 	c.checkCommand("node recover 3", "", 0, name+"  1      0\n")
 	c.checkCommand("node recover 3", "", 0, notice)
 	c.checkCommand("append "+name, "later\n", 0, "")

@@ -33,7 +33,7 @@ func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
 	c.checkCommand("node recover 3", "", exitFailure, "node 3 does not run on a registered data directory")
 	c.checkCommand("node recover 2 --accept-data-loss", "", 0, "Group 1 has no quorum, and needs 'fairlog node recover 5'")
 	c.checkCommand("node recover 5", "", 0, "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 3]")
-	c.checkCommand("node recover 5 --accept-data-loss", "", 0, "payments  1      1\n")
+	c.checkCommand("node recover 5 --accept-data-loss --allow-single-voter", "", 0, "payments  1      1\n")
 	c.checkCommand("node recover 5", "", 0, "payments  1      1\n")
 	c.checkCommand("status", "", 0, "Writes commit on one disk only in groups [0 1]")
 	c.checkCommand("tenant create later", "", 0, "")
@@ -59,12 +59,16 @@ func TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss(t *testin
 	c.checkCommand("tenant create payments --group 2", "", 0, "")
 	c.checkCommand("append payments", "lost\n", 0, "")
 	c.applyToNodes(c.Kill, 1, 2, 3, 4)
-	c.waitForOutput("node recover 5", "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 3]")
+	c.waitForOutput("node recover 5 --lost-zones a,b", "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 2 3 4]")
+	c.checkCommand("node recover 5 --accept-data-loss", "", exitFailure, "nodes [2 4] are down")
 	c.checkCommand("node recover 5 --lost-nodes 6", "", exitFailure, "node 6 is not lost")
 	c.applyToNodes(c.Kill, 6)
 	c.checkCommand("node recover 5 --accept-data-loss", "", exitFailure, "nodes [2 4 6] are down")
 	c.waitForOutput("node recover 5 --lost-nodes 2,4,6", "Would rebuild groups [0 1 2] on node 5, and give up the disks of nodes [1 2 3 4 6]")
 	c.checkCommand("node recover 5 --lost-nodes 2,4,6 --accept-data-loss", "", 0, "payments  2      0\n")
+	c.waitForOutput("status", "Only reads are served in groups [1 2]")
+	c.checkCommand("append payments --timeout 2s", "first\n", exitFailure, "fairlog node recover 5 --allow-single-voter")
+	c.checkCommand("node recover 5 --allow-single-voter", "", 0, "may acknowledge writes on one disk")
 	c.checkCommand("append payments", "first\n", 0, "")
 	c.applyToNodes(c.Restart, 6)
 	c.waitForOutput("status", "quarantined/ of node 6")
@@ -115,11 +119,18 @@ func TestConfirmDiskFailsWhileItsRecoveryIsUnfinished(t *testing.T) {
 	for _, isUnfinished := range []bool{false, true} {
 		command := newNodeConfirmDiskCommand()
 		command.SetOut(io.Discard)
-		err := printRecoveries(command, &fairlogv1.ConfirmDiskResponse{Recoveries: []*fairlogv1.RecoverNodeResponse{
+		err := printRecoveries(command, &fairlogv1.ConfirmDiskRequest{}, &fairlogv1.ConfirmDiskResponse{Recoveries: []*fairlogv1.RecoverNodeResponse{
 			{Groups: []*fairlogv1.RecoverNodeResponse_Group{{Id: 1, SourceNodeId: 2}}, Unfinished: isUnfinished},
 		}})
 		if (err != nil) != isUnfinished || isUnfinished && !strings.Contains(err.Error(), "fairlog node recover 2") {
 			t.Errorf("error with unfinished = %t is %v", isUnfinished, err)
 		}
 	}
+}
+
+func TestRecoverDoesNotAskToStartARunningNode(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
+	c.checkCommand(fmt.Sprintf("node update 3 --grpc-address %s", c.findFreeAddresses(1)...), "", 0, "")
+	command := fmt.Sprintf("node recover 3 --timeout 3s --endpoints %s --token %s", c.GetEndpoints()[0], c.GetAdminToken())
+	c.checkCommand(command, "", exitFailure, "node 3 is running, but does not answer node")
 }

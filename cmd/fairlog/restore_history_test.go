@@ -45,7 +45,7 @@ func TestInterruptedRestoreIsNotContinuedWithAnotherHistory(t *testing.T) {
 		c.requireNoError(os.Rename(path, filepath.Join(lateDirectory, filepath.Base(path))))
 	}
 	c.applyToNodes(c.Restart, 3)
-	c.waitForOutput("node recover 3 --accept-data-loss", "payments")
+	c.waitForOutput("node recover 3 --accept-data-loss --allow-single-voter", "payments")
 	later := archiveRecords("new1", "new2")
 	c.applyToNodes(c.Kill, 3)
 	for _, path := range latePaths {

@@ -70,8 +70,7 @@ func (s *Server) connectRunningNode(ctx context.Context, nodeID uint32) (fairlog
 	}
 	// The report proves that the address belongs to that node, so the request is forwarded only once.
 	if report, _ := s.fetchReport(ctx, nodeID); report.GetNodeId() != nodeID {
-		silence := fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "node %d does not answer: start it first", nodeID)
-		return nil, cmp.Or(s.checkCallToken(ctx), silence)
+		return nil, s.refuseAsUnreachable(ctx, nodeID)
 	}
 	connection, failure := s.peers.connectNode(ctx, nodeID)
 	return fairlogv1.NewClusterServiceClient(connection), failure

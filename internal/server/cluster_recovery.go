@@ -30,18 +30,21 @@ func (s clusterService) RecoverNode(ctx context.Context, request *fairlogv1.Reco
 	var response *fairlogv1.RecoverNodeResponse
 	var failure *fairlogv1.Failure
 	if request.NodeId == s.options.NodeID {
-		response, failure = s.recoverGroups(ctx, request.AcceptDataLoss, request.LostNodeIds)
+		response, failure = s.recoverGroups(ctx, request)
 	} else {
 		response, failure = s.forwardRecovery(ctx, request)
 	}
-	if request.AcceptDataLoss {
-		s.writeAudit(ctx, describeRecoveryAudit(request.NodeId, response), failure)
+	if request.AcceptDataLoss || request.AllowSingleVoter && len(response.GetGroups()) == 0 {
+		s.writeAudit(ctx, describeRecoveryAudit(request, response), failure)
 	}
 	return response, newStatusError(failure)
 }
 
-func describeRecoveryAudit(nodeID uint32, response *fairlogv1.RecoverNodeResponse) auditEntry {
-	values := auditValues{"node_id": nodeID, "groups": response.GetGroups(), "lost_node_ids": response.GetLostNodeIds()}
+func describeRecoveryAudit(request *fairlogv1.RecoverNodeRequest, response *fairlogv1.RecoverNodeResponse) auditEntry {
+	values := auditValues{
+		"node_id": request.NodeId, "groups": response.GetGroups(), "lost_node_ids": response.GetLostNodeIds(),
+		"allow_single_voter": request.AllowSingleVoter,
+	}
 	return auditEntry{operation: "recover_node", newValues: values}
 }
 
@@ -54,36 +57,46 @@ func (s *Server) forwardRecovery(ctx context.Context, request *fairlogv1.Recover
 	return response, sdk.GetFailure(err)
 }
 
-func (s *Server) recoverGroups(ctx context.Context, acceptsDataLoss bool, lostNodeIDs []uint32) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
+// refuseAsUnreachable explains why this node has no report of nodeID.
+func (s *Server) refuseAsUnreachable(ctx context.Context, nodeID uint32) *fairlogv1.Failure {
+	view, failure := s.collectView(ctx)
+	switch {
+	case failure != nil:
+		return failure
+	case view.reports[nodeID] != nil || view.isHeardByPeers(nodeID):
+		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
+			"node %d is running, but does not answer node %d: retry, or repair the network", nodeID, s.options.NodeID)
+	default:
+		return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "node %d does not answer: start it first, or repair the network", nodeID)
+	}
+}
+
+func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
 	view, failure := s.collectView(ctx)
 	if failure != nil {
 		return nil, failure
 	}
-	survey := view.newSurvey()
-	if failure = survey.DeclareNodesLost(lostNodeIDs); failure != nil {
-		return nil, failure
-	}
-	plan, planned, failure := survey.PlanFromMetadata(s.options.NodeID, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
+	plan, planned, failure := view.newSurvey().PlanRequest(request, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
 		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(maxLogID), nil) })
 	})
-	if failure == nil {
-		failure = survey.CheckDownNodes(plan)
+	if failure == nil && len(plan.Command.Groups) == 0 && request.AllowSingleVoter {
+		failure = s.runEngine(ctx, s.engine.AllowSingleVoter)
 	}
 	if failure != nil {
 		return nil, failure
 	}
 	firstEpochID := planned.GetNextID()
 	if len(plan.Command.Groups) == 0 {
-		isFinished := s.waitForRecovery(ctx, plan, acceptsDataLoss)
+		isFinished := s.waitForRecovery(ctx, plan, request.AcceptDataLoss)
 		response := describeRecovery(plan, planned, planned.GetNextID())
 		response.EarlierLosses, response.Unfinished = recovery.ListEarlierLosses(planned), !isFinished
 		return response, nil
 	}
 	preview := describeRecovery(plan, planned, firstEpochID)
-	if !acceptsDataLoss {
+	if !request.AcceptDataLoss {
 		return preview, nil
 	}
-	s.writeAuditStart(ctx, describeRecoveryAudit(s.options.NodeID, preview))
+	s.writeAuditStart(ctx, describeRecoveryAudit(request, preview))
 	plan.Command.TokenSuspension = s.newTokenSuspension(ctx)
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
@@ -151,19 +164,31 @@ func (v *clusterView) findQuorumProblems() (problems problemList) {
 	for _, cause := range slices.Sorted(maps.Keys(groupIDsByCause)) {
 		problems.add("quorum_lost", severityCritical, "The quorum of %s is lost: %s.", formatGroups(groupIDsByCause[cause]), cause)
 	}
-	var soleVoterGroupIDs []uint32
+	return append(problems, v.findSingleVoterProblems()...)
+}
+
+func (v *clusterView) findSingleVoterProblems() (problems problemList) {
+	const refillStep = "Start the lost nodes on empty directories, or remove them."
+	var writableGroupIDs []uint32
+	readOnlyGroupIDs := map[uint32][]uint32{}
 	for _, group := range v.groups {
 		leader, hasLeader := v.leaders[group.Id]
 		if !hasLeader {
 			continue
 		}
-		if _, voterCount := countHealthyVoters(leader.ReplicaReport, func(uint32) bool { return true }); voterCount == 1 && len(group.DesiredReplicas) > 1 {
-			soleVoterGroupIDs = append(soleVoterGroupIDs, group.Id)
+		if _, voterCount := countHealthyVoters(leader.ReplicaReport, func(uint32) bool { return true }); leader.ReadOnly {
+			readOnlyGroupIDs[leader.LeaderNodeId] = append(readOnlyGroupIDs[leader.LeaderNodeId], group.Id)
+		} else if voterCount == 1 && len(group.DesiredReplicas) > 1 {
+			writableGroupIDs = append(writableGroupIDs, group.Id)
 		}
 	}
-	if len(soleVoterGroupIDs) > 0 {
-		problems.add("single_voter", severityCritical, "Writes commit on one disk only in %s, until another replica is refilled. "+
-			"Start the lost nodes on empty directories, or remove them.", formatGroups(soleVoterGroupIDs))
+	for _, nodeID := range slices.Sorted(maps.Keys(readOnlyGroupIDs)) {
+		problems.add("single_voter", severityCritical, "Only reads are served in %s, until another replica is refilled. %s "+
+			"To accept writes on one disk, run 'fairlog node recover %d --allow-single-voter'.", formatGroups(readOnlyGroupIDs[nodeID]), refillStep, nodeID)
+	}
+	if len(writableGroupIDs) > 0 {
+		problems.add("single_voter", severityCritical, "Writes commit on one disk only in %s, until another replica is refilled. %s",
+			formatGroups(writableGroupIDs), refillStep)
 	}
 	return problems
 }

@@ -31,7 +31,7 @@ func (s clusterService) ConfirmDisk(
 
 func (s *Server) confirmDiskAtNode(ctx context.Context, request *fairlogv1.ConfirmDiskRequest) (*fairlogv1.ConfirmDiskResponse, error) {
 	if request.NodeId == s.options.NodeID {
-		return s.confirmOwnDisk(ctx, request.AcceptDataLoss)
+		return s.confirmOwnDisk(ctx, request)
 	}
 	service, failure := s.connectRunningNode(ctx, request.NodeId)
 	if failure != nil {
@@ -40,7 +40,11 @@ func (s *Server) confirmDiskAtNode(ctx context.Context, request *fairlogv1.Confi
 	return service.ConfirmDisk(ctx, request)
 }
 
-func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fairlogv1.ConfirmDiskResponse, error) {
+func (s *Server) confirmOwnDisk(ctx context.Context, request *fairlogv1.ConfirmDiskRequest) (*fairlogv1.ConfirmDiskResponse, error) {
+	if !request.AcceptDataLoss && (request.AllowSingleVoter || len(request.LostNodeIds)+len(request.LostZones) > 0) {
+		return nil, newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT,
+			"--lost-nodes, --lost-zones and --allow-single-voter need --accept-data-loss"))
+	}
 	// Without a metadata quorum, only another node can know that the token is revoked.
 	if _, failure := s.collectView(ctx); failure != nil {
 		return nil, newStatusError(failure)
@@ -48,14 +52,14 @@ func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fai
 	response := &fairlogv1.ConfirmDiskResponse{}
 	if failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) {
 		var failure *fairlogv1.Failure
-		response.GroupIds, failure = s.engine.ConfirmDisk(acceptsDataLoss)
+		response.GroupIds, failure = s.engine.ConfirmDisk(request.AcceptDataLoss)
 		done(failure)
 	}); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	var failure *fairlogv1.Failure
-	if acceptsDataLoss {
-		response.Recoveries, failure = s.recoverRolledBackGroups(ctx)
+	if request.AcceptDataLoss {
+		response.Recoveries, failure = s.recoverRolledBackGroups(ctx, request)
 	}
 	if failure != nil && len(response.Recoveries) > 0 { // A refusal would claim that nothing has changed.
 		failure = fairlogv1.NewUnknown(fairlogv1.Reason_UNAVAILABLE, "some groups are rebuilt, but then: %s. Repeat the command", failure.Message)
@@ -65,13 +69,18 @@ func (s *Server) confirmOwnDisk(ctx context.Context, acceptsDataLoss bool) (*fai
 
 // recoverRolledBackGroups rebuilds the groups that have no quorum without this node's old disk, each on the node with
 // its newest log. If the disk voted instead, the new history would repeat the IDs, log epochs and versions of the lost one.
-func (s *Server) recoverRolledBackGroups(ctx context.Context) (recoveries []*fairlogv1.RecoverNodeResponse, _ *fairlogv1.Failure) {
+func (s *Server) recoverRolledBackGroups(
+	ctx context.Context, request *fairlogv1.ConfirmDiskRequest,
+) (recoveries []*fairlogv1.RecoverNodeResponse, _ *fairlogv1.Failure) {
 	for retryDeadline := time.Now().Add(getRecoveryWaitTimeout(ctx)); ; time.Sleep(recoveryRetryInterval) {
 		sourceNodeID, failure := s.findRecoverySource(ctx, len(recoveries) > 0)
 		if sourceNodeID == 0 {
 			return recoveries, failure
 		}
-		response, err := clusterService{Server: s}.RecoverNode(ctx, &fairlogv1.RecoverNodeRequest{NodeId: sourceNodeID, AcceptDataLoss: true})
+		response, err := clusterService{Server: s}.RecoverNode(ctx, &fairlogv1.RecoverNodeRequest{
+			NodeId: sourceNodeID, AcceptDataLoss: true,
+			LostNodeIds: request.LostNodeIds, LostZones: request.LostZones, AllowSingleVoter: request.AllowSingleVoter,
+		})
 		if failure = sdk.GetFailure(err); failure != nil && failure.Reason != fairlogv1.Reason_UNAVAILABLE {
 			return recoveries, failure
 		}
@@ -106,12 +115,7 @@ func (s *Server) findRecoverySource(ctx context.Context, hasRecovered bool) (uin
 		return 0, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
 			"the metadata group has no leader, and its replicas on nodes %v do not vote: clear those first, as 'fairlog status' says", nodeIDs)
 	}
-	sourceNodeID := lostGroups[0].GetSourceNodeID()
-	if report := view.reports[sourceNodeID]; report != nil && report.MaxFormatVersion < metadata.FormatVersion3 {
-		return 0, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
-			"node %d has the newest log of group %d, but its release cannot replace an old disk: upgrade it first", sourceNodeID, lostGroups[0].ID)
-	}
-	return sourceNodeID, nil
+	return lostGroups[0].GetSourceNodeID(), nil
 }
 
 // listUnconfirmedMetadataNodes returns the nodes whose replica of a leaderless metadata group waits under the restart rule.

@@ -279,7 +279,7 @@ func (e *mockEngine) TransferLeader(_, nodeID uint32, done func(*fairlogv1.Failu
 func (e *mockEngine) RankTenants(done func()) { done() }
 
 func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
-	report := &fairlogv1.NodeReport{NodeId: e.nodeID, Ready: true, Disk: &fairlogv1.DiskReport{Slow: e.isSlow}}
+	report := &fairlogv1.NodeReport{NodeId: e.nodeID, DiskId: e.metadata.GetNode(e.nodeID).GetDiskId(), Ready: true, Disk: &fairlogv1.DiskReport{Slow: e.isSlow}}
 	for _, group := range e.metadata.GetGroups() {
 		replica := &fairlogv1.ReplicaReport{GroupId: group.Id, Role: "follower", LeaderNodeId: e.leaderNodeID, Term: 1}
 		if e.nodeID == e.leaderNodeID {
@@ -300,6 +300,8 @@ func (e *mockEngine) ConfirmDisk(bool) ([]uint32, *fairlogv1.Failure) { return n
 func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
 	done(nil)
 }
+
+func (e *mockEngine) AllowSingleVoter(done func(*fairlogv1.Failure)) { done(nil) }
 
 func (e *mockEngine) PrepareAppend(*nodeapi.Append) {}
 

@@ -16,3 +16,5 @@ The group elected node 5 without any command. Its log had 100 of 150 records and
 A kept replica would be of no use, because a recovery plans only from listed members. `TestRecoveryKeepsTheAppendsThatOnlyTheSuccessorsOfLostDrainsHave` is expected to fail.
 
 **Test.** `TestRecreatedReplicaDoesNotVoteBesideADeletedSuccessor`.
+
+**Closed** after c141ecf: a recovery of the metadata group [waits for every node](metadata-recovery-exempts-down-zones.md). `TestMetadataRecoveryKeepsTheSuccessorsOfDrains` replaced the expected failure.

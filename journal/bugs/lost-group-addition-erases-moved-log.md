@@ -26,3 +26,5 @@ and is refused only if such a disk is already registered. `TestGroupAfterALostID
 The case `node add` of `TestTenantContinuesInAGroupThatWasAddedAfterALostCommand` is expected to fail.
 Its replicas are kept and reported as `replica_unlisted`, and no recovery copies from them. Without a quorum they blocked [every erasure](unlisted-replica-blocks-erasures.md) at first.
 `TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion` covers a group with a quorum.
+
+**Closed** after c141ecf: a recovery of the metadata group [waits for every node](metadata-recovery-exempts-down-zones.md). `TestMetadataRecoveryKeepsAMoveToAnAddedGroup` replaced the expected failure.

@@ -29,3 +29,5 @@ A first attempt let the recovery adopt the log, with its positions, if every oth
   But after the loss of two zones of six nodes, a read of a recovered tenant failed until the second survivor's recovery. It was not kept: it puts the search into each such recovery,
   and it removes an epoch that the archive may already have recorded, which was not tested.
 - If two nodes recover the two groups, the source's recovery ends the search too. `TestTargetOfALostMoveThatIsRecoveredLikeItsSourceKeepsItsAppends` is expected to fail: it keeps 0 of 5 records.
+
+**Closed** after c141ecf: a recovery of the metadata group [waits for every node](metadata-recovery-exempts-down-zones.md). `TestMetadataRecoveryKeepsAMoveFromAGroupThatItRebuilds` and `TestMetadataRecoveryKeepsAMoveBetweenGroupsThatOtherNodesRebuild` replaced the expected failure.

@@ -13,3 +13,5 @@
 **Not attempted.** Listing the replica again would also need the lost epochs and disk registrations.
 
 **Tests.** `TestSurvivorOfALostRecoveryQuarantinesItsReplicas`. `TestSurvivorOfALostRecoveryServesItsAppends` is expected to fail.
+
+**Closed** after c141ecf: a recovery of the metadata group [waits for every node](metadata-recovery-exempts-down-zones.md). `TestMetadataRecoveryKeepsTheRecoveryOfADataGroup` replaced the expected failure.

@@ -19,3 +19,5 @@ A group with a running majority needs no check: one of those nodes has each entr
 **Cost.** The metadata group stays down until those nodes start or are given up.
 
 **Test.** `TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss`.
+
+The exemption [was removed](metadata-recovery-exempts-down-zones.md) after c141ecf.

@@ -16,3 +16,5 @@
 
 **Still open.** A group whose quorum was the only down node and a lost metadata member stays `replica_unlisted`.
 `TestSoleDownNodeReportsAGroupThatItSharedWithALostMetadataMember` is expected to fail.
+
+**Closed** after c141ecf: a recovery of the metadata group [waits for every node](metadata-recovery-exempts-down-zones.md). `TestMetadataRecoveryKeepsAMoveToAnAddedGroup` replaced the expected failure.

@@ -1368,8 +1368,12 @@ type ConfirmDiskRequest struct {
 	// States that the disk may be an old copy instead. Each group that has no quorum without it is rebuilt from its
 	// newest running replica, as by RecoverNode. Writes that no running replica has are lost.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With accept_data_loss, as in RecoverNodeRequest.
+	LostNodeIds      []uint32 `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	LostZones        []string `protobuf:"bytes,4,rep,name=lost_zones,json=lostZones,proto3" json:"lost_zones,omitempty"`
+	AllowSingleVoter bool     `protobuf:"varint,5,opt,name=allow_single_voter,json=allowSingleVoter,proto3" json:"allow_single_voter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmDiskRequest) Reset() {
@@ -1412,6 +1416,27 @@ func (x *ConfirmDiskRequest) GetNodeId() uint32 {
 func (x *ConfirmDiskRequest) GetAcceptDataLoss() bool {
 	if x != nil {
 		return x.AcceptDataLoss
+	}
+	return false
+}
+
+func (x *ConfirmDiskRequest) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *ConfirmDiskRequest) GetLostZones() []string {
+	if x != nil {
+		return x.LostZones
+	}
+	return nil
+}
+
+func (x *ConfirmDiskRequest) GetAllowSingleVoter() bool {
+	if x != nil {
+		return x.AllowSingleVoter
 	}
 	return false
 }
@@ -1473,12 +1498,18 @@ func (x *ConfirmDiskResponse) GetRecoveries() []*RecoverNodeResponse {
 type RecoverNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Without it nothing changes, and the response says what the recovery would do.
+	// Without it no group is rebuilt, and the response says what the recovery would do.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Nodes whose disks are lost for good. They are given up with the missing members of the rebuilt groups.
-	LostNodeIds   []uint32 `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The metadata group is rebuilt only if every other node runs on its registered data directory.
+	LostNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// Zones whose nodes all count as lost_node_ids.
+	LostZones []string `protobuf:"bytes,4,rep,name=lost_zones,json=lostZones,proto3" json:"lost_zones,omitempty"`
+	// Lets the groups that the node rebuilds or has rebuilt acknowledge writes on one disk. Otherwise they serve only
+	// reads until they have a second voter. If the node has no group to rebuild, it needs no accept_data_loss.
+	AllowSingleVoter bool `protobuf:"varint,5,opt,name=allow_single_voter,json=allowSingleVoter,proto3" json:"allow_single_voter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverNodeRequest) Reset() {
@@ -1530,6 +1561,20 @@ func (x *RecoverNodeRequest) GetLostNodeIds() []uint32 {
 		return x.LostNodeIds
 	}
 	return nil
+}
+
+func (x *RecoverNodeRequest) GetLostZones() []string {
+	if x != nil {
+		return x.LostZones
+	}
+	return nil
+}
+
+func (x *RecoverNodeRequest) GetAllowSingleVoter() bool {
+	if x != nil {
+		return x.AllowSingleVoter
+	}
+	return false
 }
 
 type RecoverNodeResponse struct {
@@ -2588,19 +2633,26 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0f_point_capacityB\x13\n" +
 	"\x11_balancing_paused\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"W\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xc8\x01\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"s\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\"\n" +
+	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\x12\x1d\n" +
+	"\n" +
+	"lost_zones\x18\x04 \x03(\tR\tlostZones\x12,\n" +
+	"\x12allow_single_voter\x18\x05 \x01(\bR\x10allowSingleVoter\"s\n" +
 	"\x13ConfirmDiskResponse\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12?\n" +
 	"\n" +
 	"recoveries\x18\x02 \x03(\v2\x1f.fairlog.v1.RecoverNodeResponseR\n" +
-	"recoveries\"{\n" +
+	"recoveries\"\xc8\x01\n" +
 	"\x12RecoverNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\"\n" +
-	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\"\x9a\x05\n" +
+	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\x12\x1d\n" +
+	"\n" +
+	"lost_zones\x18\x04 \x03(\tR\tlostZones\x12,\n" +
+	"\x12allow_single_voter\x18\x05 \x01(\bR\x10allowSingleVoter\"\x9a\x05\n" +
 	"\x13RecoverNodeResponse\x12=\n" +
 	"\x06groups\x18\x01 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x06groups\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\rR\vlostNodeIds\x12@\n" +

@@ -1109,7 +1109,9 @@ type ReplicaReport struct {
 	Voters         []uint64 `protobuf:"varint,22,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OutgoingVoters []uint64 `protobuf:"varint,23,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	// The replica's disk has lost writes, and it has not caught up. It counts toward no quorum.
-	RolledBack    bool `protobuf:"varint,24,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack bool `protobuf:"varint,24,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// A recovery has made the replica the only voter, and it serves only reads until there is a second.
+	ReadOnly      bool `protobuf:"varint,25,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1233,13 @@ func (x *ReplicaReport) GetOutgoingVoters() []uint64 {
 func (x *ReplicaReport) GetRolledBack() bool {
 	if x != nil {
 		return x.RolledBack
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
 	}
 	return false
 }
@@ -2210,7 +2219,7 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fdisk_read_bytes\x18\x05 \x01(\x04R\rdiskReadBytes\x129\n" +
 	"\x19disk_read_operation_count\x18\x06 \x01(\x04R\x16diskReadOperationCount\x12;\n" +
 	"\x1adisk_write_operation_count\x18\a \x01(\x04R\x17diskWriteOperationCount\x12(\n" +
-	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\"\xbf\x03\n" +
+	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\"\xdc\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -2227,7 +2236,8 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x06voters\x18\x16 \x03(\x04R\x06voters\x12'\n" +
 	"\x0foutgoing_voters\x18\x17 \x03(\x04R\x0eoutgoingVoters\x12\x1f\n" +
 	"\vrolled_back\x18\x18 \x01(\bR\n" +
-	"rolledBack\"\x94\x01\n" +
+	"rolledBack\x12\x1b\n" +
+	"\tread_only\x18\x19 \x01(\bR\breadOnly\"\x94\x01\n" +
 	"\x0eProgressReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1c\n" +

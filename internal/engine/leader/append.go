@@ -129,6 +129,10 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 }
 
 func (op *operation) acceptWithinLimits() {
+	if failure := op.tenant.leadership.CheckWritable(); failure != nil {
+		op.refuse(failure)
+		return
+	}
 	if op.refuseWithoutSpace() {
 		return
 	}

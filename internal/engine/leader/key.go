@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"errors"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -95,7 +96,7 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 		op.endConfirmed(answer)
 		return
 	}
-	if failure := leadership.CheckCommitting(); failure != nil {
+	if failure := cmp.Or(leadership.CheckWritable(), leadership.CheckCommitting()); failure != nil {
 		op.refuse(failure)
 		return
 	}

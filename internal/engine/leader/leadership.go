@@ -11,6 +11,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
+// readOnlyRetryDelay is the retry hint of CheckWritable.
+const readOnlyRetryDelay = 500 * time.Millisecond
+
 // Log is the Raft log of a group, as its leader uses it.
 type Log interface {
 	// Propose appends an entry at GetLastIndex()+1, and retains payload, which lies in the unfilled buffer.
@@ -30,6 +33,10 @@ type Group interface {
 	AppendMembers(members []admission.Member) []admission.Member
 	// IsWriteBacklogged reports whether the leader's own disk can take no more entries.
 	IsWriteBacklogged() bool
+	// IsReadOnly reports whether a recovery has left one voter, which may not acknowledge writes. It never becomes true during a Leadership.
+	IsReadOnly() bool
+	// HasRunningPeer reports whether the node of another desired replica runs.
+	HasRunningPeer() bool
 }
 
 // Leadership is all that a leader knows beyond the applied state. It belongs to one Raft term, and is
@@ -116,6 +123,23 @@ func (leadership *Leadership) Release() { leadership.isHeld = false }
 // IsBlocked implements admission.Source.
 func (leadership *Leadership) IsBlocked() bool {
 	return leadership.isHeld || leadership.group.IsWriteBacklogged() || leadership.hasStoppedCommitting()
+}
+
+// CheckWritable refuses a client's write, or the start of a copy, that only the disk of a recovered voter would have.
+// Clients retry only if a refill can end that state without the operator.
+func (leadership *Leadership) CheckWritable() *fairlogv1.Failure {
+	if !leadership.group.IsReadOnly() {
+		return nil
+	}
+	s := leadership.set
+	failure := fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "group %d has one voter after a recovery, and serves only reads until "+
+		"another replica is refilled: start the lost nodes on empty directories, or accept writes on one disk with 'fairlog node recover %d --allow-single-voter'",
+		leadership.groupID, s.nodeID)
+	if !leadership.group.HasRunningPeer() {
+		return failure
+	}
+	failure.Reason, failure.LeaderNodeId = fairlogv1.Reason_UNAVAILABLE, s.nodeID
+	return failure.WithRetryAfter(s.addJitter(readOnlyRetryDelay))
 }
 
 // AppendMembers implements admission.Source.

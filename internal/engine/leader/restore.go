@@ -70,6 +70,8 @@ func (s *Set) openRestore(tenantID uint64) (Import, *fairlogv1.Failure) {
 		return Import{}, s.RefuseAsNotLeader(record.GroupId)
 	case !metadata.IsRestoring(record) || leadership.getTenant(record, record.LogId).isRestoring:
 		return Import{}, newRestoreConflict("another call is restoring tenant %q", record.Name)
+	case leadership.group.IsReadOnly():
+		return Import{}, leadership.CheckWritable()
 	case leadership.spaceLevel != storage.SpaceAvailable:
 		return Import{}, fairlogv1.NewRefusal(fairlogv1.Reason_DISK_FULL, "the disks of group %d are too full for a restore",
 			leadership.groupID)

@@ -27,6 +27,8 @@ func (s *Set) Trim(request nodeapi.TrimRequest, done func(startOffset uint64, fa
 				done(0, t.refuseOffset(offset, log))
 			case offset <= log.Start.Offset:
 				done(log.Start.Offset, nil)
+			case t.leadership.group.IsReadOnly():
+				done(0, t.leadership.CheckWritable())
 			default:
 				t.trimTo(logstore.BoundaryLimit{Offset: offset}, nil, func(failure *fairlogv1.Failure) { done(t.getApplied().Start.Offset, failure) })
 			}

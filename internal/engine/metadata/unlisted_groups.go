@@ -13,6 +13,7 @@ import (
 
 // requireGroupReports follows the loss of the last metadata commands, which can have added groups on downNodeIDs. Fewer
 // nodes than a quorum are awaited only if lostNodes has a node outside the metadata group.
+// Only a recovery by c141ecf has downNodeIDs. The rest of this file completes such a recovery after an upgrade.
 func (s *State) requireGroupReports(downNodeIDs []uint32, lostNodes []*metadatapb.RecoverGroups_LostNode, firstLostID uint64) {
 	hasOtherLostNode := slices.ContainsFunc(lostNodes, func(lost *metadatapb.RecoverGroups_LostNode) bool {
 		return !hasReplicaOn(s.groups[GroupID].MemberReplicas, lost.Id)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestLogSearchWaitsForTheGroupsOfEveryDownNode(t *testing.T) {
@@ -66,14 +65,4 @@ func TestGroupAfterALostIDSkipHasNoVoterOnALaterDisk(t *testing.T) {
 			t.Errorf("group with isReplacedFirst=%t is {%v}, expected none or a new replica on node 3", isReplacedFirst, actual)
 		}
 	}
-}
-
-func TestSoleDownNodeReportsAGroupThatItSharedWithALostMetadataMember(t *testing.T) {
-	s := newTestState(t, 6, 1)
-	members := s.GetGroup(GroupID).MemberReplicas
-	down := s.nodes[slices.IndexFunc(s.nodes, func(node *metadatapb.Node) bool { return !hasReplicaOn(members, node.Id) })]
-	lostNodes := []*metadatapb.RecoverGroups_LostNode{{Id: GetNodeID(members[0])}, {Id: GetNodeID(members[1])}}
-	s.requireGroupReports([]uint32{down.Id}, lostNodes, s.GetNextID())
-	actual := ListUnreportedNodes(s.GetNodes())
-	knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", len(actual) == 0, "unreported nodes = %v, expected [%d]", actual, down.Id)
 }

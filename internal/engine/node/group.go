@@ -39,6 +39,8 @@ type group struct {
 	// mayBeRecreated is set if the replica was created after a recovery of the metadata that its ID precedes,
 	// and after the deletion of a replica with at least that ID.
 	mayBeRecreated bool
+	// needsSecondVoter is set if a recovery has created the replica, in a data group that should have several.
+	needsSecondVoter bool
 	// recoveredReplicaID is that of the last recovery that this boot has worked on.
 	recoveredReplicaID uint64
 	recoveryProgress   *recovery.Progress // Of the last recovery, also from an earlier boot, or nil.

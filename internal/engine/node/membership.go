@@ -22,6 +22,8 @@ type membership struct {
 	requiredVersion uint64
 	// maxDeletedReplicaID is at least the ID of every replica that this disk has had, and has deleted.
 	maxDeletedReplicaID uint64
+	// singleVoterIDLimit exceeds the ID of every rebuilt replica that may acknowledge writes as the only voter.
+	singleVoterIDLimit uint64
 
 	topologyVersion uint64 // Last seen.
 	changedVersion  uint64 // The metadata version that had topologyVersion first.

@@ -41,6 +41,8 @@ type persistence struct {
 	metadataVersion      uint64        // Of the last checkpoint.
 	savedMetadataVersion atomic.Uint64 // A durable checkpoint holds at least this version.
 	isSavingMetadata     bool
+	// savedNextID is the ID counter of metadata that a checkpoint has made durable.
+	savedNextID uint64
 	// unsavedSnapshots has the groups whose recordSnapshotCopied the replay has met after its checkpoint.
 	unsavedSnapshots []uint32
 	// resumedReplicaIDs has the new replicas of the recoveries that were unfinished at the boot.
@@ -90,7 +92,10 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		state = codec.AppendUvarints(state, codec.EncodeBool(g.mayBeRecreated))
 	}
-	state = codec.AppendUvarints(state, n.membership.maxDeletedReplicaID)
+	state = codec.AppendUvarints(state, n.membership.maxDeletedReplicaID, n.membership.singleVoterIDLimit)
+	for _, g := range n.groups {
+		state = codec.AppendUvarints(state, codec.EncodeBool(g.needsSecondVoter))
+	}
 	capture.State, n.persistence.checkpointPosition = state, endPosition
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
@@ -131,9 +136,20 @@ func (n *Node) tickPersistence() {
 	if n.isTickDue(2, 0) && !n.isWriteBacklogged() {
 		n.writeWitnessedMarks()
 	}
-	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() || n.HasUnsavedRevocation() {
+	if n.isTickDue(2*ticksPerSecond, n.id) && n.isMetadataUnsaved() || n.HasUnsavedRevocation() || n.hasUnsavedIncomingMove() {
 		n.saveMetadata()
 	}
+}
+
+// HasSavedMove implements move.Host.
+func (n *Node) HasSavedMove(record *metadatapb.Tenant) bool {
+	return record.TargetLogId < n.persistence.savedNextID
+}
+
+func (n *Node) hasUnsavedIncomingMove() bool {
+	return slices.ContainsFunc(n.metadata.GetMovingTenants(), func(record *metadatapb.Tenant) bool {
+		return n.groupsByID[record.TargetGroupId] != nil && !n.HasSavedMove(record)
+	})
 }
 
 // HasUnsavedRevocation reports whether a restart would lose a token's revocation. Any goroutine may call it.
@@ -149,10 +165,10 @@ func (n *Node) writeWitnessedMarks() {
 
 // saveMetadata requests a checkpoint for the current metadata, unless one has been requested.
 func (n *Node) saveMetadata() {
-	if p, version := &n.persistence, n.metadata.GetVersion(); !p.isSavingMetadata {
+	if p, version, nextID := &n.persistence, n.metadata.GetVersion(), n.metadata.GetNextID(); !p.isSavingMetadata {
 		p.isSavingMetadata = true
 		n.store.RequestCheckpoint(func() {
-			p.isSavingMetadata = false
+			p.isSavingMetadata, p.savedNextID = false, nextID
 			p.savedMetadataVersion.Store(version)
 		})
 	}
@@ -167,7 +183,7 @@ func (n *Node) recoverState() error {
 			return fmt.Errorf("%w: decode checkpointed metadata: %w", vfs.ErrCorrupt, err)
 		}
 		n.metadata.Restore(cluster)
-		n.persistence.metadataVersion = cluster.Version
+		n.persistence.metadataVersion, n.persistence.savedNextID = cluster.Version, cluster.NextId
 		n.persistence.savedMetadataVersion.Store(cluster.Version)
 		for _, record := range cluster.Groups { // No recovery starts before a checkpoint has its metadata.
 			if record.Recovery != nil {
@@ -236,6 +252,12 @@ func (n *Node) restoreCheckpoint(state []byte) error {
 	n.membership.maxDeletedReplicaID = n.metadata.GetReplicaIDLimit() // The metadata is saved before a replica is created.
 	if reader.Len() > 0 {
 		n.membership.maxDeletedReplicaID = reader.ReadUvarint()
+	}
+	if reader.Len() > 0 {
+		n.membership.singleVoterIDLimit = reader.ReadUvarint()
+		for _, g := range n.groups {
+			g.needsSecondVoter = reader.ReadUvarint() != 0
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)

@@ -39,7 +39,15 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 		}
 	}
 	requestedAt := n.loop.Now()
-	n.store.RequestCheckpoint(func() { n.submitRecovery(request, requestedAt, done) })
+	n.store.RequestCheckpoint(func() {
+		n.submitRecovery(request, requestedAt, func(failure *fairlogv1.Failure) {
+			if failure == nil && request.AllowSingleVoter {
+				n.AllowSingleVoter(done)
+			} else {
+				done(failure)
+			}
+		})
+	})
 }
 
 // selectRecoveryMetadata returns the metadata to which request applies.
@@ -437,6 +445,7 @@ func (g *group) becomeSoleVoter(replicaID, metadataVersion uint64, last replica.
 	last = replica.Position{Term: max(last.Term, known.Term), Index: max(last.Index, known.Index)}
 	start := recovery.SkipLostHistory(last, n.random)
 	g.replica, g.leaderCommit = replica.NewSoleVoter(g.getReplicaOptions(), replicaID, start), 0
+	g.needsSecondVoter = g.id != metadata.GroupID && len(n.metadata.GetGroup(g.id).GetDesiredReplicas()) > 1
 	g.state.MetadataVersion = metadataVersion
 	g.state.ForgetDrops()
 	n.membership.requiredVersion = max(n.membership.requiredVersion, metadataVersion)

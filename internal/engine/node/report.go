@@ -79,6 +79,7 @@ func (g *group) describeReplica() *fairlogv1.ReplicaReport {
 	r := g.replica
 	report := &fairlogv1.ReplicaReport{
 		GroupId: g.id, ReplicaId: r.GetID(), Role: "follower", LeaderNodeId: g.getLeaderNodeID(), Term: r.GetTerm(), AppliedIndex: r.GetAppliedIndex(),
+		ReadOnly: g.isReadOnly(),
 	}
 	switch {
 	case r.GetDivergence() != nil:

@@ -90,6 +90,8 @@ type Engine interface {
 	SalvageMetadata(maxLogID uint64) *metadata.State
 	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
 	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
+	// AllowSingleVoter durably lets the groups of this node's recoveries so far acknowledge writes without a second voter.
+	AllowSingleVoter(done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known
 	// to be one, it fails. With acceptsDataLoss, its waiting replicas count as rolled back instead, which a recovery replaces.
 	// It returns the groups in which the node was waiting for that.

@@ -114,7 +114,8 @@ func (c *Counts) addRefusals(reason fairlogv1.Reason, count uint64) {
 	switch reason {
 	case fairlogv1.Reason_THROTTLED:
 		c.throttledCount += count
-	case fairlogv1.Reason_UNAVAILABLE, fairlogv1.Reason_LEADERSHIP_LOST, fairlogv1.Reason_DISK_FULL, fairlogv1.Reason_INTERNAL:
+	case fairlogv1.Reason_UNAVAILABLE, fairlogv1.Reason_LEADERSHIP_LOST, fairlogv1.Reason_DISK_FULL, fairlogv1.Reason_INTERNAL,
+		fairlogv1.Reason_FAILED_PRECONDITION: // Of a recovered group that serves only reads.
 		c.failedCount += count
 	default:
 	}

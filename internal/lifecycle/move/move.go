@@ -29,6 +29,8 @@ const (
 	shortRoundTime = 200 * time.Millisecond
 	maxMoveRounds  = 8
 	moveRetryDelay = 200 * time.Millisecond
+	// readOnlyRetryDelay is long because each round requests a checkpoint at the source.
+	readOnlyRetryDelay = 3 * time.Second
 	// A round with less than minLimitedRoundBytes is not long because of the tenant's rate.
 	minLimitedRoundBytes = 2 << 20
 	// prepareTimeout allows for a checkpoint at the source.
@@ -44,6 +46,9 @@ type Host interface {
 	CopyLog(round logcopy.Copy, sink logcopy.Sink, done func(ok bool))
 	// HasMemoryForMove reports whether the node can run another move beside those of all its Sets.
 	HasMemoryForMove() bool
+	// HasSavedMove reports whether the node's checkpoint has the start of record's move. A recovery of the metadata group
+	// would otherwise not know the target, which may have acknowledged appends.
+	HasSavedMove(record *metadatapb.Tenant) bool
 }
 
 // Set is the moves into one group during one leader term.
@@ -94,7 +99,7 @@ func (s *Set) StartListed() {
 		isCommitted := record.Move != nil && !record.Move.Cancelable
 		// A move of format version 1 has no state, and its release can have sealed it without regard to memory.
 		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil ||
-			!isCommitted && (len(s.moves) >= maxGroupMoves || record.Move != nil && !s.host.HasMemoryForMove()) {
+			!isCommitted && (len(s.moves) >= maxGroupMoves || !s.host.HasSavedMove(record) || record.Move != nil && !s.host.HasMemoryForMove()) {
 			continue
 		}
 		m := &move{set: s, target: s.leadership.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}
@@ -146,7 +151,11 @@ func (m *move) runRound() {
 			m.retryRound()
 			return
 		}
-		m.seal = m.seal || source.Phase == groupstate.Sealed // By an earlier leader.
+		m.seal = m.seal || source.Phase == groupstate.Sealed    // By an earlier leader.
+		if !m.seal && m.set.leadership.CheckWritable() != nil { // A sealed tenant would be unavailable during the wait.
+			loop.After(readOnlyRetryDelay, m.runRound)
+			return
+		}
 		startedAt := loop.Now()
 		m.roundBytes = 0
 		round := logcopy.Copy{

@@ -39,6 +39,8 @@ func (m *mockSource) ProposeMetadata(command *metadatapb.Command, done func(*fai
 
 func (m *mockSource) HasMemoryForMove() bool { return true }
 
+func (m *mockSource) HasSavedMove(*metadatapb.Tenant) bool { return true }
+
 func (m *mockSource) CopyLog(_ logcopy.Copy, _ logcopy.Sink, done func(bool)) {
 	m.copyCount++
 	m.fixture.Loop.After(m.copyTime, func() { done(true) })

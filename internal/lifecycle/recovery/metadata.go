@@ -77,7 +77,7 @@ func copyMetadata(state *metadata.State) *metadata.State {
 // salvaged at any version above committedVersion.
 func RecoverMetadata(salvaged *metadata.State, committedVersion uint64, command *metadatapb.Command, start replica.Position) *metadatapb.Cluster {
 	_ = salvaged.Apply(start.Index, command)
-	if !salvaged.HasFormatVersion(metadata.FormatVersion3) { // See checkReleases. No earlier release may join later either.
+	if !salvaged.HasFormatVersion(metadata.FormatVersion3) { // Every running node supports it, and the log search needs it.
 		raise := &metadatapb.RaiseFormatVersion{FormatVersion: metadata.FormatVersion3}
 		for _, node := range salvaged.GetNodes() {
 			raise.NodeIds = append(raise.NodeIds, node.Id)

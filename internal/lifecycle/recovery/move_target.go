@@ -43,11 +43,7 @@ type TargetCopy struct {
 
 // Run calls done on the event loop.
 func (c *TargetCopy) Run(done func(error)) {
-	if c.Metadata.HasFormatVersion(metadata.FormatVersion3) { // Otherwise the targets have been dropped.
-		c.extendLogs(c.Metadata.GetMovingTenants(), done)
-	} else {
-		done(nil)
-	}
+	c.extendLogs(c.Metadata.GetMovingTenants(), done)
 }
 
 func (c *TargetCopy) extendLogs(tenants []*metadatapb.Tenant, done func(error)) {

@@ -23,7 +23,7 @@ type Survey struct {
 	reports  map[uint32]*fairlogv1.NodeReport
 	replicas map[uint64]*fairlogv1.ReplicaReport
 
-	declaredNodeIDs []uint32 // See DeclareNodesLost.
+	declaredNodeIDs []uint32 // A plan gives them up, as if they ran on empty directories.
 }
 
 // NewSurvey accepts nodes with or without the removed ones.
@@ -36,21 +36,6 @@ func NewSurvey(nodes []*metadatapb.Node, groups []*metadatapb.Group, reports map
 		}
 	}
 	return s
-}
-
-// DeclareNodesLost makes a plan give up nodeIDs, as if they ran on empty directories.
-func (s *Survey) DeclareNodesLost(nodeIDs []uint32) *fairlogv1.Failure {
-	for _, id := range nodeIDs {
-		switch {
-		case s.nodes[id] == nil:
-			return fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "lost node %d does not exist", id)
-		case s.isOnRegisteredDisk(id):
-			return newRefusal("node %d is not lost: it runs on its registered data directory", id)
-		case metadata.IsRegistered(s.nodes[id]):
-			s.declaredNodeIDs = append(s.declaredNodeIDs, id)
-		}
-	}
-	return nil
 }
 
 // LostGroup is a group whose running members are no quorum.
@@ -85,7 +70,7 @@ func (s *Survey) isGivenUp(replicaID uint64) bool {
 // isOnRegisteredDisk reports whether a node answers from the directory that the metadata lists.
 func (s *Survey) isOnRegisteredDisk(nodeID uint32) bool {
 	report, node := s.reports[nodeID], s.nodes[nodeID]
-	return report != nil && metadata.IsRegistered(node) && (report.DiskId == node.DiskId || report.MaxFormatVersion == 0)
+	return report != nil && metadata.IsRegistered(node) && report.DiskId == node.DiskId
 }
 
 func (s *Survey) isRunning(replicaID uint64) bool {
@@ -174,6 +159,8 @@ type Plan struct {
 	Command *metadatapb.RecoverGroups
 	// Remaining has the lost groups that the node cannot rebuild, or of which another node has more.
 	Remaining []*LostGroup
+	// MissingNodeIDs has the registered nodes that neither run on their disks nor are given up, if Command has the metadata group.
+	MissingNodeIDs []uint32
 }
 
 // PlanRecovery returns the plan for nodeID.
@@ -204,54 +191,11 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 		plan.Command.LostNodes = append(plan.Command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: id, DiskId: s.nodes[id].DiskId})
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
-		if plan.RebuildsGroup(metadata.GroupID) && metadata.IsRegistered(s.nodes[id]) && s.reports[id] == nil && !slices.Contains(lostNodeIDs, id) {
-			plan.Command.DownNodeIds = append(plan.Command.DownNodeIds, id)
+		if plan.RebuildsGroup(metadata.GroupID) && metadata.IsRegistered(s.nodes[id]) && !s.isOnRegisteredDisk(id) && !slices.Contains(lostNodeIDs, id) {
+			plan.MissingNodeIDs = append(plan.MissingNodeIDs, id)
 		}
 	}
-	return plan, cmp.Or(s.checkSilence(lostNodeIDs), s.checkLeaders(), checkRemainingGroups(plan, lostNodeIDs), s.checkReleases(plan))
-}
-
-// PlanFromMetadata returns the plan for nodeID, and the metadata that it applies to. That is state or, if the plan
-// rebuilds the metadata group, the result of salvageMetadata.
-func (s *Survey) PlanFromMetadata(
-	nodeID uint32, state *metadata.State, salvageMetadata func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure),
-) (*Plan, *metadata.State, *fairlogv1.Failure) {
-	plan, failure := s.PlanRecovery(nodeID)
-	if failure != nil || !plan.RebuildsGroup(metadata.GroupID) {
-		return plan, state, failure
-	}
-	if state, failure = salvageMetadata(plan.Command.MaxLogId); failure == nil {
-		salvaged := NewSurvey(state.GetNodes(), state.GetGroups(), s.reports)
-		salvaged.declaredNodeIDs = s.declaredNodeIDs
-		plan, failure = salvaged.PlanRecovery(nodeID)
-	}
-	return plan, state, failure
-}
-
-// CheckDownNodes refuses to rebuild the metadata group while a group that plan does not rebuild has no running majority.
-// Its nodes can have acted on later metadata, which the recovery would discard. The loss of whole zones needs no
-// declaration, so a node counts only if its zone has another one that runs on its disk.
-func (s *Survey) CheckDownNodes(plan *Plan) *fairlogv1.Failure {
-	hasRunningNode := map[string]bool{}
-	for id, node := range s.nodes {
-		hasRunningNode[node.Zone] = hasRunningNode[node.Zone] || s.isOnRegisteredDisk(id)
-	}
-	var downNodeIDs []uint32
-	for _, lost := range plan.Remaining {
-		if !lost.HasRunningMajority {
-			downNodeIDs = append(downNodeIDs, lost.DownNodeIDs...)
-		}
-	}
-	slices.Sort(downNodeIDs)
-	downNodeIDs = slices.DeleteFunc(slices.Compact(downNodeIDs), func(id uint32) bool {
-		return slices.ContainsFunc(plan.Command.LostNodes, func(lost *metadatapb.RecoverGroups_LostNode) bool { return lost.Id == id })
-	})
-	isInRunningZone := func(id uint32) bool { return hasRunningNode[s.nodes[id].GetZone()] }
-	if !plan.RebuildsGroup(metadata.GroupID) || !slices.ContainsFunc(downNodeIDs, isInRunningZone) {
-		return nil
-	}
-	return newRefusal("nodes %v are down, and can have later metadata than node %d: start them first or, "+
-		"if their disks are lost for good, name them in --lost-nodes", downNodeIDs, plan.Command.NodeId)
+	return plan, cmp.Or(s.checkSilence(lostNodeIDs), s.checkLeaders(), checkRemainingGroups(plan, lostNodeIDs))
 }
 
 // checkSilence refuses to give up a node without a report while any other node still hears it. It could go on serving.
@@ -276,23 +220,8 @@ func (s *Survey) checkNodes(nodeID uint32) *fairlogv1.Failure {
 		return newRefusal("node %d does not run on a registered data directory: name a node that has kept its disk", nodeID)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
-		switch report := s.reports[id]; {
-		case report.MaxFormatVersion < metadata.FormatVersion2:
-			return newRefusal("node %d supports only format version 1: upgrade every running node first", id)
-		case report.MetadataVersion > s.reports[nodeID].MetadataVersion:
+		if s.reports[id].MetadataVersion > s.reports[nodeID].MetadataVersion {
 			return fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d has not fetched the metadata of node %d yet", nodeID, id)
-		}
-	}
-	return nil
-}
-
-// checkReleases refuses to rebuild the metadata group beside a node that would drop the suspension of tokens from its
-// copy of the metadata, and that reports no max_log_id.
-func (s *Survey) checkReleases(plan *Plan) *fairlogv1.Failure {
-	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
-		if version := s.reports[id].MaxFormatVersion; version < metadata.FormatVersion3 && plan.RebuildsGroup(metadata.GroupID) {
-			return newRefusal("node %d supports only format version %d, and would accept tokens whose revocations are lost: "+
-				"upgrade every running node first", id, version)
 		}
 	}
 	return nil

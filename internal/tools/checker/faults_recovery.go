@@ -14,7 +14,8 @@ import (
 func (i *injector) loseQuorum(ctx context.Context) error {
 	doomedID := i.drawDestructibleNode() // A damaged disk must not be the last one.
 	zones := i.listOtherZones(doomedID)
-	firstIDs, secondIDs := i.listZoneNodes(i.describeNode(doomedID).Zone), i.listZoneNodes(zones[0])
+	lostZones := []string{i.describeNode(doomedID).Zone, zones[0]}
+	firstIDs, secondIDs := i.listZoneNodes(lostZones[0]), i.listZoneNodes(lostZones[1])
 	err := i.killNodes(firstIDs...)
 	sleepFor(ctx, electionTime)
 	err = errors.Join(err, i.killNodes(secondIDs...))
@@ -28,7 +29,7 @@ func (i *injector) loseQuorum(ctx context.Context) error {
 	}
 	return i.waitUntil(ctx, "every group is recovered", func(ctx context.Context) (err error) {
 		for _, nodeID := range i.listZoneNodes(zones[1]) {
-			response, callErr := i.admin.Cluster().RecoverNode(ctx, &fairlogv1.RecoverNodeRequest{NodeId: nodeID, AcceptDataLoss: true})
+			response, callErr := i.admin.Cluster().RecoverNode(ctx, &fairlogv1.RecoverNodeRequest{NodeId: nodeID, AcceptDataLoss: true, LostZones: lostZones})
 			if err = errors.Join(err, callErr); len(response.GetGroups()) > 0 {
 				i.logFault("recover %d groups from node %d", len(response.Groups), nodeID)
 			}

@@ -119,9 +119,7 @@ func TestMembersThatARecoveryGaveUpAcknowledgeNoAppend(t *testing.T) {
 		s.advance(5 * time.Second)
 		s.a.isForeign, s.b.isForeign = true, true
 		p, result := s.c.process, &answer{script: s}
-		plan, _, failure := s.surveyCluster(s.a, s.b).PlanFromMetadata(s.c.id, p.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
-			return p.engine.SalvageMetadata(maxLogID), nil
-		})
+		plan, failure := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{}, s.a, s.b)
 		s.assertTrue(failure == nil, "failure of the plan = %v, expected none", failure)
 		s.discardLostHistory(s.c, plan.Command)
 		p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })

@@ -13,7 +13,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // startMoveToGroup returns the ID of the target log.
@@ -25,7 +24,7 @@ func (s *script) startMoveToGroup(groupID uint32) uint64 {
 	return s.metadata.GetTenant(s.tenant.id).TargetLogId
 }
 
-// recoverMetadataWithout loses a and b, and recovers their groups on c while intactMachines are down.
+// recoverMetadataWithout loses a and b, and recovers their groups on c as c141ecf does, while intactMachines are down.
 func (s *script) recoverMetadataWithout(intactMachines []*machine, lostNodeIDs ...uint32) {
 	for _, m := range intactMachines {
 		m.stopNode(false)
@@ -36,6 +35,7 @@ func (s *script) recoverMetadataWithout(intactMachines []*machine, lostNodeIDs .
 	s.healNetwork()
 	s.advance(3 * time.Second)
 	s.metadata = s.c.process.metadata
+	s.recoversBesideDownNodes = true
 	p, command, isDone := s.c.process, s.planRecovery(s.c), false
 	for _, nodeID := range lostNodeIDs { // As with --lost-nodes.
 		command.DownNodeIds = slices.DeleteFunc(command.DownNodeIds, func(id uint32) bool { return id == nodeID })
@@ -97,24 +97,6 @@ func TestTenantContinuesInTheIntactTargetOfALostMove(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestRecoveredSourceOfALostMoveKeepsTheAppendsOfItsIntactTarget(t *testing.T) {
-	runMoveLoss(t, func(s *script) {
-		s.healNetwork()
-		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID})
-		s.appendRecords(3)
-		s.waitForRest()
-		s.c.setIsolated(true)
-		s.startMoveToGroup(sourceGroupID)
-		s.advance(5 * time.Second)
-		s.appendRecords(2)
-		expected := s.tenant.endOffset
-		s.recoverMetadataWithout(s.listMemberMachines(sourceGroupID))
-		s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
-		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
-		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < expected, "end of the first epoch = %d, expected %d", actual, expected)
-	})
 }
 
 func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
@@ -244,9 +226,7 @@ func TestIntactLogOfALostTenantIsServedUntilItsDeletion(t *testing.T) {
 	}
 }
 
-// runLostRecovery returns the tenant's end offset after a recovery of the metadata has lost that of its group.
-func runLostRecovery(t *testing.T) uint64 {
-	var endOffset uint64
+func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) {
 	runLostMetadataScript(t, 6, func(s *script) {
 		members := s.listMemberMachines(sourceGroupID)
 		members[1].eraseDisk()
@@ -265,18 +245,7 @@ func runLostRecovery(t *testing.T) uint64 {
 		s.advance(10 * time.Second)
 		s.expectEpochStart(0)
 		s.expectProblem(survivor, "quarantine_retained", "quarantined/")
-		record := s.metadata.GetTenant(s.tenant.id)
-		endOffset = s.findLeader(record.GroupId).process.store.Logs.GetEndOffset(record.LogId)
 	})
-	return endOffset
-}
-
-func TestSurvivorOfALostRecoveryQuarantinesItsReplicas(t *testing.T) { runLostRecovery(t) }
-
-func TestSurvivorOfALostRecoveryServesItsAppends(t *testing.T) {
-	const expected = 5
-	actual := runLostRecovery(t)
-	knownissue.ExpectFailure(t, "lost-recovery-deletes-survivor", actual < expected, "end offset = %d, expected %d", actual, expected)
 }
 
 func (s *script) expectCompleteRestoreAfterRestarts() {
@@ -289,7 +258,7 @@ func (s *script) expectCompleteRestoreAfterRestarts() {
 }
 
 // recoverTargetOfLostMove returns the end offset of the log in which the tenant continues.
-func (s *script) recoverTargetOfLostMove(hasSecondMove bool, isSourceLost bool) uint64 {
+func (s *script) recoverTargetOfLostMove(hasSecondMove bool) uint64 {
 	const targetGroupID = 3 // It shares no node with the metadata group or sourceGroupID.
 	s.startMoveToGroup(targetGroupID)
 	s.advance(5 * time.Second)
@@ -304,13 +273,7 @@ func (s *script) recoverTargetOfLostMove(hasSecondMove bool, isSourceLost bool) 
 	}
 	members[1].stopForGood()
 	members[2].stopForGood()
-	sourceMembers := s.listMemberMachines(sourceGroupID)
-	if isSourceLost {
-		sourceMembers[1].stopForGood()
-		sourceMembers[2].stopForGood()
-		sourceMembers = sourceMembers[:1]
-	}
-	s.recoverMetadataWithout(append(sourceMembers, members[0]))
+	s.recoverMetadataWithout(append(s.listMemberMachines(sourceGroupID), members[0]))
 	s.advance(3 * time.Second)
 	s.recoverLostGroups()
 	s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
@@ -324,7 +287,7 @@ func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
 	for _, hasSecondMove := range []bool{false, true} {
 		t.Run(fmt.Sprintf("hasSecondMove=%t", hasSecondMove), func(t *testing.T) {
 			runLostMetadataScriptWith(t, makeNineNodeArchiveSettings(), func(s *script) {
-				actual, expected := s.recoverTargetOfLostMove(hasSecondMove, false), map[bool]uint64{false: 5, true: 7}[hasSecondMove]
+				actual, expected := s.recoverTargetOfLostMove(hasSecondMove), map[bool]uint64{false: 5, true: 7}[hasSecondMove]
 				s.assertTrue(actual == expected, "end offset = %d, expected %d", actual, expected)
 				s.expectEpochStart(map[bool]uint64{false: 0, true: 7}[hasSecondMove])
 				s.appendRecords(2)
@@ -332,13 +295,6 @@ func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestTargetOfALostMoveThatIsRecoveredLikeItsSourceKeepsItsAppends(t *testing.T) {
-	runLostMetadataScript(t, 9, func(s *script) {
-		actual := s.recoverTargetOfLostMove(false, true)
-		knownissue.ExpectFailure(t, "lost-move-erases-intact-log", actual < 5, "end offset = %d, expected 5", actual)
-	})
 }
 
 func TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords(t *testing.T) {
@@ -398,20 +354,12 @@ func (s *script) loseMoveToGroupAfter(lostCommand string) (logID uint64) {
 	return logID
 }
 
-func TestTenantContinuesInAGroupThatWasAddedAfterALostCommand(t *testing.T) {
-	for _, lostCommand := range []string{"restore", "node add"} {
-		t.Run(lostCommand, func(t *testing.T) {
-			runLostMetadataScript(t, 6, func(s *script) {
-				expected := s.loseMoveToGroupAfter(lostCommand)
-				actual := s.metadata.GetTenant(s.tenant.id).LogId
-				if lostCommand == "node add" {
-					knownissue.ExpectFailure(t, "lost-group-addition-erases-moved-log", actual != expected, "log ID = %d, expected %d", actual, expected)
-				}
-				s.expectEpochStart(s.tenant.endOffset)
-				s.appendRecords(2)
-			})
-		})
-	}
+func TestTenantContinuesInAGroupThatWasAddedAfterALostRestore(t *testing.T) {
+	runLostMetadataScript(t, 6, func(s *script) {
+		s.loseMoveToGroupAfter("restore")
+		s.expectEpochStart(s.tenant.endOffset)
+		s.appendRecords(2)
+	})
 }
 
 // forgetUnlistedGroups removes the Raft history of lost groups from the model, because new groups get their IDs.
@@ -541,6 +489,7 @@ func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
 				s.c.restartNode()
 				s.advance(3 * time.Second)
 				p, result = s.c.process, &answer{script: s}
+				s.recoversBesideDownNodes = true
 				plan := &recovery.Plan{Command: s.planRecovery(s.c)}
 				firstEpochID := p.engine.SalvageMetadata(plan.Command.MaxLogId).GetNextID()
 				s.discardLostHistory(s.c, plan.Command)

@@ -3,13 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
 // After a restart of all nodes, the creation is an unapplied entry of the metadata leader. The only evidence of its
@@ -50,27 +48,4 @@ func TestRecoveryKeepsTheIDOfATenantThatHasALog(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestMetadataRecoveryRefusesAReleaseWithoutTokenSuspension(t *testing.T) {
-	sizes := makeScriptSettings()
-	sizes.nodeCount = 6
-	runScriptWith(t, sizes, func(s *script) {
-		members := s.listMemberMachines(metadata.GroupID)
-		for _, m := range members[1:] {
-			m.stopForGood()
-		}
-		s.advance(3 * time.Second)
-		reports := map[uint32]*fairlogv1.NodeReport{}
-		for _, m := range s.listMachines() {
-			if m.process.isServing() {
-				if reports[m.id] = m.process.engine.GetReport(); m != members[0] {
-					reports[m.id].MaxFormatVersion = metadata.FormatVersion2
-				}
-			}
-		}
-		_, failure := recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports).PlanRecovery(members[0].id)
-		s.assertTrue(strings.Contains(failure.GetMessage(), "upgrade every running node"), "failure = %v, expected a refusal", failure)
-		s.recoverLostGroups()
-	})
 }

@@ -63,8 +63,8 @@ func (s *script) expectReportedLoss(keptOffset uint64) {
 	s.advance(3 * time.Second)
 	s.metadata = s.c.process.metadata
 	firstEpochID := s.metadata.GetNextID()
-	plan, failure := s.surveyCluster().PlanRecovery(s.c.id)
-	s.assertTrue(failure == nil, "failure of PlanRecovery = %v", failure)
+	plan, failure := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{})
+	s.assertTrue(failure == nil, "failure of planRequest = %v", failure)
 	s.discardAppendsFrom(s.tenant, keptOffset)
 	s.recoverLostGroups()
 	s.appendRecords(10)
@@ -121,6 +121,7 @@ func TestRecoveryBeginsAnEpochIfTheEndOfAMoveIsLostWithTheMetadata(t *testing.T)
 	for _, test := range []struct{ isStartKnown, isSourceDropped bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runMoveLoss(t, func(s *script) {
+				s.recoversBesideDownNodes = true
 				source := s.findLeader(sourceGroupID)
 				followers := slices.DeleteFunc(s.listMemberMachines(sourceGroupID), func(m *machine) bool { return m == source })
 				s.dropPeerRequests(followers[0])
@@ -153,6 +154,7 @@ func TestRecoveryBeginsAnEpochIfTheEndOfAMoveIsLostWithTheMetadata(t *testing.T)
 // The stale replica misses the drop of the source, whose move the metadata then loses.
 func TestReplicaThatMissedADropServesNoDiscardedRecords(t *testing.T) {
 	runMoveLoss(t, func(s *script) {
+		s.recoversBesideDownNodes = true
 		members := s.listMemberMachines(sourceGroupID)
 		stale, others := members[0], members[1:]
 		stale.stopNode(false)

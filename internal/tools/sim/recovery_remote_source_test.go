@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -273,6 +274,7 @@ func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 	for _, isSourceFirst := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isSourceFirst=%t", isSourceFirst), func(t *testing.T) {
 			runMoveLoss(t, func(s *script) {
+				s.recoversBesideDownNodes = true
 				survivor, endOffset := s.getTenantLeader(), s.tenant.endOffset
 				survivor.setIsolated(true)
 				s.submitTo(survivor, s.newPayment())
@@ -354,7 +356,7 @@ func TestRecoveryWaitsUntilTheLastNodeWithASourceKnowsTheMove(t *testing.T) {
 // recoverOnCWithoutLoss omits discardLostHistory, which counts only the sources that are known as such.
 func (s *script) recoverOnCWithoutLoss() {
 	s.model.hasSoleVoters = true
-	plan, _ := s.surveyCluster().PlanRecovery(s.c.id)
+	plan, _ := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{})
 	p, result := s.c.process, &answer{script: s}
 	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
 	result.expectSuccess()

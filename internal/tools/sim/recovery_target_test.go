@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
@@ -34,8 +35,8 @@ func (s *script) startMove(groupID uint32) {
 
 // recoverGroupOn rebuilds only groupID on m.
 func (s *script) recoverGroupOn(m *machine, groupID uint32) {
-	plan, failure := s.surveyCluster().PlanRecovery(m.id)
-	s.assertTrue(failure == nil, "failure of PlanRecovery = %v", failure)
+	plan, failure := s.planRequest(m, &fairlogv1.RecoverNodeRequest{})
+	s.assertTrue(failure == nil, "failure of planRequest = %v", failure)
 	plan.Command.Groups = slices.DeleteFunc(plan.Command.Groups, func(g *metadatapb.RecoverGroups_LostGroup) bool { return g.Id != groupID })
 	s.discardLostHistory(m, plan.Command)
 	p, result := m.process, &answer{script: s}
@@ -49,6 +50,7 @@ func TestRecoveryOfBothGroupsOfAMoveKeepsTheLongerTarget(t *testing.T) {
 	for _, isTargetFirst := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isTargetFirst=%t", isTargetFirst), func(t *testing.T) {
 			runTargetScript(t, func(s *script, survivor *machine, targets []*machine) {
+				s.recoversBesideDownNodes = true
 				s.isolateWithUncommittedAppends(survivor, 0)
 				s.loseSourceDuringMove(survivor, targetGroupID)
 				targets[1].stopForGood()
@@ -92,6 +94,7 @@ func TestRecoveryPrefersAShorterTargetToUncommittedAppends(t *testing.T) {
 // The only member of the target group that answers is an empty learner.
 func TestRecoveryWaitsForAReplicaThatHasTheTargetOfAMove(t *testing.T) {
 	runTargetScript(t, func(s *script, survivor *machine, targets []*machine) {
+		s.recoversBesideDownNodes = true
 		s.isolateWithUncommittedAppends(survivor, 0)
 		copiedOffset := s.loseSourceDuringMove(survivor, targetGroupID)
 		s.dropGroupMessages(targets[0], targetGroupID)

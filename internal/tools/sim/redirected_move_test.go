@@ -148,7 +148,7 @@ func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
 				s.advance(time.Second)
 				s.healNetwork()
 				s.advance(3 * time.Second)
-				plan, failure := s.surveyCluster().PlanRecovery(survivor.id)
+				plan, failure := s.planRequest(survivor, &fairlogv1.RecoverNodeRequest{})
 				s.assertTrue(failure == nil && len(plan.ListAffectedTenants(s.metadata, firstEpochID)) == 1, "the plan lacks the tenant: %v", failure)
 				s.recoverLostGroups()
 				s.appendRecords(1)

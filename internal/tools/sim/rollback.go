@@ -357,11 +357,27 @@ func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
 	return recovery.NewSurvey(s.metadata.GetNodes(), s.metadata.GetGroups(), reports)
 }
 
-// planRecovery returns the command that rebuilds lost groups on m, or nil.
-func (s *simulation) planRecovery(m *machine) *metadatapb.RecoverGroups {
-	plan, _, failure := s.surveyCluster().PlanFromMetadata(m.id, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
+// planRequest returns what 'fairlog node recover' on m plans, while the unreachable machines do not answer.
+func (s *simulation) planRequest(m *machine, request *fairlogv1.RecoverNodeRequest, unreachable ...*machine) (*recovery.Plan, *fairlogv1.Failure) {
+	request.NodeId, request.AllowSingleVoter = m.id, !s.omitsAllowSingleVoter
+	plan, _, failure := s.surveyCluster(unreachable...).PlanRequest(request, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
 		return m.process.engine.SalvageMetadata(maxLogID), nil
 	})
+	if plan != nil && s.recoversBesideDownNodes {
+		plan.Command.DownNodeIds = slices.DeleteFunc(plan.MissingNodeIDs, func(id uint32) bool { return s.getMachine(id).process.isServing() })
+		return plan, nil
+	}
+	return plan, failure
+}
+
+// planRecovery returns the command that rebuilds lost groups on m, or nil. If the command asks for further nodes, the
+// operator names those whose disks are lost.
+func (s *simulation) planRecovery(m *machine) *metadatapb.RecoverGroups {
+	plan, failure := s.planRequest(m, &fairlogv1.RecoverNodeRequest{})
+	if failure != nil && plan != nil {
+		lostNodeIDs := slices.DeleteFunc(plan.MissingNodeIDs, func(id uint32) bool { return !s.getMachine(id).hasLostDisk() })
+		plan, failure = s.planRequest(m, &fairlogv1.RecoverNodeRequest{LostNodeIds: lostNodeIDs})
+	}
 	if failure != nil || len(plan.Command.Groups) == 0 {
 		return nil
 	}

@@ -102,13 +102,7 @@ func TestLastRoundScansNoCopiedKeysOfAnIdleTenant(t *testing.T) {
 		s.storeKeys(50_000)
 		s.advance(time.Minute)
 		s.moveTenant(s.tenant, 2)
-		s.waitFor("the first round", func() bool {
-			target := s.findLeader(2).findLog(2, s.getRecord(s.tenant).TargetLogId)
-			return target != nil && target.EndOffset == s.tenant.endOffset
-		})
-		for _, m := range s.listMemberMachines(2) {
-			m.disk.syncDelay = targetSyncDelay
-		}
+		s.waitFor("the target log", func() bool { return s.findLeader(2).findLog(2, s.getRecord(s.tenant).TargetLogId) != nil })
 		countMetadataEntries := func() (count int) {
 			for key := range s.model.raft.sentHashes {
 				if key.groupID == metadata.GroupID {
@@ -117,10 +111,25 @@ func TestLastRoundScansNoCopiedKeysOfAnIdleTenant(t *testing.T) {
 			}
 			return count
 		}
-		for count := countMetadataEntries(); countMetadataEntries() == count; { // Until the last round is proposed.
+		setMetadataSyncDelay := func(delay time.Duration) {
+			for _, m := range s.listMemberMachines(metadata.GroupID) {
+				m.disk.syncDelay = delay
+			}
+		}
+		count := countMetadataEntries()
+		setMetadataSyncDelay(5 * time.Millisecond) // The append must arrive before the last round is committed.
+		s.waitFor("the first round", func() bool {
+			target := s.findLeader(2).findLog(2, s.getRecord(s.tenant).TargetLogId)
+			return target != nil && target.EndOffset == s.tenant.endOffset
+		})
+		for _, m := range s.listMemberMachines(2) {
+			m.disk.syncDelay = targetSyncDelay
+		}
+		for countMetadataEntries() == count { // Until the last round is proposed.
 			s.advance(100 * time.Microsecond)
 		}
 		s.submitTo(s.a, s.newPayment()).expectSuccess()
+		setMetadataSyncDelay(0)
 		startedAt := s.now
 		s.waitFor("the end of the move", func() bool { return s.getRecord(s.tenant).GroupId == 2 })
 		s.assertTrue(s.now-startedAt < 9*targetSyncDelay, "the last round took %v, expected less than %v", s.now-startedAt, 9*targetSyncDelay)

@@ -80,6 +80,12 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x666
 
 // simulation is one run. It uses one thread at a time.
 type simulation struct {
+	// omitsAllowSingleVoter is set if the operator recovers without --allow-single-voter.
+	omitsAllowSingleVoter bool
+	// recoversBesideDownNodes is set if the metadata group is rebuilt as by c141ecf, which does not wait for the other
+	// nodes. Such a recovery can precede an upgrade, or run during one.
+	recoversBesideDownNodes bool
+
 	scheduler
 	random      *rand.Rand
 	settings    settings

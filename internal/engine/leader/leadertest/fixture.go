@@ -160,6 +160,12 @@ func (f *Fixture) AppendMembers(members []admission.Member) []admission.Member {
 // IsWriteBacklogged implements leader.Group.
 func (f *Fixture) IsWriteBacklogged() bool { return false }
 
+// IsReadOnly implements leader.Group.
+func (f *Fixture) IsReadOnly() bool { return false }
+
+// HasRunningPeer implements leader.Group.
+func (f *Fixture) HasRunningPeer() bool { return true }
+
 // GetLeader implements leader.Host.
 func (f *Fixture) GetLeader(uint32) uint32 { return 0 }
 

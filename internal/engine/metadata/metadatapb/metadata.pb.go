@@ -2638,10 +2638,12 @@ type RecoverGroups struct {
 	TokenSuspension *TokenSuspension `protobuf:"bytes,4,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	// The highest max_log_id that a node has reported. It selects the metadata to which such a command applies.
 	MaxLogId uint64 `protobuf:"varint,5,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
-	// The registered nodes that do not answer, and are not in lost_nodes. Set if groups has the metadata group.
-	DownNodeIds   []uint32 `protobuf:"varint,6,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The registered nodes that do not answer, and are not in lost_nodes. Only c141ecf rebuilds the metadata group beside such nodes.
+	DownNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
+	// Does not affect the metadata. Node node_id records it in its checkpoint.
+	AllowSingleVoter bool `protobuf:"varint,7,opt,name=allow_single_voter,json=allowSingleVoter,proto3" json:"allow_single_voter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverGroups) Reset() {
@@ -2714,6 +2716,13 @@ func (x *RecoverGroups) GetDownNodeIds() []uint32 {
 		return x.DownNodeIds
 	}
 	return nil
+}
+
+func (x *RecoverGroups) GetAllowSingleVoter() bool {
+	if x != nil {
+		return x.AllowSingleVoter
+	}
+	return false
 }
 
 // VerifyLogs follows a recovery of the metadata group, for a group that has kept its quorum. It begins an epoch for
@@ -4649,7 +4658,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xad\x04\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xdb\x04\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
@@ -4658,7 +4667,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10token_suspension\x18\x04 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\x1c\n" +
 	"\n" +
 	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x12\"\n" +
-	"\rdown_node_ids\x18\x06 \x03(\rR\vdownNodeIds\x1a3\n" +
+	"\rdown_node_ids\x18\x06 \x03(\rR\vdownNodeIds\x12,\n" +
+	"\x12allow_single_voter\x18\a \x01(\bR\x10allowSingleVoter\x1a3\n" +
 	"\bLostNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1a\xb1\x01\n" +

@@ -1115,6 +1115,7 @@ func (m *RecoverGroups) CloneVT() *RecoverGroups {
 	r.NodeId = m.NodeId
 	r.TokenSuspension = m.TokenSuspension.CloneVT()
 	r.MaxLogId = m.MaxLogId
+	r.AllowSingleVoter = m.AllowSingleVoter
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]*RecoverGroups_LostNode, len(rhs))
 		for k, v := range rhs {
@@ -4600,6 +4601,16 @@ func (m *RecoverGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowSingleVoter {
+		i--
+		if m.AllowSingleVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.DownNodeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DownNodeIds {
@@ -7358,6 +7369,9 @@ func (m *RecoverGroups) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AllowSingleVoter {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14910,6 +14924,26 @@ func (m *RecoverGroups) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DownNodeIds", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowSingleVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowSingleVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25320,6 +25354,26 @@ func (m *RecoverGroups) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DownNodeIds", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowSingleVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowSingleVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
