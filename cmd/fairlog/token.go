@@ -16,8 +16,8 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "token", Short: "Create and revoke tokens"}
-	command.AddCommand(newTokenCreateCommand(), newTokenRevokeCommand(), newTokenAcceptCommand())
+	command := &cobra.Command{Use: "token", Short: "Create, list and revoke tokens"}
+	command.AddCommand(newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand(), newTokenAcceptCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -25,7 +25,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create (--tenant NAME | --all-tenants)",
 		Short: "Create a token; prints it on stdout, and its ID on stderr",
-		Example: `  fairlog token create --tenant payments --scopes append,read
+		Example: `  fairlog token create --tenant payments --scopes append,read --subject billing-service
   fairlog token create --all-tenants --scopes admin --cluster-key-file cluster.key`,
 		Args: cobra.NoArgs,
 	}
@@ -33,6 +33,7 @@ func newTokenCreateCommand() *cobra.Command {
 	tenant := flags.String("tenant", "", "the only tenant that the token covers")
 	allTenants := flags.Bool("all-tenants", false, "cover every tenant; with the admin scope, also cluster management")
 	scopeNames := flags.StringSlice("scopes", []string{"append", "read"}, "any of append, read, trim and admin")
+	subject := flags.String("subject", "", "who holds the token, for the audit log and 'token list'")
 	lifetime := longDurationValue(auth.DefaultLifetime)
 	flags.Var(&lifetime, "lifetime", "time until the token expires")
 	keyFile := flags.String("cluster-key-file", "", "sign a token for all tenants with this key, without contacting the cluster")
@@ -40,7 +41,9 @@ func newTokenCreateCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("tenant", "cluster-key-file")
 
 	createOnline := runWithClient(func(connection *client.Client, _ []string) error {
-		response, err := connection.Cluster().CreateToken(command.Context(), &fairlogv1.CreateTokenRequest{Tenant: *tenant, Scopes: *scopeNames, Lifetime: durationpb.New(time.Duration(lifetime))})
+		response, err := connection.Cluster().CreateToken(command.Context(), &fairlogv1.CreateTokenRequest{
+			Tenant: *tenant, Subject: *subject, Scopes: *scopeNames, Lifetime: durationpb.New(time.Duration(lifetime)),
+		})
 		if err != nil {
 			return err
 		}
@@ -65,7 +68,7 @@ func newTokenCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		token, claims, err := auth.Mint(key, auth.Grant{Scopes: scopes, Lifetime: time.Duration(lifetime)})
+		token, claims, err := auth.Mint(key, auth.Grant{Subject: *subject, Scopes: scopes, Lifetime: time.Duration(lifetime)})
 		if err != nil {
 			return err
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	grpcmetadata "google.golang.org/grpc/metadata"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
@@ -22,7 +20,7 @@ type callHeader struct {
 	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
 	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
 
-	forwardedTokenID string // The value of forwardedTokenHeader.
+	forwardedClient clientIdentity
 }
 
 // admitCall authenticates a call, waits for its account's processor time, and counts it until ctx ends.
@@ -71,8 +69,7 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	} else {
 		context.AfterFunc(ctx, c.finish)
 	}
-	callContext = grpcmetadata.AppendToOutgoingContext(callContext, forwardedTokenHeader, c.getClientTokenID())
-	return context.WithValue(callContext, callerKey{}, c), nil
+	return context.WithValue(c.addForwardedHeaders(callContext), callerKey{}, c), nil
 }
 
 // finish releases what admitCall has reserved for the call.

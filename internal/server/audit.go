@@ -17,7 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
-// auditEntry describes a change that an authorized caller has requested.
+// auditEntry describes a change that a caller has requested.
 type auditEntry struct {
 	operation string
 	tenant    string // Empty if the change is not about one tenant.
@@ -60,23 +60,23 @@ func checkEncodable(request proto.Message) *fairlogv1.Failure {
 
 // writeAuditStart precedes a change, so that it has an entry even if this node crashes before it knows the outcome.
 func (s *Server) writeAuditStart(ctx context.Context, entry auditEntry) {
-	s.writeAuditRecord(ctx, entry, "outcome", "started")
+	s.writeAuditRecord(getCaller(ctx).getClientIdentity(), entry, "outcome", "started")
 }
 
 // writeAudit logs entry with its outcome.
 func (s *Server) writeAudit(ctx context.Context, entry auditEntry, failure *fairlogv1.Failure) {
 	switch {
 	case failure == nil:
-		s.writeAuditRecord(ctx, entry, "outcome", "done")
+		s.writeAuditRecord(getCaller(ctx).getClientIdentity(), entry, "outcome", "done")
 	case failure.Outcome == fairlogv1.Outcome_NOT_STORED:
-		s.writeAuditRecord(ctx, entry, "outcome", "refused", "error", failure.Message)
+		s.writeAuditRecord(getCaller(ctx).getClientIdentity(), entry, "outcome", "refused", "error", failure.Message)
 	default:
-		s.writeAuditRecord(ctx, entry, "outcome", "unknown", "error", failure.Message)
+		s.writeAuditRecord(getCaller(ctx).getClientIdentity(), entry, "outcome", "unknown", "error", failure.Message)
 	}
 }
 
 // writeAuditRecord logs entry whatever the log level.
-func (s *Server) writeAuditRecord(ctx context.Context, entry auditEntry, outcomeAttributes ...any) {
+func (s *Server) writeAuditRecord(client clientIdentity, entry auditEntry, outcomeAttributes ...any) {
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.Add("operation", entry.operation)
 	if entry.tenant != "" {
@@ -88,9 +88,15 @@ func (s *Server) writeAuditRecord(ctx context.Context, entry auditEntry, outcome
 	if len(entry.newValues) > 0 {
 		record.Add("new", entry.newValues)
 	}
-	record.Add("token_id", getCaller(ctx).getClientTokenID())
+	record.Add("token_id", client.tokenID)
 	record.Add(outcomeAttributes...)
-	_ = s.options.Logger.Handler().Handle(ctx, record)
+	if client.subject != "" {
+		record.Add("subject", client.subject)
+	}
+	if client.address != "" {
+		record.Add("address", client.address)
+	}
+	_ = s.options.Logger.Handler().Handle(context.Background(), record)
 }
 
 // describeCommand returns the entries of a valid command that is about to be proposed: one for each tenant that it
@@ -114,9 +120,26 @@ func (s *Server) describeCommand(command *metadatapb.Command) []auditEntry {
 	if entries != nil {
 		return entries
 	}
+	return []auditEntry{s.describeRequest(getOperation(command))}
+}
+
+// getOperation returns the name and the message of the operation of command.
+func getOperation(command *metadatapb.Command) (operation string, request proto.Message) {
 	reflected := command.ProtoReflect()
 	field := reflected.WhichOneof(reflected.Descriptor().Oneofs().Get(0))
-	return []auditEntry{s.describeRequest(string(field.Name()), reflected.Get(field).Message().Interface())}
+	return string(field.Name()), reflected.Get(field).Message().Interface()
+}
+
+// nameCommand returns the operation and the tenant of the first entry of describeCommand, for a command that may be invalid.
+func nameCommand(command *metadatapb.Command) (operation, tenant string) {
+	operation, request := getOperation(command)
+	if creations := command.GetCreateTenants().GetTenants(); len(creations) > 0 {
+		operation, request = "create_tenant", creations[0]
+	}
+	if named, ok := request.(interface{ GetName() string }); ok {
+		tenant = named.GetName()
+	}
+	return operation, tenant
 }
 
 func (s *Server) describeRequest(operation string, request proto.Message) auditEntry {

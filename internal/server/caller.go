@@ -37,15 +37,12 @@ type caller struct {
 	stream     *trackedStream                  // Nil unless it is a gRPC call.
 	receiver   atomic.Pointer[requestReceiver] // Nil unless a request is arriving.
 
-	forwardedTokenID string // Of the client for which a node calls. Empty for other callers.
-	isReportCall     bool   // As in callHeader.
+	forwardedClient clientIdentity // The client for which a node calls. Empty for other callers.
+	isReportCall    bool           // As in callHeader.
 	// tokenEnded is closed once sweepCall has found the token invalid, which was at tokenEndTime.
 	tokenEnded   chan struct{}
 	tokenEndTime time.Time
 }
-
-// getClientTokenID returns the ID of the token with which the request entered the cluster.
-func (c *caller) getClientTokenID() string { return cmp.Or(c.forwardedTokenID, c.TokenID) }
 
 // hasHeadroom reports whether the accounts of the call and of its token are far from their limits of calls and connections.
 func (c *caller) hasHeadroom() bool {
@@ -78,7 +75,7 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 		isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
 	}
 	if claims.NodeID != 0 {
-		c.forwardedTokenID = header.forwardedTokenID
+		c.forwardedClient = header.forwardedClient
 	}
 	return c, s.checkToken(c)
 }
@@ -102,7 +99,7 @@ func (s *Server) checkToken(c *caller) *fairlogv1.Failure {
 	if failure := s.checkMembership(c.NodeID); failure != nil && !c.isReportCall {
 		return failure
 	}
-	return cmp.Or(s.checkClaims(c.Claims, now), s.checkRevocation(c.forwardedTokenID))
+	return cmp.Or(s.checkClaims(c.Claims, now), s.checkRevocation(c.forwardedClient.tokenID))
 }
 
 // checkMembership refuses a removed node. Its metadata may be frozen, so its checks of tokens and holds prove nothing.

@@ -77,8 +77,8 @@ func (s *Server) connectRunningNode(ctx context.Context, nodeID uint32) (fairlog
 }
 
 // inspectNode returns a view of the cluster for an administrator's step on one node.
-func (s *Server) inspectNode(ctx context.Context, nodeID uint32) (*clusterView, *fairlogv1.Failure) {
-	if failure := requireAdmin(ctx); failure != nil {
+func (s *Server) inspectNode(ctx context.Context, operation string, nodeID uint32) (*clusterView, *fairlogv1.Failure) {
+	if failure := requireAdmin(ctx, operation, ""); failure != nil {
 		return nil, failure
 	}
 	syncFailure := s.syncMetadata(ctx)
@@ -94,7 +94,7 @@ func (s *Server) inspectNode(ctx context.Context, nodeID uint32) (*clusterView, 
 }
 
 func (s clusterService) CheckSafeToStop(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.CheckSafeToStopResponse, error) {
-	view, failure := s.inspectNode(ctx, request.NodeId)
+	view, failure := s.inspectNode(ctx, "check_safe_to_stop", request.NodeId)
 	if failure != nil {
 		return nil, newStatusError(failure)
 	}
@@ -107,7 +107,7 @@ func (s clusterService) CheckSafeToStop(ctx context.Context, request *fairlogv1.
 
 func (s clusterService) DrainNode(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.Empty, error) {
 	command := &metadatapb.Command{Operation: &metadatapb.Command_DrainNode{DrainNode: request}}
-	view, failure := s.inspectNode(ctx, request.NodeId)
+	view, failure := s.inspectNode(ctx, "drain_node", request.NodeId)
 	if failure != nil {
 		return answerEmpty(failure)
 	}
@@ -116,7 +116,7 @@ func (s clusterService) DrainNode(ctx context.Context, request *fairlogv1.NodeRe
 
 func (s clusterService) RemoveNode(ctx context.Context, request *fairlogv1.NodeRequest) (*fairlogv1.Empty, error) {
 	command := &metadatapb.Command{Operation: &metadatapb.Command_RemoveNode{RemoveNode: request}}
-	view, failure := s.inspectNode(ctx, request.NodeId)
+	view, failure := s.inspectNode(ctx, "remove_node", request.NodeId)
 	if failure != nil {
 		return answerEmpty(failure)
 	}
@@ -147,7 +147,7 @@ func requireQuorums(view *clusterView, step string, nodeID uint32) *fairlogv1.Fa
 }
 
 func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.TransferLeaderRequest) (*fairlogv1.Empty, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "transfer_leader", ""); failure != nil {
 		return answerEmpty(failure)
 	}
 	// A transfer needs no metadata quorum, because it can be the way to restore one.
@@ -204,7 +204,7 @@ func (s *Server) waitForSuccessor(ctx context.Context, request *fairlogv1.Transf
 const maxSyntheticKeyCount = 1 << 36
 
 func (s clusterService) SetFaults(ctx context.Context, request *fairlogv1.SetFaultsRequest) (*fairlogv1.Empty, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "set_faults", ""); failure != nil {
 		return answerEmpty(failure)
 	}
 	if s.options.SetFaults == nil {

@@ -24,7 +24,7 @@ const (
 
 // RecoverNode runs on the node that the request names, so it needs no quorum.
 func (s clusterService) RecoverNode(ctx context.Context, request *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "recover_node", ""); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	var response *fairlogv1.RecoverNodeResponse

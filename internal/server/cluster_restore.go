@@ -34,7 +34,7 @@ const (
 func (s clusterService) ListDeletions(
 	ctx context.Context, request *fairlogv1.ListDeletionsRequest,
 ) (*fairlogv1.ListDeletionsResponse, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "list_deletions", ""); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	version, err := strconv.ParseUint("0"+request.PageToken, 10, 64)
@@ -52,7 +52,7 @@ func (s clusterService) ListDeletions(
 }
 
 func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.RestoreTenantRequest) (*fairlogv1.Tenant, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "start_restore", ""); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	if failure := s.syncMetadata(ctx); failure != nil {
@@ -103,7 +103,7 @@ type restoreStream struct {
 }
 
 func (s clusterService) RestoreLog(call fairlogv1.ClusterService_RestoreLogServer) error {
-	if failure := requireAdmin(call.Context()); failure != nil {
+	if failure := requireAdmin(call.Context(), "restore_log", ""); failure != nil {
 		return newStatusError(failure)
 	}
 	r := &restoreStream{server: s.Server, ctx: call.Context()}

@@ -28,13 +28,18 @@ type clusterService struct {
 	*Server
 }
 
-func requireAdmin(ctx context.Context) *fairlogv1.Failure {
-	return getCaller(ctx).requireClusterScope(auth.ScopeAdmin)
+// requireAdmin refuses a caller that may not manage the cluster, and audits that. tenant may be empty.
+func requireAdmin(ctx context.Context, operation, tenant string) *fairlogv1.Failure {
+	c := getCaller(ctx)
+	failure := c.requireClusterScope(auth.ScopeAdmin)
+	c.server.auditDenial(ctx, operation, tenant, failure)
+	return failure
 }
 
 // proposeCommand commits a command of an administrator.
 func (s *Server) proposeCommand(ctx context.Context, command *metadatapb.Command) *fairlogv1.Failure {
-	if failure := requireAdmin(ctx); failure != nil {
+	operation, tenantName := nameCommand(command)
+	if failure := requireAdmin(ctx, operation, tenantName); failure != nil {
 		return failure
 	}
 	if failure := cmp.Or(metadata.ValidateCommand(command), checkEncodable(command)); failure != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.CreateTokenRequest) (*fairlogv1.CreateTokenResponse, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "create_token", request.Tenant); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	scopes, err := auth.ParseScopes(request.Scopes)
@@ -23,7 +23,7 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	if failure := s.awaitCurrentMetadata(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
-	grant := auth.Grant{Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
+	grant := auth.Grant{Subject: request.Subject, Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}
 	if request.Tenant != "" {
 		tenant, failure := s.authorizeTenant(ctx, auth.ScopeAdmin, request.Tenant, 0)
 		if failure != nil {
@@ -35,14 +35,19 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
-	s.writeAudit(ctx, auditEntry{operation: "create_token", tenant: request.Tenant, newValues: auditValues{
-		"token_id": claims.TokenID, "scopes": scopes.GetNames(), "expire_time": claims.ExpireTime.UTC(),
-	}}, nil)
+	if failure := s.recordToken(ctx, claims); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	values := auditValues{"token_id": claims.TokenID, "scopes": scopes.GetNames(), "expire_time": claims.ExpireTime.UTC()}
+	if claims.Subject != "" {
+		values["subject"] = claims.Subject
+	}
+	s.writeAudit(ctx, auditEntry{operation: "create_token", tenant: request.Tenant, newValues: values}, nil)
 	return &fairlogv1.CreateTokenResponse{Token: token, TokenId: claims.TokenID, ExpireTime: timestamppb.New(claims.ExpireTime)}, nil
 }
 
 func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.RevokeTokenRequest) (*fairlogv1.RevokeTokenResponse, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "revoke_token", ""); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	if getCaller(ctx).NodeID != 0 { // From spreadRevocation.

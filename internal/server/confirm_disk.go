@@ -18,7 +18,7 @@ const recoveryRetryInterval = 200 * time.Millisecond
 func (s clusterService) ConfirmDisk(
 	ctx context.Context, request *fairlogv1.ConfirmDiskRequest,
 ) (*fairlogv1.ConfirmDiskResponse, error) {
-	if failure := requireAdmin(ctx); failure != nil {
+	if failure := requireAdmin(ctx, "confirm_disk", ""); failure != nil {
 		return nil, newStatusError(failure)
 	}
 	entry := auditEntry{operation: "confirm_disk", newValues: listFields(request, true)}

@@ -90,7 +90,7 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		isUnbounded:   strings.HasPrefix(call.FullMethodName, "/grpc.") && call.FullMethodName != grpc_health_v1.Health_Check_FullMethodName,
 		isReportCall:  slices.Contains(reportMethods, call.FullMethodName),
 
-		forwardedTokenID: getHeader(forwardedTokenHeader),
+		forwardedClient: decodeClientIdentity(getHeader),
 	})
 	if failure != nil {
 		return ctx, newStatusError(failure)

@@ -61,6 +61,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		"GET /v1/usage":                              adaptMethod(cluster.GetUsageHistory),
 		"GET /v1/deletions":                          adaptMethod(cluster.ListDeletions),
 		"POST /v1/tokens":                            adaptMethod(cluster.CreateToken),
+		"GET /v1/tokens":                             adaptMethod(cluster.ListTokens),
 		"DELETE /v1/tokens/{token_id}":               adaptMethod(cluster.RevokeToken),
 		"GET /v1/status":                             adaptMethod(cluster.GetStatus),
 		"GET /v1/report":                             adaptMethod(cluster.GetNodeReport),
@@ -78,10 +79,10 @@ func (s *Server) newHTTPServer() *http.Server {
 		"/v1/":                                       handleUnknownRoute,
 
 		"GET /metrics":         guardHandler(requireMonitor, s.newMetricsHandler().ServeHTTP),
-		"/debug/pprof/":        guardHandler(requireAdmin, pprof.Index),
-		"/debug/pprof/profile": guardHandler(requireAdmin, pprof.Profile),
-		"/debug/pprof/symbol":  guardHandler(requireAdmin, pprof.Symbol),
-		"/debug/pprof/trace":   guardHandler(requireAdmin, pprof.Trace),
+		"/debug/pprof/":        guardHandler(requireProfiler, pprof.Index),
+		"/debug/pprof/profile": guardHandler(requireProfiler, pprof.Profile),
+		"/debug/pprof/symbol":  guardHandler(requireProfiler, pprof.Symbol),
+		"/debug/pprof/trace":   guardHandler(requireProfiler, pprof.Trace),
 	} {
 		mux.Handle(pattern, s.authenticateRequests(handler))
 	}
@@ -182,6 +183,8 @@ func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
 func handleUnknownRoute(_ http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
 	return fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "there is no route for the method %.16q and the path %.256q", request.Method, request.URL.Path)
 }
+
+func requireProfiler(ctx context.Context) *fairlogv1.Failure { return requireAdmin(ctx, "profile", "") }
 
 func guardHandler(authorize func(context.Context) *fairlogv1.Failure, handler http.HandlerFunc) httpHandler {
 	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// forwardedTokenHeader has the ID of the client's token in each call that a node makes for that client.
-	forwardedTokenHeader = "fairlog-token-id"
 	// revocationSaveTimeout limits how long RevokeToken waits for one node.
 	revocationSaveTimeout      = 2 * time.Second
 	revocationSavePollInterval = 5 * time.Millisecond

@@ -89,6 +89,7 @@ type Server struct {
 	limiter     *tenantlimit.Limiter
 
 	expiringTokens expiringTokens
+	denials        denialTable
 	usageQueries   usageQueryTable
 	// reportedRevocations has the IDs of the tokens that another node has refused as revoked.
 	reportedRevocations sync.Map
@@ -199,6 +200,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 		}
 	}
 	s.markStopped()
+	s.auditOmittedDenials(time.Now())
 	s.peers.close()
 	s.largePagePeers.close()
 }

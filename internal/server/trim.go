@@ -14,6 +14,7 @@ import (
 func (s *Server) trimRecords(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, *fairlogv1.Failure) {
 	tenant, failure := s.authorizeTenant(ctx, auth.ScopeTrim, request.Tenant, request.TenantId)
 	if failure != nil {
+		s.auditDenial(ctx, "trim", request.Tenant, failure)
 		return nil, failure
 	}
 	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))

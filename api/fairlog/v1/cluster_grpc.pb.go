@@ -48,6 +48,7 @@ const (
 	ClusterService_AddGroups_FullMethodName       = "/fairlog.v1.ClusterService/AddGroups"
 	ClusterService_TransferLeader_FullMethodName  = "/fairlog.v1.ClusterService/TransferLeader"
 	ClusterService_CreateToken_FullMethodName     = "/fairlog.v1.ClusterService/CreateToken"
+	ClusterService_ListTokens_FullMethodName      = "/fairlog.v1.ClusterService/ListTokens"
 	ClusterService_RevokeToken_FullMethodName     = "/fairlog.v1.ClusterService/RevokeToken"
 	ClusterService_SetFaults_FullMethodName       = "/fairlog.v1.ClusterService/SetFaults"
 )
@@ -105,6 +106,9 @@ type ClusterServiceClient interface {
 	AddGroups(ctx context.Context, in *AddGroupsRequest, opts ...grpc.CallOption) (*Empty, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*Empty, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
+	// ListTokens returns the unexpired tokens that CreateToken has issued at format version 4 or later. Others can be valid too:
+	// those that were signed offline, before a restore, or in the history that a recovery of the metadata group has lost.
+	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 	// SetFaults replaces the injected faults of the node that receives the call.
 	// The node must run with --enable-fault-injection.
@@ -412,6 +416,16 @@ func (c *clusterServiceClient) CreateToken(ctx context.Context, in *CreateTokenR
 	return out, nil
 }
 
+func (c *clusterServiceClient) ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTokensResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ListTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeTokenResponse)
@@ -485,6 +499,9 @@ type ClusterServiceServer interface {
 	AddGroups(context.Context, *AddGroupsRequest) (*Empty, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*Empty, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
+	// ListTokens returns the unexpired tokens that CreateToken has issued at format version 4 or later. Others can be valid too:
+	// those that were signed offline, before a restore, or in the history that a recovery of the metadata group has lost.
+	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	// SetFaults replaces the injected faults of the node that receives the call.
 	// The node must run with --enable-fault-injection.
@@ -585,6 +602,9 @@ func (UnimplementedClusterServiceServer) TransferLeader(context.Context, *Transf
 }
 func (UnimplementedClusterServiceServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
+}
+func (UnimplementedClusterServiceServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
 }
 func (UnimplementedClusterServiceServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
@@ -1124,6 +1144,24 @@ func _ClusterService_CreateToken_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ListTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ListTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ListTokens(ctx, req.(*ListTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeTokenRequest)
 	if err := dec(in); err != nil {
@@ -1278,6 +1316,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateToken",
 			Handler:    _ClusterService_CreateToken_Handler,
+		},
+		{
+			MethodName: "ListTokens",
+			Handler:    _ClusterService_ListTokens_Handler,
 		},
 		{
 			MethodName: "RevokeToken",

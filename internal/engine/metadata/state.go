@@ -59,6 +59,7 @@ type State struct {
 	mayHaveLostTenants  bool
 	lostHistoryStartIDs []uint64 // Copied on write.
 	revokedTokenIDs     *btree.BTreeG[string]
+	issuedTokens        issuedTokenTable
 	shares              shareTable
 	archiveState
 }
@@ -105,6 +106,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	for _, tokenID := range cluster.RevokedTokenIds {
 		s.revokedTokenIDs.ReplaceOrInsert(tokenID)
 	}
+	s.issuedTokens = decodeIssuedTokens(cluster)
 	s.version.Store(cluster.Version)
 }
 
@@ -131,6 +133,7 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		cluster.RevokedTokenIds = append(cluster.RevokedTokenIds, tokenID)
 		return true
 	})
+	s.issuedTokens.encode(cluster)
 	return cluster
 }
 
@@ -180,6 +183,8 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.settleGroup(operation.SettleGroup)
 	case *metadatapb.Command_AddGroups:
 		return s.addGroups(int(operation.AddGroups.Count))
+	case *metadatapb.Command_RecordToken:
+		return s.recordToken(operation.RecordToken)
 	case *metadatapb.Command_RevokeToken:
 		return s.revokeToken(operation.RevokeToken.TokenId, version)
 	case *metadatapb.Command_RaiseFormatVersion:

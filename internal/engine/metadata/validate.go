@@ -77,6 +77,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRange("replica count", len(operation.SettleGroup.GetReplicas()), 1, placement.ReplicaCount)
 	case *metadatapb.Command_AddGroups:
 		return validateRange("count", operation.AddGroups.GetCount(), 1, MaxGroupCount)
+	case *metadatapb.Command_RecordToken:
+		return validateRange("length of the token's id", len(operation.RecordToken.GetId()), 1, maxTokenIDBytes)
 	case *metadatapb.Command_RevokeToken:
 		return validateRange("length of token_id", len(operation.RevokeToken.GetTokenId()), 1, maxTokenIDBytes)
 	case *metadatapb.Command_RaiseFormatVersion:

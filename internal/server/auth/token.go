@@ -1,7 +1,8 @@
 // Package auth mints and verifies tokens.
 //
 // A token is a JWT signed with HS256 by the cluster key's token secret. Its claims are "iss"
-// ("fairlog/v1"), "jti" (the token ID), "iat", "exp", "scopes", and "sub": "all", "tenant:ID" or "node:ID".
+// ("fairlog/v1"), "jti" (the token ID), "iat", "exp", "scopes", "sub": "all", "tenant:ID" or "node:ID",
+// and optionally "name", which has Grant.Subject.
 // Tenant IDs are never reused, so a token does not apply to a later tenant with the same name.
 package auth
 
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -24,9 +27,10 @@ const (
 	// MaxLifetime is the limit of Grant.Lifetime.
 	MaxLifetime = 100 * 365 * 24 * time.Hour
 
-	maxRenewalTime = 14 * 24 * time.Hour
-	maxTokenBytes  = 1024
-	issuer         = "fairlog/v1"
+	maxSubjectBytes = 128
+	maxRenewalTime  = 14 * 24 * time.Hour
+	maxTokenBytes   = 1024
+	issuer          = "fairlog/v1"
 )
 
 // ErrExpired is the error of a token that was valid.
@@ -35,6 +39,7 @@ var ErrExpired = errors.New("token expired")
 // Grant describes a token to mint.
 type Grant struct {
 	TenantID  uint64 // 0 for all tenants.
+	Subject   string // Who holds the token. It may be empty.
 	Scopes    Scopes
 	Lifetime  time.Duration // 0 for DefaultLifetime.
 	IssueTime time.Time     // The zero value selects the system's clock.
@@ -45,6 +50,7 @@ type Claims struct {
 	TokenID    string
 	TenantID   uint64 // 0 for all tenants.
 	NodeID     uint32 // Nonzero in the credential with which a node calls other nodes.
+	Subject    string // As in Grant.
 	Scopes     Scopes
 	IssueTime  time.Time
 	ExpireTime time.Time
@@ -66,6 +72,7 @@ func (c *Claims) IsClusterAdmin() bool { return c.TenantID == 0 && c.Scopes&Scop
 type jwtClaims struct {
 	jwt.RegisteredClaims
 	Scopes []string `json:"scopes"`
+	Name   string   `json:"name,omitempty"`
 }
 
 // Mint returns a new token and its claims.
@@ -79,8 +86,15 @@ func Mint(key clusterkey.Key, grant Grant) (string, *Claims, error) {
 	if grant.Scopes == 0 || grant.Scopes&^AllScopes != 0 {
 		return "", nil, fmt.Errorf("scopes is %#x: expected one or more of append, read, trim and admin", grant.Scopes)
 	}
-	claims := &Claims{TenantID: grant.TenantID, Scopes: grant.Scopes}
+	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
+	if len(grant.Subject) > maxSubjectBytes || !utf8.ValidString(grant.Subject) || strings.ContainsFunc(grant.Subject, isUnprintable) {
+		return "", nil, fmt.Errorf("subject is %.140q: expected at most %d bytes of printable UTF-8", grant.Subject, maxSubjectBytes)
+	}
+	claims := &Claims{TenantID: grant.TenantID, Subject: grant.Subject, Scopes: grant.Scopes}
 	token, err := signClaims(key, claims, cmp.Or(grant.IssueTime, time.Now()), grant.Lifetime)
+	if len(token) > maxTokenBytes { // JSON has six bytes for some characters.
+		return "", nil, fmt.Errorf("with subject %q the token has %d bytes, above the limit of %d", grant.Subject, len(token), maxTokenBytes)
+	}
 	return token, claims, err
 }
 
@@ -110,7 +124,7 @@ func signClaims(key clusterkey.Key, claims *Claims, now time.Time, lifetime time
 			Issuer: issuer, Subject: subject, ID: claims.TokenID,
 			IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(claims.ExpireTime),
 		},
-		Scopes: claims.Scopes.GetNames(),
+		Scopes: claims.Scopes.GetNames(), Name: claims.Subject,
 	}).SignedString(key.GetTokenSecret())
 }
 
@@ -144,7 +158,7 @@ func (v *Verifier) Verify(token string) (*Claims, error) {
 	case err != nil:
 		return nil, errors.New("token is malformed")
 	}
-	claims := &Claims{TokenID: parsed.ID}
+	claims := &Claims{TokenID: parsed.ID, Subject: parsed.Name}
 	claims.setLifetime(cmp.Or(parsed.IssuedAt, &jwt.NumericDate{}).Time, parsed.ExpiresAt.Time)
 	if claims.Scopes, err = ParseScopes(parsed.Scopes); err != nil {
 		return nil, fmt.Errorf("token: %w", err)
