@@ -1842,7 +1842,9 @@ type CreateTokenRequest struct {
 	// Any of "append", "read", "trim" and "admin".
 	Scopes []string `protobuf:"bytes,2,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// Default 90 days.
-	Lifetime      *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Lifetime *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// Who holds the token, for the audit log and ListTokens. At most 128 bytes of printable text. It grants nothing.
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1896,6 +1898,13 @@ func (x *CreateTokenRequest) GetLifetime() *durationpb.Duration {
 		return x.Lifetime
 	}
 	return nil
+}
+
+func (x *CreateTokenRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
 }
 
 type CreateTokenResponse struct {
@@ -1958,6 +1967,224 @@ func (x *CreateTokenResponse) GetExpireTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type ListTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the tokens for only this tenant. Empty for every token.
+	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Default and maximum: 1,000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListTokensRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ListTokensRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListTokensRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListTokensResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by expire_time, and then by token_id. The tokens of deleted tenants are left out.
+	Tokens        []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	NextPageToken string   `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// If set, the list lacks tokens that expire up to this time, because the cluster keeps the 100,000 that expire last.
+	OmittedExpireTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=omitted_expire_time,json=omittedExpireTime,proto3" json:"omitted_expire_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListTokensResponse) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ListTokensResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListTokensResponse) GetOmittedExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OmittedExpireTime
+	}
+	return nil
+}
+
+// Token describes a token. The cluster does not keep the token itself.
+type Token struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Empty for all tenants.
+	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Scopes        []string               `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	IssueTime     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Token) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Token) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Token) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Token) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *Token) GetIssueTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.IssueTime
+	}
+	return nil
+}
+
+func (x *Token) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+func (x *Token) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type RevokeTokenRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
@@ -1969,7 +2196,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2208,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2221,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -2023,7 +2250,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2262,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2275,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2085,7 +2312,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2324,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2337,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -2207,7 +2434,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2446,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2488,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2500,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2551,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2563,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2618,7 @@ type RecoverNodeResponse_Group struct {
 
 func (x *RecoverNodeResponse_Group) Reset() {
 	*x = RecoverNodeResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2630,7 @@ func (x *RecoverNodeResponse_Group) String() string {
 func (*RecoverNodeResponse_Group) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2674,7 @@ type RecoverNodeResponse_Tenant struct {
 
 func (x *RecoverNodeResponse_Tenant) Reset() {
 	*x = RecoverNodeResponse_Tenant{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2686,7 @@ func (x *RecoverNodeResponse_Tenant) String() string {
 func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
+	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,16 +2908,36 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"K\n" +
 	"\x15TransferLeaderRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"{\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\x95\x01\n" +
 	"\x12CreateTokenRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x125\n" +
-	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\"\x83\x01\n" +
+	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"\x83\x01\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12;\n" +
 	"\vexpire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"E\n" +
+	"expireTime\"g\n" +
+	"\x11ListTokensRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xb3\x01\n" +
+	"\x12ListTokensResponse\x12)\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x11.fairlog.v1.TokenR\x06tokens\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12J\n" +
+	"\x13omitted_expire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x11omittedExpireTime\"\xfe\x01\n" +
+	"\x05Token\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06scopes\x18\x04 \x03(\tR\x06scopes\x129\n" +
+	"\n" +
+	"issue_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tissueTime\x12;\n" +
+	"\vexpire_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\x12\x18\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\"E\n" +
 	"\x12RevokeTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"G\n" +
@@ -2715,7 +2962,7 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0esynthetic_keys\x18* \x03(\v2/.fairlog.v1.SetFaultsRequest.SyntheticKeysEntryR\rsyntheticKeys\x1a@\n" +
 	"\x12SyntheticKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xdb\x11\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa8\x12\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -2750,7 +2997,9 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rUpdateCluster\x12 .fairlog.v1.UpdateClusterRequest\x1a\x11.fairlog.v1.Empty\x12<\n" +
 	"\tAddGroups\x12\x1c.fairlog.v1.AddGroupsRequest\x1a\x11.fairlog.v1.Empty\x12F\n" +
 	"\x0eTransferLeader\x12!.fairlog.v1.TransferLeaderRequest\x1a\x11.fairlog.v1.Empty\x12N\n" +
-	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12N\n" +
+	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12K\n" +
+	"\n" +
+	"ListTokens\x12\x1d.fairlog.v1.ListTokensRequest\x1a\x1e.fairlog.v1.ListTokensResponse\x12N\n" +
 	"\vRevokeToken\x12\x1e.fairlog.v1.RevokeTokenRequest\x1a\x1f.fairlog.v1.RevokeTokenResponse\x12<\n" +
 	"\tSetFaults\x12\x1c.fairlog.v1.SetFaultsRequest\x1a\x11.fairlog.v1.EmptyB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
@@ -2766,7 +3015,7 @@ func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
@@ -2796,128 +3045,137 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*TransferLeaderRequest)(nil),      // 25: fairlog.v1.TransferLeaderRequest
 	(*CreateTokenRequest)(nil),         // 26: fairlog.v1.CreateTokenRequest
 	(*CreateTokenResponse)(nil),        // 27: fairlog.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),         // 28: fairlog.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),        // 29: fairlog.v1.RevokeTokenResponse
-	(*SetFaultsRequest)(nil),           // 30: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),     // 31: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil),    // 32: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil),    // 33: fairlog.v1.GetRoutesResponse.Route
-	(*RecoverNodeResponse_Group)(nil),  // 34: fairlog.v1.RecoverNodeResponse.Group
-	(*RecoverNodeResponse_Tenant)(nil), // 35: fairlog.v1.RecoverNodeResponse.Tenant
-	nil,                                // 36: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	(*durationpb.Duration)(nil),        // 37: google.protobuf.Duration
-	(*TenantUsage)(nil),                // 38: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),      // 39: google.protobuf.Timestamp
-	(*ListDeletionsRequest)(nil),       // 40: fairlog.v1.ListDeletionsRequest
-	(*RestoreTenantRequest)(nil),       // 41: fairlog.v1.RestoreTenantRequest
-	(*RestoreLogRequest)(nil),          // 42: fairlog.v1.RestoreLogRequest
-	(*GetUsageHistoryRequest)(nil),     // 43: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 44: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 45: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 46: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 47: fairlog.v1.GetNodeReportRequest
-	(*ListDeletionsResponse)(nil),      // 48: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 49: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 50: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 51: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 52: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 53: fairlog.v1.NodeReport
+	(*ListTokensRequest)(nil),          // 28: fairlog.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 29: fairlog.v1.ListTokensResponse
+	(*Token)(nil),                      // 30: fairlog.v1.Token
+	(*RevokeTokenRequest)(nil),         // 31: fairlog.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),        // 32: fairlog.v1.RevokeTokenResponse
+	(*SetFaultsRequest)(nil),           // 33: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),     // 34: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil),    // 35: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil),    // 36: fairlog.v1.GetRoutesResponse.Route
+	(*RecoverNodeResponse_Group)(nil),  // 37: fairlog.v1.RecoverNodeResponse.Group
+	(*RecoverNodeResponse_Tenant)(nil), // 38: fairlog.v1.RecoverNodeResponse.Tenant
+	nil,                                // 39: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	(*durationpb.Duration)(nil),        // 40: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 41: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 42: google.protobuf.Timestamp
+	(*ListDeletionsRequest)(nil),       // 43: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 44: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 45: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 46: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 47: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 48: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 49: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 50: fairlog.v1.GetNodeReportRequest
+	(*ListDeletionsResponse)(nil),      // 51: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 52: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 53: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 54: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 55: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 56: fairlog.v1.NodeReport
 }
 var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
-	31, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	32, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	33, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	37, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	37, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	38, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	37, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	37, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	37, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	37, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	34, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	35, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	36, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	40, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	40, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	41, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	40, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	40, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	40, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	40, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	37, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	37, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	37, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	37, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	37, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	40, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	40, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	40, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	40, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	40, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
 	22, // 17: fairlog.v1.ConfirmDiskResponse.recoveries:type_name -> fairlog.v1.RecoverNodeResponse
-	34, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	35, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	34, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	35, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	37, // 22: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	39, // 23: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	37, // 24: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	37, // 25: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	36, // 26: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	1,  // 27: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 28: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 29: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 30: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 31: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 32: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 33: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 34: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
-	12, // 35: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	40, // 36: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	41, // 37: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	42, // 38: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
-	13, // 39: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	43, // 40: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	44, // 41: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	45, // 42: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	46, // 43: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	47, // 44: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	15, // 45: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	18, // 46: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	18, // 47: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	18, // 48: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 49: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	21, // 50: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	16, // 51: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	17, // 52: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	24, // 53: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	25, // 54: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	26, // 55: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	28, // 56: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	30, // 57: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 58: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 59: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 60: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 61: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 62: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 63: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 64: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	3,  // 65: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
-	0,  // 66: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	48, // 67: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 68: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	49, // 69: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	14, // 70: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	50, // 71: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	51, // 72: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 73: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	52, // 74: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	53, // 75: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 76: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 77: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 78: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	23, // 79: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	20, // 80: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
-	22, // 81: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 82: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 83: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 84: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 85: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	27, // 86: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	29, // 87: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
-	0,  // 88: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	58, // [58:89] is the sub-list for method output_type
-	27, // [27:58] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	37, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	38, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	37, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	38, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	40, // 22: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	42, // 23: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	30, // 24: fairlog.v1.ListTokensResponse.tokens:type_name -> fairlog.v1.Token
+	42, // 25: fairlog.v1.ListTokensResponse.omitted_expire_time:type_name -> google.protobuf.Timestamp
+	42, // 26: fairlog.v1.Token.issue_time:type_name -> google.protobuf.Timestamp
+	42, // 27: fairlog.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	40, // 28: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	40, // 29: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	39, // 30: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	1,  // 31: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 32: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 33: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 34: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 35: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 36: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 37: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 38: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
+	12, // 39: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	43, // 40: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	44, // 41: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	45, // 42: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	13, // 43: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	46, // 44: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	47, // 45: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	48, // 46: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	49, // 47: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	50, // 48: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	15, // 49: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	18, // 50: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	18, // 51: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	18, // 52: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 53: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	21, // 54: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	16, // 55: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	17, // 56: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	24, // 57: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	25, // 58: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	26, // 59: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	28, // 60: fairlog.v1.ClusterService.ListTokens:input_type -> fairlog.v1.ListTokensRequest
+	31, // 61: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	33, // 62: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 63: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 64: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 65: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 66: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 67: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 68: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 69: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 70: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 71: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	51, // 72: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 73: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	52, // 74: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 75: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	53, // 76: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	54, // 77: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 78: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	55, // 79: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	56, // 80: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 81: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 82: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 83: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	23, // 84: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 85: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 86: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 87: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 88: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 89: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 90: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	27, // 91: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	29, // 92: fairlog.v1.ClusterService.ListTokens:output_type -> fairlog.v1.ListTokensResponse
+	32, // 93: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
+	0,  // 94: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	63, // [63:95] is the sub-list for method output_type
+	31, // [31:63] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_fairlog_v1_cluster_proto_init() }
@@ -2930,14 +3188,14 @@ func file_api_fairlog_v1_cluster_proto_init() {
 	file_api_fairlog_v1_usage_proto_init()
 	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_fairlog_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

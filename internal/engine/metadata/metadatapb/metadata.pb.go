@@ -68,7 +68,7 @@ func (x Node_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_Lifecycle.Descriptor instead.
 func (Node_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Cluster is the whole state of the metadata group.
@@ -82,6 +82,10 @@ type Cluster struct {
 	Groups          []*Group  `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Tenants         []*Tenant `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	RevokedTokenIds []string  `protobuf:"bytes,6,rep,name=revoked_token_ids,json=revokedTokenIds,proto3" json:"revoked_token_ids,omitempty"`
+	// Sorted by expire_time, and then by id.
+	IssuedTokens []*IssuedToken `protobuf:"bytes,120,rep,name=issued_tokens,json=issuedTokens,proto3" json:"issued_tokens,omitempty"`
+	// The highest expire_time that has been removed from issued_tokens.
+	RemovedTokenExpireTime int64 `protobuf:"varint,121,opt,name=removed_token_expire_time,json=removedTokenExpireTime,proto3" json:"removed_token_expire_time,omitempty"`
 	// Point cost per second that each node's disk is rated for. Guaranteed rates divide it.
 	PointCapacity uint64 `protobuf:"varint,7,opt,name=point_capacity,json=pointCapacity,proto3" json:"point_capacity,omitempty"`
 	// Raft term of the command at version; 0 if unknown.
@@ -193,6 +197,20 @@ func (x *Cluster) GetRevokedTokenIds() []string {
 		return x.RevokedTokenIds
 	}
 	return nil
+}
+
+func (x *Cluster) GetIssuedTokens() []*IssuedToken {
+	if x != nil {
+		return x.IssuedTokens
+	}
+	return nil
+}
+
+func (x *Cluster) GetRemovedTokenExpireTime() int64 {
+	if x != nil {
+		return x.RemovedTokenExpireTime
+	}
+	return 0
 }
 
 func (x *Cluster) GetPointCapacity() uint64 {
@@ -342,6 +360,93 @@ func (x *Cluster) GetLostHistoryStartIds() []uint64 {
 	return nil
 }
 
+// IssuedToken has the claims of a token. Times are in Unix seconds.
+type IssuedToken struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// 0 for all tenants.
+	TenantId uint64 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The bits of auth.Scopes.
+	Scopes        uint32 `protobuf:"varint,4,opt,name=scopes,proto3" json:"scopes,omitempty"`
+	IssueTime     int64  `protobuf:"varint,5,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
+	ExpireTime    int64  `protobuf:"varint,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuedToken) Reset() {
+	*x = IssuedToken{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuedToken) ProtoMessage() {}
+
+func (x *IssuedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
+func (*IssuedToken) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IssuedToken) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *IssuedToken) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *IssuedToken) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *IssuedToken) GetScopes() uint32 {
+	if x != nil {
+		return x.Scopes
+	}
+	return 0
+}
+
+func (x *IssuedToken) GetIssueTime() int64 {
+	if x != nil {
+		return x.IssueTime
+	}
+	return 0
+}
+
+func (x *IssuedToken) GetExpireTime() int64 {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return 0
+}
+
 // TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost, and suspends retention.
 type TokenSuspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -355,7 +460,7 @@ type TokenSuspension struct {
 
 func (x *TokenSuspension) Reset() {
 	*x = TokenSuspension{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +472,7 @@ func (x *TokenSuspension) String() string {
 func (*TokenSuspension) ProtoMessage() {}
 
 func (x *TokenSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +485,7 @@ func (x *TokenSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenSuspension.ProtoReflect.Descriptor instead.
 func (*TokenSuspension) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TokenSuspension) GetIssuedBefore() int64 {
@@ -425,7 +530,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +542,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +555,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint32 {
@@ -556,7 +661,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +673,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +686,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Group) GetId() uint32 {
@@ -635,7 +740,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +752,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +765,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recovery) GetSourceReplicaId() uint64 {
@@ -701,7 +806,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +818,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +831,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogEnd) GetLogId() uint64 {
@@ -789,7 +894,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +906,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +919,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -1016,7 +1121,7 @@ type LogSearch struct {
 
 func (x *LogSearch) Reset() {
 	*x = LogSearch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1133,7 @@ func (x *LogSearch) String() string {
 func (*LogSearch) ProtoMessage() {}
 
 func (x *LogSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1146,7 @@ func (x *LogSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSearch.ProtoReflect.Descriptor instead.
 func (*LogSearch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogSearch) GetExcludedGroupIds() []uint32 {
@@ -1115,7 +1220,7 @@ type FoundLog struct {
 
 func (x *FoundLog) Reset() {
 	*x = FoundLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1232,7 @@ func (x *FoundLog) String() string {
 func (*FoundLog) ProtoMessage() {}
 
 func (x *FoundLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1245,7 @@ func (x *FoundLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundLog.ProtoReflect.Descriptor instead.
 func (*FoundLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FoundLog) GetTenantId() uint64 {
@@ -1230,7 +1335,7 @@ type MoveState struct {
 
 func (x *MoveState) Reset() {
 	*x = MoveState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1347,7 @@ func (x *MoveState) String() string {
 func (*MoveState) ProtoMessage() {}
 
 func (x *MoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1360,7 @@ func (x *MoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
 func (*MoveState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveState) GetCause() string {
@@ -1305,7 +1410,7 @@ type KeyProgress struct {
 
 func (x *KeyProgress) Reset() {
 	*x = KeyProgress{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1422,7 @@ func (x *KeyProgress) String() string {
 func (*KeyProgress) ProtoMessage() {}
 
 func (x *KeyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1435,7 @@ func (x *KeyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProgress.ProtoReflect.Descriptor instead.
 func (*KeyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyProgress) GetTargetLogId() uint64 {
@@ -1366,7 +1471,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1483,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1496,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tombstone) GetTenantId() uint64 {
@@ -1428,7 +1533,7 @@ type DeletedName struct {
 
 func (x *DeletedName) Reset() {
 	*x = DeletedName{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1545,7 @@ func (x *DeletedName) String() string {
 func (*DeletedName) ProtoMessage() {}
 
 func (x *DeletedName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1558,7 @@ func (x *DeletedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
 func (*DeletedName) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeletedName) GetNameHash() uint64 {
@@ -1496,7 +1601,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1613,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1626,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -1602,6 +1707,7 @@ type Command struct {
 	//	*Command_CancelMove
 	//	*Command_StartMoves
 	//	*Command_UpdateMove
+	//	*Command_RecordToken
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The proposer's time in Unix nanoseconds, for delete_tenant and confirm_erasure. It is only reported.
 	Time int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
@@ -1617,7 +1723,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1735,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1748,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1940,6 +2046,15 @@ func (x *Command) GetUpdateMove() *UpdateMove {
 	return nil
 }
 
+func (x *Command) GetRecordToken() *IssuedToken {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordToken); ok {
+			return x.RecordToken
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTime() int64 {
 	if x != nil {
 		return x.Time
@@ -2100,6 +2215,11 @@ type Command_UpdateMove struct {
 	UpdateMove *UpdateMove `protobuf:"bytes,112,opt,name=update_move,json=updateMove,proto3,oneof"`
 }
 
+type Command_RecordToken struct {
+	// Needs format version 4.
+	RecordToken *IssuedToken `protobuf:"bytes,120,opt,name=record_token,json=recordToken,proto3,oneof"`
+}
+
 func (*Command_CreateTenants) isCommand_Operation() {}
 
 func (*Command_UpdateTenant) isCommand_Operation() {}
@@ -2164,6 +2284,8 @@ func (*Command_StartMoves) isCommand_Operation() {}
 
 func (*Command_UpdateMove) isCommand_Operation() {}
 
+func (*Command_RecordToken) isCommand_Operation() {}
+
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2175,7 +2297,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2309,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2322,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -2227,7 +2349,7 @@ type StartMoves struct {
 
 func (x *StartMoves) Reset() {
 	*x = StartMoves{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2361,7 @@ func (x *StartMoves) String() string {
 func (*StartMoves) ProtoMessage() {}
 
 func (x *StartMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2374,7 @@ func (x *StartMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
 func (*StartMoves) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartMoves) GetMoves() []*StartMoves_Move {
@@ -2280,7 +2402,7 @@ type UpdateMove struct {
 
 func (x *UpdateMove) Reset() {
 	*x = UpdateMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2414,7 @@ func (x *UpdateMove) String() string {
 func (*UpdateMove) ProtoMessage() {}
 
 func (x *UpdateMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2427,7 @@ func (x *UpdateMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
 func (*UpdateMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateMove) GetTargetLogId() uint64 {
@@ -2416,7 +2538,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2550,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2563,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -2471,7 +2593,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2605,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2618,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -2531,7 +2653,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2665,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2678,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -2585,7 +2707,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2719,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2732,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -2648,7 +2770,7 @@ type RecoverGroups struct {
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2782,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2795,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -2740,7 +2862,7 @@ type VerifyLogs struct {
 
 func (x *VerifyLogs) Reset() {
 	*x = VerifyLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2874,7 @@ func (x *VerifyLogs) String() string {
 func (*VerifyLogs) ProtoMessage() {}
 
 func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2887,7 @@ func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
 func (*VerifyLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerifyLogs) GetGroupId() uint32 {
@@ -2802,7 +2924,7 @@ type ReportUnlistedLogs struct {
 
 func (x *ReportUnlistedLogs) Reset() {
 	*x = ReportUnlistedLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2936,7 @@ func (x *ReportUnlistedLogs) String() string {
 func (*ReportUnlistedLogs) ProtoMessage() {}
 
 func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2949,7 @@ func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUnlistedLogs.ProtoReflect.Descriptor instead.
 func (*ReportUnlistedLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportUnlistedLogs) GetGroupId() uint32 {
@@ -2864,7 +2986,7 @@ type ReportUnlistedGroups struct {
 
 func (x *ReportUnlistedGroups) Reset() {
 	*x = ReportUnlistedGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2998,7 @@ func (x *ReportUnlistedGroups) String() string {
 func (*ReportUnlistedGroups) ProtoMessage() {}
 
 func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3011,7 @@ func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUnlistedGroups.ProtoReflect.Descriptor instead.
 func (*ReportUnlistedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportUnlistedGroups) GetNodeId() uint32 {
@@ -2924,7 +3046,7 @@ type UnlistedGroup struct {
 
 func (x *UnlistedGroup) Reset() {
 	*x = UnlistedGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3058,7 @@ func (x *UnlistedGroup) String() string {
 func (*UnlistedGroup) ProtoMessage() {}
 
 func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3071,7 @@ func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedGroup.ProtoReflect.Descriptor instead.
 func (*UnlistedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnlistedGroup) GetId() uint32 {
@@ -2976,7 +3098,7 @@ type RegisterLostTenants struct {
 
 func (x *RegisterLostTenants) Reset() {
 	*x = RegisterLostTenants{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3110,7 @@ func (x *RegisterLostTenants) String() string {
 func (*RegisterLostTenants) ProtoMessage() {}
 
 func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3123,7 @@ func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterLostTenants.ProtoReflect.Descriptor instead.
 func (*RegisterLostTenants) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegisterLostTenants) GetLogs() []*FoundLog {
@@ -3022,7 +3144,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3156,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3169,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -3075,7 +3197,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3209,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3222,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -3161,7 +3283,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3295,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3308,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -3247,7 +3369,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3381,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3394,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -3338,7 +3460,7 @@ type UpdateArchiveLocation struct {
 
 func (x *UpdateArchiveLocation) Reset() {
 	*x = UpdateArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3472,7 @@ func (x *UpdateArchiveLocation) String() string {
 func (*UpdateArchiveLocation) ProtoMessage() {}
 
 func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3485,7 @@ func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArchiveLocation.ProtoReflect.Descriptor instead.
 func (*UpdateArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateArchiveLocation) GetNonce() uint64 {
@@ -3410,7 +3532,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3544,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3557,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3514,7 +3636,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3648,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3661,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3574,7 +3696,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3708,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3721,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -3633,7 +3755,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3767,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3780,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -3717,7 +3839,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3851,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3864,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -3786,7 +3908,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3920,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3933,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -3842,7 +3964,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3976,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3989,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -3912,7 +4034,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4046,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4059,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -3973,7 +4095,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4107,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4120,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -4027,7 +4149,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4161,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4174,7 @@ func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
 func (*StartMoves_Move) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *StartMoves_Move) GetLogId() uint64 {
@@ -4087,7 +4209,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4221,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4234,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -4143,7 +4265,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4277,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4290,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -4212,7 +4334,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4346,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4359,7 @@ func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
 func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *VerifyLogs_EndedLog) GetId() uint64 {
@@ -4279,7 +4401,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4413,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4426,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -4343,7 +4465,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4477,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4490,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4417,15 +4539,16 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x97\n" +
-	"\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x1capi/fairlog/v1/cluster.proto\"\x96\v\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x16.fairlog.metadata.NodeR\x05nodes\x12/\n" +
 	"\x06groups\x18\x04 \x03(\v2\x17.fairlog.metadata.GroupR\x06groups\x122\n" +
 	"\atenants\x18\x05 \x03(\v2\x18.fairlog.metadata.TenantR\atenants\x12*\n" +
-	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12%\n" +
+	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12B\n" +
+	"\rissued_tokens\x18x \x03(\v2\x1d.fairlog.metadata.IssuedTokenR\fissuedTokens\x129\n" +
+	"\x19removed_token_expire_time\x18y \x01(\x03R\x16removedTokenExpireTime\x12%\n" +
 	"\x0epoint_capacity\x18\a \x01(\x04R\rpointCapacity\x12\x12\n" +
 	"\x04term\x18< \x01(\x04R\x04term\x120\n" +
 	"\x14founding_group_count\x18= \x01(\rR\x12foundingGroupCount\x12%\n" +
@@ -4450,7 +4573,16 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12L\n" +
 	"\x10token_suspension\x18> \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\"\n" +
 	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\x123\n" +
-	"\x16lost_history_start_ids\x18@ \x03(\x04R\x13lostHistoryStartIds\"^\n" +
+	"\x16lost_history_start_ids\x18@ \x03(\x04R\x13lostHistoryStartIds\"\xac\x01\n" +
+	"\vIssuedToken\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1b\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x16\n" +
+	"\x06scopes\x18\x04 \x01(\rR\x06scopes\x12\x1d\n" +
+	"\n" +
+	"issue_time\x18\x05 \x01(\x03R\tissueTime\x12\x1f\n" +
+	"\vexpire_time\x18\x06 \x01(\x03R\n" +
+	"expireTime\"^\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
 	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\x9e\x04\n" +
@@ -4574,7 +4706,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
 	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xcb\x13\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\x8f\x14\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4618,7 +4750,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vstart_moves\x18o \x01(\v2\x1c.fairlog.metadata.StartMovesH\x00R\n" +
 	"startMoves\x12?\n" +
 	"\vupdate_move\x18p \x01(\v2\x1c.fairlog.metadata.UpdateMoveH\x00R\n" +
-	"updateMove\x12\x12\n" +
+	"updateMove\x12B\n" +
+	"\frecord_token\x18x \x01(\v2\x1d.fairlog.metadata.IssuedTokenH\x00R\vrecordToken\x12\x12\n" +
 	"\x04time\x18d \x01(\x03R\x04time\x12\x18\n" +
 	"\aentropy\x18e \x01(\x06R\aentropy\x12!\n" +
 	"\fcatalog_time\x18f \x01(\x03R\vcatalogTime\x12,\n" +
@@ -4812,149 +4945,152 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
-	(*TokenSuspension)(nil),         // 2: fairlog.metadata.TokenSuspension
-	(*Node)(nil),                    // 3: fairlog.metadata.Node
-	(*Group)(nil),                   // 4: fairlog.metadata.Group
-	(*Recovery)(nil),                // 5: fairlog.metadata.Recovery
-	(*LogEnd)(nil),                  // 6: fairlog.metadata.LogEnd
-	(*Tenant)(nil),                  // 7: fairlog.metadata.Tenant
-	(*LogSearch)(nil),               // 8: fairlog.metadata.LogSearch
-	(*FoundLog)(nil),                // 9: fairlog.metadata.FoundLog
-	(*MoveState)(nil),               // 10: fairlog.metadata.MoveState
-	(*KeyProgress)(nil),             // 11: fairlog.metadata.KeyProgress
-	(*Tombstone)(nil),               // 12: fairlog.metadata.Tombstone
-	(*DeletedName)(nil),             // 13: fairlog.metadata.DeletedName
-	(*LogEpoch)(nil),                // 14: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 15: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 16: fairlog.metadata.CompleteMove
-	(*StartMoves)(nil),              // 17: fairlog.metadata.StartMoves
-	(*UpdateMove)(nil),              // 18: fairlog.metadata.UpdateMove
-	(*CompleteDeletions)(nil),       // 19: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 20: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 21: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 22: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 23: fairlog.metadata.RecoverGroups
-	(*VerifyLogs)(nil),              // 24: fairlog.metadata.VerifyLogs
-	(*ReportUnlistedLogs)(nil),      // 25: fairlog.metadata.ReportUnlistedLogs
-	(*ReportUnlistedGroups)(nil),    // 26: fairlog.metadata.ReportUnlistedGroups
-	(*UnlistedGroup)(nil),           // 27: fairlog.metadata.UnlistedGroup
-	(*RegisterLostTenants)(nil),     // 28: fairlog.metadata.RegisterLostTenants
-	(*AdoptLogs)(nil),               // 29: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 30: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 31: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 32: fairlog.metadata.ArchiveLocation
-	(*UpdateArchiveLocation)(nil),   // 33: fairlog.metadata.UpdateArchiveLocation
-	(*Origin)(nil),                  // 34: fairlog.metadata.Origin
-	(*LogState)(nil),                // 35: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 36: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 37: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 38: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 39: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 40: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 41: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 42: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 43: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 44: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 45: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 46: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 47: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 48: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 49: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 50: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 51: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 52: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 53: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 54: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 55: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 56: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 57: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 58: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 59: fairlog.v1.CancelMoveRequest
+	(*IssuedToken)(nil),             // 2: fairlog.metadata.IssuedToken
+	(*TokenSuspension)(nil),         // 3: fairlog.metadata.TokenSuspension
+	(*Node)(nil),                    // 4: fairlog.metadata.Node
+	(*Group)(nil),                   // 5: fairlog.metadata.Group
+	(*Recovery)(nil),                // 6: fairlog.metadata.Recovery
+	(*LogEnd)(nil),                  // 7: fairlog.metadata.LogEnd
+	(*Tenant)(nil),                  // 8: fairlog.metadata.Tenant
+	(*LogSearch)(nil),               // 9: fairlog.metadata.LogSearch
+	(*FoundLog)(nil),                // 10: fairlog.metadata.FoundLog
+	(*MoveState)(nil),               // 11: fairlog.metadata.MoveState
+	(*KeyProgress)(nil),             // 12: fairlog.metadata.KeyProgress
+	(*Tombstone)(nil),               // 13: fairlog.metadata.Tombstone
+	(*DeletedName)(nil),             // 14: fairlog.metadata.DeletedName
+	(*LogEpoch)(nil),                // 15: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 16: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 17: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 18: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 19: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 20: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 21: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 22: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 23: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 24: fairlog.metadata.RecoverGroups
+	(*VerifyLogs)(nil),              // 25: fairlog.metadata.VerifyLogs
+	(*ReportUnlistedLogs)(nil),      // 26: fairlog.metadata.ReportUnlistedLogs
+	(*ReportUnlistedGroups)(nil),    // 27: fairlog.metadata.ReportUnlistedGroups
+	(*UnlistedGroup)(nil),           // 28: fairlog.metadata.UnlistedGroup
+	(*RegisterLostTenants)(nil),     // 29: fairlog.metadata.RegisterLostTenants
+	(*AdoptLogs)(nil),               // 30: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 31: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 32: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 33: fairlog.metadata.ArchiveLocation
+	(*UpdateArchiveLocation)(nil),   // 34: fairlog.metadata.UpdateArchiveLocation
+	(*Origin)(nil),                  // 35: fairlog.metadata.Origin
+	(*LogState)(nil),                // 36: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 37: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 38: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 39: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 40: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 41: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 42: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 43: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 44: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 45: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 46: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 47: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 48: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 49: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 50: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 51: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 52: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 53: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 54: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 55: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 56: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 57: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 58: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 59: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 60: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
-	3,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
-	4,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
-	7,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	12, // 3: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	13, // 4: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	38, // 5: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	41, // 6: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	36, // 7: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	32, // 8: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
-	2,  // 9: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	0,  // 10: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	27, // 11: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
-	5,  // 12: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	6,  // 13: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	14, // 14: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	8,  // 15: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	34, // 16: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	10, // 17: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	9,  // 18: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
-	11, // 19: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	49, // 20: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	50, // 21: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	51, // 22: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	52, // 23: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	16, // 24: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	53, // 25: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	54, // 26: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	54, // 27: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	20, // 28: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	21, // 29: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	55, // 30: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	56, // 31: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	19, // 32: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	22, // 33: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	57, // 34: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	58, // 35: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	23, // 36: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	30, // 37: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	29, // 38: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	24, // 39: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	25, // 40: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
-	26, // 41: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
-	28, // 42: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
-	31, // 43: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	39, // 44: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	40, // 45: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	42, // 46: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	37, // 47: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	33, // 48: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
-	59, // 49: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	17, // 50: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	18, // 51: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	43, // 52: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	11, // 53: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	44, // 54: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	45, // 55: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	2,  // 56: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	46, // 57: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	9,  // 58: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	27, // 59: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
-	9,  // 60: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
-	47, // 61: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	9,  // 62: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
-	32, // 63: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	32, // 64: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
-	7,  // 65: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	35, // 66: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	13, // 67: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	2,  // 68: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	7,  // 69: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	48, // 70: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	48, // 71: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	42, // 72: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	6,  // 73: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	4,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
+	5,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
+	8,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
+	2,  // 3: fairlog.metadata.Cluster.issued_tokens:type_name -> fairlog.metadata.IssuedToken
+	13, // 4: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	14, // 5: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
+	39, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	42, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	37, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	33, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	3,  // 10: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	0,  // 11: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	28, // 12: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
+	6,  // 13: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	7,  // 14: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	15, // 15: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	9,  // 16: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
+	35, // 17: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	11, // 18: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	10, // 19: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
+	12, // 20: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
+	50, // 21: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	51, // 22: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	52, // 23: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	53, // 24: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	17, // 25: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	54, // 26: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	55, // 27: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	55, // 28: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	21, // 29: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	22, // 30: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	56, // 31: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	57, // 32: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	20, // 33: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	23, // 34: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	58, // 35: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	59, // 36: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	24, // 37: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	31, // 38: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	30, // 39: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	25, // 40: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	26, // 41: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
+	27, // 42: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
+	29, // 43: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
+	32, // 44: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	40, // 45: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	41, // 46: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	43, // 47: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	38, // 48: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	34, // 49: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
+	60, // 50: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	18, // 51: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	19, // 52: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	2,  // 53: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
+	44, // 54: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	12, // 55: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	45, // 56: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	46, // 57: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	3,  // 58: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	47, // 59: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	10, // 60: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	28, // 61: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	10, // 62: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
+	48, // 63: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	10, // 64: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
+	33, // 65: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	33, // 66: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
+	8,  // 67: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	36, // 68: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	14, // 69: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	3,  // 70: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	8,  // 71: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	49, // 72: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	49, // 73: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	43, // 74: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	7,  // 75: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -4962,7 +5098,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -4995,8 +5131,9 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_CancelMove)(nil),
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
+		(*Command_RecordToken)(nil),
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18].OneofWrappers = []any{
 		(*UpdateMove_Commit)(nil),
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
@@ -5009,7 +5146,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
