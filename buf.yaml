@@ -1,5 +1,8 @@
 version: v2
 modules:
+  - path: api
   - path: .
     excludes:
+      - api
+      - clients
       - examples

@@ -1,9 +1,7 @@
 version: v2
 clean: true
 inputs:
-  - directory: ../..
-    paths:
-      - ../../api
+  - directory: ../../api
 plugins:
   - local: protoc-gen-es
     out: src/generated

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/fairlog/v1/archive.proto
+// source: fairlog/v1/archive.proto
 
 package fairlogv1
 
@@ -44,7 +44,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[0]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -56,7 +56,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[0]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -69,7 +69,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ArchiveReport) GetLagSeconds() float64 {
@@ -142,7 +142,7 @@ type RestoreTenantRequest struct {
 
 func (x *RestoreTenantRequest) Reset() {
 	*x = RestoreTenantRequest{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[1]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +154,7 @@ func (x *RestoreTenantRequest) String() string {
 func (*RestoreTenantRequest) ProtoMessage() {}
 
 func (x *RestoreTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[1]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +167,7 @@ func (x *RestoreTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTenantRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RestoreTenantRequest) GetTenant() []byte {
@@ -208,7 +208,7 @@ type RestoreLogRequest struct {
 
 func (x *RestoreLogRequest) Reset() {
 	*x = RestoreLogRequest{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[2]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +220,7 @@ func (x *RestoreLogRequest) String() string {
 func (*RestoreLogRequest) ProtoMessage() {}
 
 func (x *RestoreLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[2]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +233,7 @@ func (x *RestoreLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLogRequest.ProtoReflect.Descriptor instead.
 func (*RestoreLogRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestoreLogRequest) GetTenantId() uint64 {
@@ -283,7 +283,7 @@ type RestoreLogResponse struct {
 
 func (x *RestoreLogResponse) Reset() {
 	*x = RestoreLogResponse{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[3]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +295,7 @@ func (x *RestoreLogResponse) String() string {
 func (*RestoreLogResponse) ProtoMessage() {}
 
 func (x *RestoreLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[3]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +308,7 @@ func (x *RestoreLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLogResponse.ProtoReflect.Descriptor instead.
 func (*RestoreLogResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreLogResponse) GetEndOffset() uint64 {
@@ -337,7 +337,7 @@ type ListDeletionsRequest struct {
 
 func (x *ListDeletionsRequest) Reset() {
 	*x = ListDeletionsRequest{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[4]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +349,7 @@ func (x *ListDeletionsRequest) String() string {
 func (*ListDeletionsRequest) ProtoMessage() {}
 
 func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[4]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +362,7 @@ func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListDeletionsRequest) GetName() string {
@@ -390,7 +390,7 @@ type ListDeletionsResponse struct {
 
 func (x *ListDeletionsResponse) Reset() {
 	*x = ListDeletionsResponse{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[5]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +402,7 @@ func (x *ListDeletionsResponse) String() string {
 func (*ListDeletionsResponse) ProtoMessage() {}
 
 func (x *ListDeletionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[5]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +415,7 @@ func (x *ListDeletionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListDeletionsResponse) GetDeletions() []*Deletion {
@@ -449,7 +449,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[6]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +461,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_archive_proto_msgTypes[6]
+	mi := &file_fairlog_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +474,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Deletion) GetName() string {
@@ -519,11 +519,11 @@ func (x *Deletion) GetArchivePending() bool {
 	return false
 }
 
-var File_api_fairlog_v1_archive_proto protoreflect.FileDescriptor
+var File_fairlog_v1_archive_proto protoreflect.FileDescriptor
 
-const file_api_fairlog_v1_archive_proto_rawDesc = "" +
+const file_fairlog_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/fairlog/v1/archive.proto\x12\n" +
+	"\x18fairlog/v1/archive.proto\x12\n" +
 	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc3\x02\n" +
 	"\rArchiveReport\x12\x1f\n" +
 	"\vlag_seconds\x18\x01 \x01(\x01R\n" +
@@ -565,22 +565,23 @@ const file_api_fairlog_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"erase_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\teraseTime\x12(\n" +
 	"\x10pending_node_ids\x18\x05 \x03(\rR\x0ependingNodeIds\x12'\n" +
-	"\x0farchive_pending\x18\x06 \x01(\bR\x0earchivePendingB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\x0farchive_pending\x18\x06 \x01(\bR\x0earchivePendingBU\n" +
+	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
-	file_api_fairlog_v1_archive_proto_rawDescOnce sync.Once
-	file_api_fairlog_v1_archive_proto_rawDescData []byte
+	file_fairlog_v1_archive_proto_rawDescOnce sync.Once
+	file_fairlog_v1_archive_proto_rawDescData []byte
 )
 
-func file_api_fairlog_v1_archive_proto_rawDescGZIP() []byte {
-	file_api_fairlog_v1_archive_proto_rawDescOnce.Do(func() {
-		file_api_fairlog_v1_archive_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_archive_proto_rawDesc), len(file_api_fairlog_v1_archive_proto_rawDesc)))
+func file_fairlog_v1_archive_proto_rawDescGZIP() []byte {
+	file_fairlog_v1_archive_proto_rawDescOnce.Do(func() {
+		file_fairlog_v1_archive_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fairlog_v1_archive_proto_rawDesc), len(file_fairlog_v1_archive_proto_rawDesc)))
 	})
-	return file_api_fairlog_v1_archive_proto_rawDescData
+	return file_fairlog_v1_archive_proto_rawDescData
 }
 
-var file_api_fairlog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_api_fairlog_v1_archive_proto_goTypes = []any{
+var file_fairlog_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fairlog_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),         // 0: fairlog.v1.ArchiveReport
 	(*RestoreTenantRequest)(nil),  // 1: fairlog.v1.RestoreTenantRequest
 	(*RestoreLogRequest)(nil),     // 2: fairlog.v1.RestoreLogRequest
@@ -590,7 +591,7 @@ var file_api_fairlog_v1_archive_proto_goTypes = []any{
 	(*Deletion)(nil),              // 6: fairlog.v1.Deletion
 	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
-var file_api_fairlog_v1_archive_proto_depIdxs = []int32{
+var file_fairlog_v1_archive_proto_depIdxs = []int32{
 	6, // 0: fairlog.v1.ListDeletionsResponse.deletions:type_name -> fairlog.v1.Deletion
 	7, // 1: fairlog.v1.Deletion.delete_time:type_name -> google.protobuf.Timestamp
 	7, // 2: fairlog.v1.Deletion.erase_time:type_name -> google.protobuf.Timestamp
@@ -601,26 +602,26 @@ var file_api_fairlog_v1_archive_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_api_fairlog_v1_archive_proto_init() }
-func file_api_fairlog_v1_archive_proto_init() {
-	if File_api_fairlog_v1_archive_proto != nil {
+func init() { file_fairlog_v1_archive_proto_init() }
+func file_fairlog_v1_archive_proto_init() {
+	if File_fairlog_v1_archive_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_archive_proto_rawDesc), len(file_api_fairlog_v1_archive_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_archive_proto_rawDesc), len(file_fairlog_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_api_fairlog_v1_archive_proto_goTypes,
-		DependencyIndexes: file_api_fairlog_v1_archive_proto_depIdxs,
-		MessageInfos:      file_api_fairlog_v1_archive_proto_msgTypes,
+		GoTypes:           file_fairlog_v1_archive_proto_goTypes,
+		DependencyIndexes: file_fairlog_v1_archive_proto_depIdxs,
+		MessageInfos:      file_fairlog_v1_archive_proto_msgTypes,
 	}.Build()
-	File_api_fairlog_v1_archive_proto = out.File
-	file_api_fairlog_v1_archive_proto_goTypes = nil
-	file_api_fairlog_v1_archive_proto_depIdxs = nil
+	File_fairlog_v1_archive_proto = out.File
+	file_fairlog_v1_archive_proto_goTypes = nil
+	file_fairlog_v1_archive_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/fairlog/v1/failure.proto
+// source: fairlog/v1/failure.proto
 
 package fairlogv1
 
@@ -58,11 +58,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_fairlog_v1_failure_proto_enumTypes[0].Descriptor()
+	return file_fairlog_v1_failure_proto_enumTypes[0].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_api_fairlog_v1_failure_proto_enumTypes[0]
+	return &file_fairlog_v1_failure_proto_enumTypes[0]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -71,7 +71,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_failure_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_failure_proto_rawDescGZIP(), []int{0}
 }
 
 // Reason is the cause of a Failure.
@@ -197,11 +197,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_fairlog_v1_failure_proto_enumTypes[1].Descriptor()
+	return file_fairlog_v1_failure_proto_enumTypes[1].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_api_fairlog_v1_failure_proto_enumTypes[1]
+	return &file_fairlog_v1_failure_proto_enumTypes[1]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -210,7 +210,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_failure_proto_rawDescGZIP(), []int{1}
+	return file_fairlog_v1_failure_proto_rawDescGZIP(), []int{1}
 }
 
 // Failure describes a failed request. Unary methods attach it to the gRPC status as a detail.
@@ -236,7 +236,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_api_fairlog_v1_failure_proto_msgTypes[0]
+	mi := &file_fairlog_v1_failure_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +248,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_failure_proto_msgTypes[0]
+	mi := &file_fairlog_v1_failure_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +261,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_failure_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_failure_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Failure) GetOutcome() Outcome {
@@ -341,11 +341,11 @@ func (x *Failure) GetLogEpoch() uint64 {
 	return 0
 }
 
-var File_api_fairlog_v1_failure_proto protoreflect.FileDescriptor
+var File_fairlog_v1_failure_proto protoreflect.FileDescriptor
 
-const file_api_fairlog_v1_failure_proto_rawDesc = "" +
+const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/fairlog/v1/failure.proto\x12\n" +
+	"\x18fairlog/v1/failure.proto\x12\n" +
 	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa0\x03\n" +
 	"\aFailure\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fairlog.v1.OutcomeR\aoutcome\x12*\n" +
@@ -398,29 +398,30 @@ const file_api_fairlog_v1_failure_proto_rawDesc = "" +
 	"NOT_EXISTS\x10\x17\x12\x17\n" +
 	"\x13FAILED_PRECONDITION\x10\x18\x12\f\n" +
 	"\bINTERNAL\x10\x19\x12\x16\n" +
-	"\x12POSITION_DISCARDED\x10\x1aB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\x12POSITION_DISCARDED\x10\x1aBU\n" +
+	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
-	file_api_fairlog_v1_failure_proto_rawDescOnce sync.Once
-	file_api_fairlog_v1_failure_proto_rawDescData []byte
+	file_fairlog_v1_failure_proto_rawDescOnce sync.Once
+	file_fairlog_v1_failure_proto_rawDescData []byte
 )
 
-func file_api_fairlog_v1_failure_proto_rawDescGZIP() []byte {
-	file_api_fairlog_v1_failure_proto_rawDescOnce.Do(func() {
-		file_api_fairlog_v1_failure_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_failure_proto_rawDesc), len(file_api_fairlog_v1_failure_proto_rawDesc)))
+func file_fairlog_v1_failure_proto_rawDescGZIP() []byte {
+	file_fairlog_v1_failure_proto_rawDescOnce.Do(func() {
+		file_fairlog_v1_failure_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fairlog_v1_failure_proto_rawDesc), len(file_fairlog_v1_failure_proto_rawDesc)))
 	})
-	return file_api_fairlog_v1_failure_proto_rawDescData
+	return file_fairlog_v1_failure_proto_rawDescData
 }
 
-var file_api_fairlog_v1_failure_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_fairlog_v1_failure_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
-var file_api_fairlog_v1_failure_proto_goTypes = []any{
+var file_fairlog_v1_failure_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fairlog_v1_failure_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_fairlog_v1_failure_proto_goTypes = []any{
 	(Outcome)(0),                // 0: fairlog.v1.Outcome
 	(Reason)(0),                 // 1: fairlog.v1.Reason
 	(*Failure)(nil),             // 2: fairlog.v1.Failure
 	(*durationpb.Duration)(nil), // 3: google.protobuf.Duration
 }
-var file_api_fairlog_v1_failure_proto_depIdxs = []int32{
+var file_fairlog_v1_failure_proto_depIdxs = []int32{
 	0, // 0: fairlog.v1.Failure.outcome:type_name -> fairlog.v1.Outcome
 	1, // 1: fairlog.v1.Failure.reason:type_name -> fairlog.v1.Reason
 	3, // 2: fairlog.v1.Failure.retry_after:type_name -> google.protobuf.Duration
@@ -431,27 +432,27 @@ var file_api_fairlog_v1_failure_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_api_fairlog_v1_failure_proto_init() }
-func file_api_fairlog_v1_failure_proto_init() {
-	if File_api_fairlog_v1_failure_proto != nil {
+func init() { file_fairlog_v1_failure_proto_init() }
+func file_fairlog_v1_failure_proto_init() {
+	if File_fairlog_v1_failure_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_failure_proto_rawDesc), len(file_api_fairlog_v1_failure_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_failure_proto_rawDesc), len(file_fairlog_v1_failure_proto_rawDesc)),
 			NumEnums:      2,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_api_fairlog_v1_failure_proto_goTypes,
-		DependencyIndexes: file_api_fairlog_v1_failure_proto_depIdxs,
-		EnumInfos:         file_api_fairlog_v1_failure_proto_enumTypes,
-		MessageInfos:      file_api_fairlog_v1_failure_proto_msgTypes,
+		GoTypes:           file_fairlog_v1_failure_proto_goTypes,
+		DependencyIndexes: file_fairlog_v1_failure_proto_depIdxs,
+		EnumInfos:         file_fairlog_v1_failure_proto_enumTypes,
+		MessageInfos:      file_fairlog_v1_failure_proto_msgTypes,
 	}.Build()
-	File_api_fairlog_v1_failure_proto = out.File
-	file_api_fairlog_v1_failure_proto_goTypes = nil
-	file_api_fairlog_v1_failure_proto_depIdxs = nil
+	File_fairlog_v1_failure_proto = out.File
+	file_fairlog_v1_failure_proto_goTypes = nil
+	file_fairlog_v1_failure_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/fairlog/v1/log.proto
+// source: fairlog/v1/log.proto
 
 package fairlogv1
 
@@ -63,11 +63,11 @@ func (x KeyResponse_State) String() string {
 }
 
 func (KeyResponse_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_fairlog_v1_log_proto_enumTypes[0].Descriptor()
+	return file_fairlog_v1_log_proto_enumTypes[0].Descriptor()
 }
 
 func (KeyResponse_State) Type() protoreflect.EnumType {
-	return &file_api_fairlog_v1_log_proto_enumTypes[0]
+	return &file_fairlog_v1_log_proto_enumTypes[0]
 }
 
 func (x KeyResponse_State) Number() protoreflect.EnumNumber {
@@ -76,7 +76,7 @@ func (x KeyResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use KeyResponse_State.Descriptor instead.
 func (KeyResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type AppendRequest struct {
@@ -116,7 +116,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[0]
+	mi := &file_fairlog_v1_log_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +128,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[0]
+	mi := &file_fairlog_v1_log_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +141,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *AppendRequest) GetTenant() string {
@@ -288,7 +288,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[1]
+	mi := &file_fairlog_v1_log_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +300,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[1]
+	mi := &file_fairlog_v1_log_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +313,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AppendResponse) GetFirstOffset() uint64 {
@@ -347,7 +347,7 @@ type AppendBatch struct {
 
 func (x *AppendBatch) Reset() {
 	*x = AppendBatch{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[2]
+	mi := &file_fairlog_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +359,7 @@ func (x *AppendBatch) String() string {
 func (*AppendBatch) ProtoMessage() {}
 
 func (x *AppendBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[2]
+	mi := &file_fairlog_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +372,7 @@ func (x *AppendBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatch.ProtoReflect.Descriptor instead.
 func (*AppendBatch) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AppendBatch) GetAppends() []*AppendRequest {
@@ -402,7 +402,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[3]
+	mi := &file_fairlog_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +414,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[3]
+	mi := &file_fairlog_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +427,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AppendResult) GetRequestId() uint64 {
@@ -488,7 +488,7 @@ type AppendResultBatch struct {
 
 func (x *AppendResultBatch) Reset() {
 	*x = AppendResultBatch{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[4]
+	mi := &file_fairlog_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +500,7 @@ func (x *AppendResultBatch) String() string {
 func (*AppendResultBatch) ProtoMessage() {}
 
 func (x *AppendResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[4]
+	mi := &file_fairlog_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +513,7 @@ func (x *AppendResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResultBatch.ProtoReflect.Descriptor instead.
 func (*AppendResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendResultBatch) GetResults() []*AppendResult {
@@ -538,7 +538,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[5]
+	mi := &file_fairlog_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +550,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[5]
+	mi := &file_fairlog_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +563,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UploadHeader) GetAppend() *AppendRequest {
@@ -605,7 +605,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[6]
+	mi := &file_fairlog_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +617,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[6]
+	mi := &file_fairlog_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +630,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UploadRequest) GetHeader() *UploadHeader {
@@ -659,7 +659,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[7]
+	mi := &file_fairlog_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +671,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[7]
+	mi := &file_fairlog_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +684,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UploadResponse) GetGrantedBytes() uint32 {
@@ -717,7 +717,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[8]
+	mi := &file_fairlog_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +729,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[8]
+	mi := &file_fairlog_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +742,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -823,7 +823,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[9]
+	mi := &file_fairlog_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +835,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[9]
+	mi := &file_fairlog_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +848,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetTenant() string {
@@ -926,7 +926,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[10]
+	mi := &file_fairlog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +938,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[10]
+	mi := &file_fairlog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +951,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResponse) GetRecords() []*Record {
@@ -1022,7 +1022,7 @@ type TailPosition struct {
 
 func (x *TailPosition) Reset() {
 	*x = TailPosition{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[11]
+	mi := &file_fairlog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1034,7 @@ func (x *TailPosition) String() string {
 func (*TailPosition) ProtoMessage() {}
 
 func (x *TailPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[11]
+	mi := &file_fairlog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1047,7 @@ func (x *TailPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailPosition.ProtoReflect.Descriptor instead.
 func (*TailPosition) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TailPosition) GetTenant() string {
@@ -1088,7 +1088,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[12]
+	mi := &file_fairlog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1100,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[12]
+	mi := &file_fairlog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1113,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TailRequest) GetPositions() []*TailPosition {
@@ -1146,7 +1146,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[13]
+	mi := &file_fairlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1158,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[13]
+	mi := &file_fairlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1171,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TailResponse) GetTenant() string {
@@ -1228,7 +1228,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[14]
+	mi := &file_fairlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1240,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[14]
+	mi := &file_fairlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1253,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrimRequest) GetTenant() string {
@@ -1295,7 +1295,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[15]
+	mi := &file_fairlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1307,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[15]
+	mi := &file_fairlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1320,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TrimResponse) GetStartOffset() uint64 {
@@ -1350,7 +1350,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[16]
+	mi := &file_fairlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1362,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[16]
+	mi := &file_fairlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1375,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyRequest) GetTenant() string {
@@ -1425,7 +1425,7 @@ type KeyResponse struct {
 
 func (x *KeyResponse) Reset() {
 	*x = KeyResponse{}
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[17]
+	mi := &file_fairlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1437,7 @@ func (x *KeyResponse) String() string {
 func (*KeyResponse) ProtoMessage() {}
 
 func (x *KeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_log_proto_msgTypes[17]
+	mi := &file_fairlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1450,7 @@ func (x *KeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyResponse.ProtoReflect.Descriptor instead.
 func (*KeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyResponse) GetState() KeyResponse_State {
@@ -1481,12 +1481,12 @@ func (x *KeyResponse) GetFenceToken() uint64 {
 	return 0
 }
 
-var File_api_fairlog_v1_log_proto protoreflect.FileDescriptor
+var File_fairlog_v1_log_proto protoreflect.FileDescriptor
 
-const file_api_fairlog_v1_log_proto_rawDesc = "" +
+const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/fairlog/v1/log.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x06\n" +
+	"\x14fairlog/v1/log.proto\x12\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x06\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1636,23 +1636,24 @@ const file_api_fairlog_v1_log_proto_rawDesc = "" +
 	"\x04Trim\x12\x17.fairlog.v1.TrimRequest\x1a\x18.fairlog.v1.TrimResponse\x12=\n" +
 	"\n" +
 	"ResolveKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponse\x12<\n" +
-	"\tLookupKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponseB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\tLookupKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponseBU\n" +
+	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
-	file_api_fairlog_v1_log_proto_rawDescOnce sync.Once
-	file_api_fairlog_v1_log_proto_rawDescData []byte
+	file_fairlog_v1_log_proto_rawDescOnce sync.Once
+	file_fairlog_v1_log_proto_rawDescData []byte
 )
 
-func file_api_fairlog_v1_log_proto_rawDescGZIP() []byte {
-	file_api_fairlog_v1_log_proto_rawDescOnce.Do(func() {
-		file_api_fairlog_v1_log_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_log_proto_rawDesc), len(file_api_fairlog_v1_log_proto_rawDesc)))
+func file_fairlog_v1_log_proto_rawDescGZIP() []byte {
+	file_fairlog_v1_log_proto_rawDescOnce.Do(func() {
+		file_fairlog_v1_log_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fairlog_v1_log_proto_rawDesc), len(file_fairlog_v1_log_proto_rawDesc)))
 	})
-	return file_api_fairlog_v1_log_proto_rawDescData
+	return file_fairlog_v1_log_proto_rawDescData
 }
 
-var file_api_fairlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_fairlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
-var file_api_fairlog_v1_log_proto_goTypes = []any{
+var file_fairlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fairlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fairlog_v1_log_proto_goTypes = []any{
 	(KeyResponse_State)(0),        // 0: fairlog.v1.KeyResponse.State
 	(*AppendRequest)(nil),         // 1: fairlog.v1.AppendRequest
 	(*AppendResponse)(nil),        // 2: fairlog.v1.AppendResponse
@@ -1677,7 +1678,7 @@ var file_api_fairlog_v1_log_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
 	(*Failure)(nil),               // 22: fairlog.v1.Failure
 }
-var file_api_fairlog_v1_log_proto_depIdxs = []int32{
+var file_fairlog_v1_log_proto_depIdxs = []int32{
 	21, // 0: fairlog.v1.AppendRequest.first_sent_time:type_name -> google.protobuf.Timestamp
 	19, // 1: fairlog.v1.AppendRequest.headers:type_name -> fairlog.v1.AppendRequest.HeadersEntry
 	1,  // 2: fairlog.v1.AppendBatch.appends:type_name -> fairlog.v1.AppendRequest
@@ -1718,31 +1719,31 @@ var file_api_fairlog_v1_log_proto_depIdxs = []int32{
 	0,  // [0:17] is the sub-list for field type_name
 }
 
-func init() { file_api_fairlog_v1_log_proto_init() }
-func file_api_fairlog_v1_log_proto_init() {
-	if File_api_fairlog_v1_log_proto != nil {
+func init() { file_fairlog_v1_log_proto_init() }
+func file_fairlog_v1_log_proto_init() {
+	if File_fairlog_v1_log_proto != nil {
 		return
 	}
-	file_api_fairlog_v1_failure_proto_init()
-	file_api_fairlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_fairlog_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_fairlog_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fairlog_v1_failure_proto_init()
+	file_fairlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
+	file_fairlog_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
+	file_fairlog_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_log_proto_rawDesc), len(file_api_fairlog_v1_log_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_log_proto_rawDesc), len(file_fairlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_api_fairlog_v1_log_proto_goTypes,
-		DependencyIndexes: file_api_fairlog_v1_log_proto_depIdxs,
-		EnumInfos:         file_api_fairlog_v1_log_proto_enumTypes,
-		MessageInfos:      file_api_fairlog_v1_log_proto_msgTypes,
+		GoTypes:           file_fairlog_v1_log_proto_goTypes,
+		DependencyIndexes: file_fairlog_v1_log_proto_depIdxs,
+		EnumInfos:         file_fairlog_v1_log_proto_enumTypes,
+		MessageInfos:      file_fairlog_v1_log_proto_msgTypes,
 	}.Build()
-	File_api_fairlog_v1_log_proto = out.File
-	file_api_fairlog_v1_log_proto_goTypes = nil
-	file_api_fairlog_v1_log_proto_depIdxs = nil
+	File_fairlog_v1_log_proto = out.File
+	file_fairlog_v1_log_proto_goTypes = nil
+	file_fairlog_v1_log_proto_depIdxs = nil
 }

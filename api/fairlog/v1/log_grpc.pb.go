@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: api/fairlog/v1/log.proto
+// source: fairlog/v1/log.proto
 
 package fairlogv1
 
@@ -417,5 +417,5 @@ var LogService_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "api/fairlog/v1/log.proto",
+	Metadata: "fairlog/v1/log.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/fairlog/v1/status.proto
+// source: fairlog/v1/status.proto
 
 package fairlogv1
 
@@ -82,7 +82,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[0]
+	mi := &file_fairlog_v1_status_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -94,7 +94,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[0]
+	mi := &file_fairlog_v1_status_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,7 +107,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -345,7 +345,7 @@ type MetadataChecksum struct {
 
 func (x *MetadataChecksum) Reset() {
 	*x = MetadataChecksum{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_fairlog_v1_status_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +357,7 @@ func (x *MetadataChecksum) String() string {
 func (*MetadataChecksum) ProtoMessage() {}
 
 func (x *MetadataChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[1]
+	mi := &file_fairlog_v1_status_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +370,7 @@ func (x *MetadataChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataChecksum.ProtoReflect.Descriptor instead.
 func (*MetadataChecksum) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *MetadataChecksum) GetVersion() uint64 {
@@ -399,7 +399,7 @@ type BalancePlan struct {
 
 func (x *BalancePlan) Reset() {
 	*x = BalancePlan{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_fairlog_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +411,7 @@ func (x *BalancePlan) String() string {
 func (*BalancePlan) ProtoMessage() {}
 
 func (x *BalancePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[2]
+	mi := &file_fairlog_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +424,7 @@ func (x *BalancePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalancePlan.ProtoReflect.Descriptor instead.
 func (*BalancePlan) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BalancePlan) GetNodes() []*BalancePlan_NodeLoad {
@@ -456,7 +456,7 @@ type TenantMove struct {
 
 func (x *TenantMove) Reset() {
 	*x = TenantMove{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_fairlog_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +468,7 @@ func (x *TenantMove) String() string {
 func (*TenantMove) ProtoMessage() {}
 
 func (x *TenantMove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[3]
+	mi := &file_fairlog_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +481,7 @@ func (x *TenantMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantMove.ProtoReflect.Descriptor instead.
 func (*TenantMove) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TenantMove) GetTenant() string {
@@ -534,7 +534,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_fairlog_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +546,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[4]
+	mi := &file_fairlog_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +559,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PoolReport) GetName() string {
@@ -603,7 +603,7 @@ type TenantCounts struct {
 
 func (x *TenantCounts) Reset() {
 	*x = TenantCounts{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_fairlog_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +615,7 @@ func (x *TenantCounts) String() string {
 func (*TenantCounts) ProtoMessage() {}
 
 func (x *TenantCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[5]
+	mi := &file_fairlog_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +628,7 @@ func (x *TenantCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantCounts.ProtoReflect.Descriptor instead.
 func (*TenantCounts) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TenantCounts) GetTotal() uint32 {
@@ -674,7 +674,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_fairlog_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +686,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[6]
+	mi := &file_fairlog_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +699,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LatencyHistogram) GetUpperBoundsSeconds() []float64 {
@@ -749,7 +749,7 @@ type ExpiringToken struct {
 
 func (x *ExpiringToken) Reset() {
 	*x = ExpiringToken{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_fairlog_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +761,7 @@ func (x *ExpiringToken) String() string {
 func (*ExpiringToken) ProtoMessage() {}
 
 func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[7]
+	mi := &file_fairlog_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +774,7 @@ func (x *ExpiringToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringToken.ProtoReflect.Descriptor instead.
 func (*ExpiringToken) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpiringToken) GetTokenId() string {
@@ -832,7 +832,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_fairlog_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +844,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[8]
+	mi := &file_fairlog_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +857,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskReport) GetSlow() bool {
@@ -1004,7 +1004,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_fairlog_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1016,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_fairlog_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1029,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProcessReport) GetCpuSeconds() float64 {
@@ -1118,7 +1118,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_fairlog_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1130,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_fairlog_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1143,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaReport) GetGroupId() uint32 {
@@ -1258,7 +1258,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_fairlog_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1270,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_fairlog_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1283,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProgressReport) GetNodeId() uint32 {
@@ -1335,7 +1335,7 @@ type WindowReport struct {
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_fairlog_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1347,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_fairlog_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1360,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -1437,7 +1437,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_fairlog_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1449,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_fairlog_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1462,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -1587,7 +1587,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_fairlog_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1599,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_fairlog_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1612,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1679,7 +1679,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1691,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1704,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1757,7 +1757,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_fairlog_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1769,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_fairlog_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1782,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 type GetStatusResponse struct {
@@ -1811,7 +1811,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_fairlog_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1823,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_fairlog_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1836,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -1936,7 +1936,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_fairlog_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1948,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_fairlog_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +1961,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Problem) GetKind() string {
@@ -1993,7 +1993,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[19]
+	mi := &file_fairlog_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2005,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[19]
+	mi := &file_fairlog_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2018,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 // NodeLoad is a sum over the node's replicas.
@@ -2037,7 +2037,7 @@ type BalancePlan_NodeLoad struct {
 
 func (x *BalancePlan_NodeLoad) Reset() {
 	*x = BalancePlan_NodeLoad{}
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[21]
+	mi := &file_fairlog_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2049,7 @@ func (x *BalancePlan_NodeLoad) String() string {
 func (*BalancePlan_NodeLoad) ProtoMessage() {}
 
 func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_status_proto_msgTypes[21]
+	mi := &file_fairlog_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2062,7 @@ func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalancePlan_NodeLoad.ProtoReflect.Descriptor instead.
 func (*BalancePlan_NodeLoad) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_status_proto_rawDescGZIP(), []int{2, 0}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *BalancePlan_NodeLoad) GetNodeId() uint32 {
@@ -2093,12 +2093,12 @@ func (x *BalancePlan_NodeLoad) GetEligible() bool {
 	return false
 }
 
-var File_api_fairlog_v1_status_proto protoreflect.FileDescriptor
+var File_fairlog_v1_status_proto protoreflect.FileDescriptor
 
-const file_api_fairlog_v1_status_proto_rawDesc = "" +
+const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\f\n" +
+	"\x17fairlog/v1/status.proto\x12\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -2310,22 +2310,23 @@ const file_api_fairlog_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"\x16\n" +
-	"\x14GetNodeReportRequestB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\x14GetNodeReportRequestBU\n" +
+	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
-	file_api_fairlog_v1_status_proto_rawDescOnce sync.Once
-	file_api_fairlog_v1_status_proto_rawDescData []byte
+	file_fairlog_v1_status_proto_rawDescOnce sync.Once
+	file_fairlog_v1_status_proto_rawDescData []byte
 )
 
-func file_api_fairlog_v1_status_proto_rawDescGZIP() []byte {
-	file_api_fairlog_v1_status_proto_rawDescOnce.Do(func() {
-		file_api_fairlog_v1_status_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_status_proto_rawDesc), len(file_api_fairlog_v1_status_proto_rawDesc)))
+func file_fairlog_v1_status_proto_rawDescGZIP() []byte {
+	file_fairlog_v1_status_proto_rawDescOnce.Do(func() {
+		file_fairlog_v1_status_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fairlog_v1_status_proto_rawDesc), len(file_fairlog_v1_status_proto_rawDesc)))
 	})
-	return file_api_fairlog_v1_status_proto_rawDescData
+	return file_fairlog_v1_status_proto_rawDescData
 }
 
-var file_api_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
-var file_api_fairlog_v1_status_proto_goTypes = []any{
+var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fairlog_v1_status_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
 	(*MetadataChecksum)(nil),      // 1: fairlog.v1.MetadataChecksum
 	(*BalancePlan)(nil),           // 2: fairlog.v1.BalancePlan
@@ -2352,7 +2353,7 @@ var file_api_fairlog_v1_status_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
 	(*ArchiveReport)(nil),         // 24: fairlog.v1.ArchiveReport
 }
-var file_api_fairlog_v1_status_proto_depIdxs = []int32{
+var file_fairlog_v1_status_proto_depIdxs = []int32{
 	8,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
 	10, // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
 	12, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
@@ -2388,27 +2389,27 @@ var file_api_fairlog_v1_status_proto_depIdxs = []int32{
 	0,  // [0:28] is the sub-list for field type_name
 }
 
-func init() { file_api_fairlog_v1_status_proto_init() }
-func file_api_fairlog_v1_status_proto_init() {
-	if File_api_fairlog_v1_status_proto != nil {
+func init() { file_fairlog_v1_status_proto_init() }
+func file_fairlog_v1_status_proto_init() {
+	if File_fairlog_v1_status_proto != nil {
 		return
 	}
-	file_api_fairlog_v1_archive_proto_init()
+	file_fairlog_v1_archive_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_status_proto_rawDesc), len(file_api_fairlog_v1_status_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_status_proto_rawDesc), len(file_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_api_fairlog_v1_status_proto_goTypes,
-		DependencyIndexes: file_api_fairlog_v1_status_proto_depIdxs,
-		MessageInfos:      file_api_fairlog_v1_status_proto_msgTypes,
+		GoTypes:           file_fairlog_v1_status_proto_goTypes,
+		DependencyIndexes: file_fairlog_v1_status_proto_depIdxs,
+		MessageInfos:      file_fairlog_v1_status_proto_msgTypes,
 	}.Build()
-	File_api_fairlog_v1_status_proto = out.File
-	file_api_fairlog_v1_status_proto_goTypes = nil
-	file_api_fairlog_v1_status_proto_depIdxs = nil
+	File_fairlog_v1_status_proto = out.File
+	file_fairlog_v1_status_proto_goTypes = nil
+	file_fairlog_v1_status_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/fairlog/v1/usage.proto
+// source: fairlog/v1/usage.proto
 
 package fairlogv1
 
@@ -40,7 +40,7 @@ type GetUsageHistoryRequest struct {
 
 func (x *GetUsageHistoryRequest) Reset() {
 	*x = GetUsageHistoryRequest{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[0]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +52,7 @@ func (x *GetUsageHistoryRequest) String() string {
 func (*GetUsageHistoryRequest) ProtoMessage() {}
 
 func (x *GetUsageHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[0]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +65,7 @@ func (x *GetUsageHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GetUsageHistoryRequest) GetTenant() string {
@@ -117,7 +117,7 @@ type GetUsageHistoryResponse struct {
 
 func (x *GetUsageHistoryResponse) Reset() {
 	*x = GetUsageHistoryResponse{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[1]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +129,7 @@ func (x *GetUsageHistoryResponse) String() string {
 func (*GetUsageHistoryResponse) ProtoMessage() {}
 
 func (x *GetUsageHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[1]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +142,7 @@ func (x *GetUsageHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{1}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetUsageHistoryResponse) GetRows() []*UsageRow {
@@ -213,7 +213,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[2]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +225,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[2]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +238,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{2}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UsageRow) GetTenant() string {
@@ -422,7 +422,7 @@ type GetNodeUsageRequest struct {
 
 func (x *GetNodeUsageRequest) Reset() {
 	*x = GetNodeUsageRequest{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[3]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +434,7 @@ func (x *GetNodeUsageRequest) String() string {
 func (*GetNodeUsageRequest) ProtoMessage() {}
 
 func (x *GetNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[3]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +447,7 @@ func (x *GetNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{3}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetNodeUsageRequest) GetTenantId() uint64 {
@@ -519,7 +519,7 @@ type GetNodeUsageResponse struct {
 
 func (x *GetNodeUsageResponse) Reset() {
 	*x = GetNodeUsageResponse{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[4]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +531,7 @@ func (x *GetNodeUsageResponse) String() string {
 func (*GetNodeUsageResponse) ProtoMessage() {}
 
 func (x *GetNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[4]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +544,7 @@ func (x *GetNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetNodeUsageResponse) GetRecords() []*UsageRecord {
@@ -603,7 +603,7 @@ type UsageSource struct {
 
 func (x *UsageSource) Reset() {
 	*x = UsageSource{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +615,7 @@ func (x *UsageSource) String() string {
 func (*UsageSource) ProtoMessage() {}
 
 func (x *UsageSource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +628,7 @@ func (x *UsageSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSource.ProtoReflect.Descriptor instead.
 func (*UsageSource) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UsageSource) GetNodeId() uint32 {
@@ -664,7 +664,7 @@ type UsageBlockSet struct {
 
 func (x *UsageBlockSet) Reset() {
 	*x = UsageBlockSet{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +676,7 @@ func (x *UsageBlockSet) String() string {
 func (*UsageBlockSet) ProtoMessage() {}
 
 func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +689,7 @@ func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlockSet.ProtoReflect.Descriptor instead.
 func (*UsageBlockSet) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UsageBlockSet) GetBlockIds() []uint64 {
@@ -722,7 +722,7 @@ type UsageBlock struct {
 
 func (x *UsageBlock) Reset() {
 	*x = UsageBlock{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +734,7 @@ func (x *UsageBlock) String() string {
 func (*UsageBlock) ProtoMessage() {}
 
 func (x *UsageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +747,7 @@ func (x *UsageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlock.ProtoReflect.Descriptor instead.
 func (*UsageBlock) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageBlock) GetMinute() int64 {
@@ -822,7 +822,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[8]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +834,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_usage_proto_msgTypes[8]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +847,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageRecord) GetTenantId() uint64 {
@@ -962,11 +962,11 @@ func (x *UsageRecord) GetPartialPeriodBytes() map[int64]uint64 {
 	return nil
 }
 
-var File_api_fairlog_v1_usage_proto protoreflect.FileDescriptor
+var File_fairlog_v1_usage_proto protoreflect.FileDescriptor
 
-const file_api_fairlog_v1_usage_proto_rawDesc = "" +
+const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/fairlog/v1/usage.proto\x12\n" +
+	"\x16fairlog/v1/usage.proto\x12\n" +
 	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc5\x01\n" +
 	"\x16GetUsageHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12.\n" +
@@ -1074,22 +1074,23 @@ const file_api_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
 	"\x17PartialPeriodBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01BU\n" +
+	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
-	file_api_fairlog_v1_usage_proto_rawDescOnce sync.Once
-	file_api_fairlog_v1_usage_proto_rawDescData []byte
+	file_fairlog_v1_usage_proto_rawDescOnce sync.Once
+	file_fairlog_v1_usage_proto_rawDescData []byte
 )
 
-func file_api_fairlog_v1_usage_proto_rawDescGZIP() []byte {
-	file_api_fairlog_v1_usage_proto_rawDescOnce.Do(func() {
-		file_api_fairlog_v1_usage_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_usage_proto_rawDesc), len(file_api_fairlog_v1_usage_proto_rawDesc)))
+func file_fairlog_v1_usage_proto_rawDescGZIP() []byte {
+	file_fairlog_v1_usage_proto_rawDescOnce.Do(func() {
+		file_fairlog_v1_usage_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)))
 	})
-	return file_api_fairlog_v1_usage_proto_rawDescData
+	return file_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_api_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_api_fairlog_v1_usage_proto_goTypes = []any{
+var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
 	(*UsageRow)(nil),                // 2: fairlog.v1.UsageRow
@@ -1104,7 +1105,7 @@ var file_api_fairlog_v1_usage_proto_goTypes = []any{
 	nil,                             // 11: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
 	(*timestamppb.Timestamp)(nil),   // 12: google.protobuf.Timestamp
 }
-var file_api_fairlog_v1_usage_proto_depIdxs = []int32{
+var file_fairlog_v1_usage_proto_depIdxs = []int32{
 	12, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
 	12, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	2,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
@@ -1125,26 +1126,26 @@ var file_api_fairlog_v1_usage_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_api_fairlog_v1_usage_proto_init() }
-func file_api_fairlog_v1_usage_proto_init() {
-	if File_api_fairlog_v1_usage_proto != nil {
+func init() { file_fairlog_v1_usage_proto_init() }
+func file_fairlog_v1_usage_proto_init() {
+	if File_fairlog_v1_usage_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_usage_proto_rawDesc), len(file_api_fairlog_v1_usage_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_api_fairlog_v1_usage_proto_goTypes,
-		DependencyIndexes: file_api_fairlog_v1_usage_proto_depIdxs,
-		MessageInfos:      file_api_fairlog_v1_usage_proto_msgTypes,
+		GoTypes:           file_fairlog_v1_usage_proto_goTypes,
+		DependencyIndexes: file_fairlog_v1_usage_proto_depIdxs,
+		MessageInfos:      file_fairlog_v1_usage_proto_msgTypes,
 	}.Build()
-	File_api_fairlog_v1_usage_proto = out.File
-	file_api_fairlog_v1_usage_proto_goTypes = nil
-	file_api_fairlog_v1_usage_proto_depIdxs = nil
+	File_fairlog_v1_usage_proto = out.File
+	file_fairlog_v1_usage_proto_goTypes = nil
+	file_fairlog_v1_usage_proto_depIdxs = nil
 }

@@ -8,9 +8,9 @@ import { durationMs, timestampDate, timestampNow } from "@bufbuild/protobuf/wkt"
 import { ConnectError, createClient } from "@connectrpc/connect";
 import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
 
-import { ClusterService } from "./generated/api/fairlog/v1/cluster_pb.js";
-import { type Failure, FailureSchema, Outcome, Reason } from "./generated/api/fairlog/v1/failure_pb.js";
-import { type AppendResponse, KeyResponse_State, LogService } from "./generated/api/fairlog/v1/log_pb.js";
+import { ClusterService } from "./generated/fairlog/v1/cluster_pb.js";
+import { type Failure, FailureSchema, Outcome, Reason } from "./generated/fairlog/v1/failure_pb.js";
+import { type AppendResponse, KeyResponse_State, LogService } from "./generated/fairlog/v1/log_pb.js";
 
 const { FAIRLOG_ENDPOINTS: endpoints, FAIRLOG_TOKEN: token } = process.env;
 assert(endpoints && token, "FAIRLOG_ENDPOINTS and FAIRLOG_TOKEN must be set");

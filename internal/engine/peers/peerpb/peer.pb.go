@@ -1433,7 +1433,7 @@ var File_internal_engine_peers_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"'internal/engine/peers/peerpb/peer.proto\x12\ffairlog.peer\x1a\x1capi/fairlog/v1/failure.proto\"\xb7\x02\n" +
+	"'internal/engine/peers/peerpb/peer.proto\x12\ffairlog.peer\x1a\x18fairlog/v1/failure.proto\"\xb7\x02\n" +
 	"\bEnvelope\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.fairlog.peer.StatusR\x06status\x12/\n" +
 	"\arequest\x18\x02 \x01(\v2\x15.fairlog.peer.RequestR\arequest\x122\n" +
