@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: api/fairlog/v1/cluster.proto
+// source: fairlog/v1/cluster.proto
 
 package fairlogv1
 
@@ -31,7 +31,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[0]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +43,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[0]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +56,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{0}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
 type GetRoutesRequest struct {
@@ -71,7 +71,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[1]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -83,7 +83,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[1]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -96,7 +96,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetRoutesRequest) GetTenants() []string {
@@ -126,7 +126,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[2]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +138,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[2]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +151,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetRoutesResponse) GetNodes() []*GetRoutesResponse_Node {
@@ -204,7 +204,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[3]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +216,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[3]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +229,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tenant) GetName() string {
@@ -367,7 +367,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[4]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +379,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[4]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +392,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTenantRequest) GetName() string {
@@ -474,7 +474,7 @@ type CreateTenantsRequest struct {
 
 func (x *CreateTenantsRequest) Reset() {
 	*x = CreateTenantsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[5]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +486,7 @@ func (x *CreateTenantsRequest) String() string {
 func (*CreateTenantsRequest) ProtoMessage() {}
 
 func (x *CreateTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[5]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +499,7 @@ func (x *CreateTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantsRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTenantsRequest) GetTenants() []*CreateTenantRequest {
@@ -520,7 +520,7 @@ type GetTenantRequest struct {
 
 func (x *GetTenantRequest) Reset() {
 	*x = GetTenantRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[6]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +532,7 @@ func (x *GetTenantRequest) String() string {
 func (*GetTenantRequest) ProtoMessage() {}
 
 func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[6]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +545,7 @@ func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenantRequest.ProtoReflect.Descriptor instead.
 func (*GetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetTenantRequest) GetName() string {
@@ -573,7 +573,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[7]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +585,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[7]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +598,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListTenantsRequest) GetPageSize() uint32 {
@@ -625,7 +625,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[8]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +637,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[8]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +650,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -688,7 +688,7 @@ type UpdateTenantRequest struct {
 
 func (x *UpdateTenantRequest) Reset() {
 	*x = UpdateTenantRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[9]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +700,7 @@ func (x *UpdateTenantRequest) String() string {
 func (*UpdateTenantRequest) ProtoMessage() {}
 
 func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[9]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +713,7 @@ func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateTenantRequest) GetName() string {
@@ -803,7 +803,7 @@ type MoveTenantRequest struct {
 
 func (x *MoveTenantRequest) Reset() {
 	*x = MoveTenantRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[10]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +815,7 @@ func (x *MoveTenantRequest) String() string {
 func (*MoveTenantRequest) ProtoMessage() {}
 
 func (x *MoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[10]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +828,7 @@ func (x *MoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*MoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveTenantRequest) GetName() string {
@@ -854,7 +854,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[11]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +866,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[11]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +879,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelMoveRequest) GetName() string {
@@ -900,7 +900,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +912,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[12]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +925,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteTenantRequest) GetName() string {
@@ -958,7 +958,7 @@ type CheckDeletionRequest struct {
 
 func (x *CheckDeletionRequest) Reset() {
 	*x = CheckDeletionRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +970,7 @@ func (x *CheckDeletionRequest) String() string {
 func (*CheckDeletionRequest) ProtoMessage() {}
 
 func (x *CheckDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[13]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +983,7 @@ func (x *CheckDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDeletionRequest.ProtoReflect.Descriptor instead.
 func (*CheckDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckDeletionRequest) GetName() string {
@@ -1034,7 +1034,7 @@ type CheckDeletionResponse struct {
 
 func (x *CheckDeletionResponse) Reset() {
 	*x = CheckDeletionResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1046,7 @@ func (x *CheckDeletionResponse) String() string {
 func (*CheckDeletionResponse) ProtoMessage() {}
 
 func (x *CheckDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[14]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1059,7 @@ func (x *CheckDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDeletionResponse.ProtoReflect.Descriptor instead.
 func (*CheckDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckDeletionResponse) GetDeletedRecordCount() uint64 {
@@ -1104,7 +1104,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1116,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[15]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1129,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddNodeRequest) GetNodeId() uint32 {
@@ -1180,7 +1180,7 @@ type UpdateNodeRequest struct {
 
 func (x *UpdateNodeRequest) Reset() {
 	*x = UpdateNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1192,7 @@ func (x *UpdateNodeRequest) String() string {
 func (*UpdateNodeRequest) ProtoMessage() {}
 
 func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[16]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1205,7 @@ func (x *UpdateNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateNodeRequest) GetNodeId() uint32 {
@@ -1255,7 +1255,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1267,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[17]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1280,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateClusterRequest) GetPointCapacity() uint64 {
@@ -1327,7 +1327,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1339,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[18]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1352,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeRequest) GetNodeId() uint32 {
@@ -1378,7 +1378,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1390,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[19]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1403,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmDiskRequest) GetNodeId() uint32 {
@@ -1453,7 +1453,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1465,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[20]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1478,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmDiskResponse) GetGroupIds() []uint32 {
@@ -1514,7 +1514,7 @@ type RecoverNodeRequest struct {
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1526,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[21]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1539,7 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverNodeRequest) GetNodeId() uint32 {
@@ -1601,7 +1601,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1613,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[22]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1626,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverNodeResponse) GetGroups() []*RecoverNodeResponse_Group {
@@ -1696,7 +1696,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1708,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1721,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1747,7 +1747,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1759,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1772,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1793,7 +1793,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1805,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1818,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1851,7 +1851,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1863,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1876,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1918,7 +1918,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1930,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +1943,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1980,7 +1980,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +1992,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2005,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -2042,7 +2042,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2054,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2067,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2108,7 +2108,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2120,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2133,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Token) GetTokenId() string {
@@ -2196,7 +2196,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2208,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2221,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -2250,7 +2250,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2262,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2275,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2312,7 +2312,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2324,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2337,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -2434,7 +2434,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2446,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2459,7 @@ func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse_Node.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2, 0}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *GetRoutesResponse_Node) GetId() uint32 {
@@ -2488,7 +2488,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2500,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[35]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2513,7 @@ func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse_Group) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2, 1}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2, 1}
 }
 
 func (x *GetRoutesResponse_Group) GetId() uint32 {
@@ -2551,7 +2551,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[36]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2563,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[36]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2576,7 @@ func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse_Route.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse_Route) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2, 2}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{2, 2}
 }
 
 func (x *GetRoutesResponse_Route) GetTenant() string {
@@ -2618,7 +2618,7 @@ type RecoverNodeResponse_Group struct {
 
 func (x *RecoverNodeResponse_Group) Reset() {
 	*x = RecoverNodeResponse_Group{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[37]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2630,7 @@ func (x *RecoverNodeResponse_Group) String() string {
 func (*RecoverNodeResponse_Group) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[37]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2643,7 @@ func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22, 0}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *RecoverNodeResponse_Group) GetId() uint32 {
@@ -2674,7 +2674,7 @@ type RecoverNodeResponse_Tenant struct {
 
 func (x *RecoverNodeResponse_Tenant) Reset() {
 	*x = RecoverNodeResponse_Tenant{}
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[38]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2686,7 @@ func (x *RecoverNodeResponse_Tenant) String() string {
 func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairlog_v1_cluster_proto_msgTypes[38]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2699,7 @@ func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse_Tenant.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse_Tenant) Descriptor() ([]byte, []int) {
-	return file_api_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22, 1}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *RecoverNodeResponse_Tenant) GetName() string {
@@ -2730,12 +2730,12 @@ func (x *RecoverNodeResponse_Tenant) GetLogEpoch() uint64 {
 	return 0
 }
 
-var File_api_fairlog_v1_cluster_proto protoreflect.FileDescriptor
+var File_fairlog_v1_cluster_proto protoreflect.FileDescriptor
 
-const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
+const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/fairlog/v1/cluster.proto\x12\n" +
-	"fairlog.v1\x1a\x1capi/fairlog/v1/archive.proto\x1a\x1bapi/fairlog/v1/status.proto\x1a\x1aapi/fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
+	"\x18fairlog/v1/cluster.proto\x12\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x17fairlog/v1/status.proto\x1a\x16fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
 	"\x05Empty\"K\n" +
 	"\x10GetRoutesRequest\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x1d\n" +
@@ -3001,22 +3001,23 @@ const file_api_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ListTokens\x12\x1d.fairlog.v1.ListTokensRequest\x1a\x1e.fairlog.v1.ListTokensResponse\x12N\n" +
 	"\vRevokeToken\x12\x1e.fairlog.v1.RevokeTokenRequest\x1a\x1f.fairlog.v1.RevokeTokenResponse\x12<\n" +
-	"\tSetFaults\x12\x1c.fairlog.v1.SetFaultsRequest\x1a\x11.fairlog.v1.EmptyB8Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
+	"\tSetFaults\x12\x1c.fairlog.v1.SetFaultsRequest\x1a\x11.fairlog.v1.EmptyBU\n" +
+	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
-	file_api_fairlog_v1_cluster_proto_rawDescOnce sync.Once
-	file_api_fairlog_v1_cluster_proto_rawDescData []byte
+	file_fairlog_v1_cluster_proto_rawDescOnce sync.Once
+	file_fairlog_v1_cluster_proto_rawDescData []byte
 )
 
-func file_api_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
-	file_api_fairlog_v1_cluster_proto_rawDescOnce.Do(func() {
-		file_api_fairlog_v1_cluster_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)))
+func file_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
+	file_fairlog_v1_cluster_proto_rawDescOnce.Do(func() {
+		file_fairlog_v1_cluster_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_fairlog_v1_cluster_proto_rawDesc), len(file_fairlog_v1_cluster_proto_rawDesc)))
 	})
-	return file_api_fairlog_v1_cluster_proto_rawDescData
+	return file_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_api_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
-var file_api_fairlog_v1_cluster_proto_goTypes = []any{
+var file_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
 	(*GetRoutesResponse)(nil),          // 2: fairlog.v1.GetRoutesResponse
@@ -3075,7 +3076,7 @@ var file_api_fairlog_v1_cluster_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),          // 55: fairlog.v1.GetStatusResponse
 	(*NodeReport)(nil),                 // 56: fairlog.v1.NodeReport
 }
-var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
+var file_fairlog_v1_cluster_proto_depIdxs = []int32{
 	34, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
 	35, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
 	36, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
@@ -3178,32 +3179,32 @@ var file_api_fairlog_v1_cluster_proto_depIdxs = []int32{
 	0,  // [0:31] is the sub-list for field type_name
 }
 
-func init() { file_api_fairlog_v1_cluster_proto_init() }
-func file_api_fairlog_v1_cluster_proto_init() {
-	if File_api_fairlog_v1_cluster_proto != nil {
+func init() { file_fairlog_v1_cluster_proto_init() }
+func file_fairlog_v1_cluster_proto_init() {
+	if File_fairlog_v1_cluster_proto != nil {
 		return
 	}
-	file_api_fairlog_v1_archive_proto_init()
-	file_api_fairlog_v1_status_proto_init()
-	file_api_fairlog_v1_usage_proto_init()
-	file_api_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_fairlog_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_fairlog_v1_archive_proto_init()
+	file_fairlog_v1_status_proto_init()
+	file_fairlog_v1_usage_proto_init()
+	file_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_fairlog_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairlog_v1_cluster_proto_rawDesc), len(file_api_fairlog_v1_cluster_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_cluster_proto_rawDesc), len(file_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_api_fairlog_v1_cluster_proto_goTypes,
-		DependencyIndexes: file_api_fairlog_v1_cluster_proto_depIdxs,
-		MessageInfos:      file_api_fairlog_v1_cluster_proto_msgTypes,
+		GoTypes:           file_fairlog_v1_cluster_proto_goTypes,
+		DependencyIndexes: file_fairlog_v1_cluster_proto_depIdxs,
+		MessageInfos:      file_fairlog_v1_cluster_proto_msgTypes,
 	}.Build()
-	File_api_fairlog_v1_cluster_proto = out.File
-	file_api_fairlog_v1_cluster_proto_goTypes = nil
-	file_api_fairlog_v1_cluster_proto_depIdxs = nil
+	File_fairlog_v1_cluster_proto = out.File
+	file_fairlog_v1_cluster_proto_goTypes = nil
+	file_fairlog_v1_cluster_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: api/fairlog/v1/cluster.proto
+// source: fairlog/v1/cluster.proto
 
 package fairlogv1
 
@@ -1338,5 +1338,5 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "api/fairlog/v1/cluster.proto",
+	Metadata: "fairlog/v1/cluster.proto",
 }
