@@ -384,3 +384,9 @@ No second model has checked these yet.
 | `TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss` | It expected the exemption of two zones, and now expects a refusal and `--lost-zones` |
 | `TestLastRoundScansNoCopiedKeysOfAnIdleTenant` | Its setup could miss the proposal of the last round, and failed at 5 of 6 seeds without any change. It now counts entries from the start of the move, and slows that commit. The limit is unchanged, and all 6 pass |
 | The scripts `recover-fences-lost-keys`, `restore-applies-trim-that-recovery-lost` and `resumed-restore-joins-two-histories` | They append before a refill. Their copies add `--allow-single-voter` |
+## The end of a joint configuration, and the confirmation of a hold
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `TestGroupElectsALeaderAfterADiskLossAtTheEndOfAJointConfiguration` | An allowed failure that ran one random seed, whose schedule changes with each new fault. It passed with [the fix](bugs/outgoing-voter-blocks-election.md) | `TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit` builds that state, and requires an election and a commit |
+| `TestHoldWaitsForALeaderOfAnEarlierRelease` | An expected failure | `TestHoldIsNotConfirmedByTheLeadersRefusal`: the same steps, and the hold must end as `TIMEOUT` |

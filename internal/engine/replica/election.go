@@ -107,9 +107,11 @@ func (r *Replica) Campaign() {
 }
 
 // learnCommitFromCandidate lets a learner without a leader apply its own promotion. If it has the newest log, a candidate
-// that counts it as a voter cannot win, and it would never campaign itself.
+// that counts it as a voter cannot win, and it would never campaign itself. Likewise, it lets a voter apply the exit from a
+// joint configuration, whose outgoing half may never give it a majority.
 func (r *Replica) learnCommitFromCandidate(message *Message) {
-	if message.Type != raftpb.MsgPreVote || r.leaderID != 0 || r.log.configuration.IsVoter(r.id) || message.Commit <= r.log.appliedIndex {
+	isSettledVoter := r.log.configuration.IsVoter(r.id) && len(r.log.configuration.OutgoingVoters) == 0
+	if message.Type != raftpb.MsgPreVote || r.leaderID != 0 || isSettledVoter || message.Commit <= r.log.appliedIndex {
 		return
 	}
 	// An entry with the same index and term implies the same log up to there.
@@ -149,6 +151,8 @@ func (r *Replica) observePreVote(message *Message) {
 	last := r.GetLastPosition()
 	hasLongerLog := cmp.Or(cmp.Compare(last.Term, message.LogTerm), cmp.Compare(last.Index, message.Index)) > 0
 	switch {
+	case hasLongerLog && !r.log.configuration.IsVoter(r.id) && message.Commit < r.log.appliedIndex:
+		r.announceCommit() // The sender can still count this replica as an outgoing voter.
 	case hasLongerLog && !r.IsCandidate() && !r.IsBelowFloor():
 		r.Campaign() // The sender cannot have this vote, and would give its own.
 	case !hasLongerLog && message.From < r.id:

@@ -92,8 +92,8 @@ func (r *Replica) isBarredByFloor(message *Message) bool {
 	}
 }
 
-// announceCommit sends pre-votes whose answers raft ignores. The only log that reaches the floor can be that of a
-// learner, which needs them for learnCommitFromCandidate.
+// announceCommit sends pre-votes whose answers raft ignores, for learnCommitFromCandidate. The sender cannot campaign,
+// because it is below its floor or has left the configuration.
 func (r *Replica) announceCommit() {
 	last := r.GetLastPosition()
 	for _, replicaID := range r.log.configuration.Voters {

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Replica 3 has the longest log and knows that it has left. Replica 2 still needs its vote, and replica 4 lacks the exit.
+func TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit(t *testing.T) {
+	cluster := startLedCluster(t)
+	desired := []uint64{1, 2, 4}
+	leader, remaining, removed := cluster.members[1], cluster.members[2], cluster.members[3]
+	added := cluster.addCurrentLearner(desired)
+	leader.replica.ProposeNextChange(desired, nil)
+	cluster.tickReplica(1, 2*HeartbeatTicks)
+
+	added.isolated, remaining.stalled = true, true
+	leader.replica.ProposeNextChange(desired, nil)
+	cluster.deliverAll()
+	exitIndex := leader.replica.GetLastIndex()
+	remaining.isolated = true
+	cluster.propose(1, "uncommitted")
+	remaining.isolated, remaining.stalled = false, false
+	cluster.deliverAll()
+	cluster.deliverMessage(&Message{Type: raftpb.MsgHeartbeat, From: 1, To: 3, Term: leader.replica.GetTerm(), Commit: exitIndex})
+	leader.isolated, added.isolated = true, false
+	if leader.replica.GetAppliedIndex() != exitIndex || removed.replica.GetConfiguration().IsVoter(3) ||
+		!remaining.replica.GetConfiguration().IsVoter(3) || remaining.replica.GetLastIndex() != exitIndex {
+		t.Fatalf("configurations of replicas 1 to 3 = %+v, %+v and %+v, expected a joint one only on replica 2, whose log ends with the exit",
+			leader.replica.GetConfiguration(), remaining.replica.GetConfiguration(), removed.replica.GetConfiguration())
+	}
+
+	for range 10 * electionTicks {
+		for id := uint64(2); id <= 4; id++ {
+			cluster.tickReplica(id, 1)
+		}
+	}
+	if !remaining.replica.IsLeader() {
+		t.Fatalf("leader known to replica 2 = %d, expected 2", remaining.replica.GetLeaderID())
+	}
+	cluster.propose(2, "next")
+	cluster.tickReplica(2, HeartbeatTicks)
+	if actual := added.applied[len(added.applied)-1]; actual != "next" {
+		t.Fatalf("last payload that replica 4 applied = %q, expected %q", actual, "next")
+	}
+}
