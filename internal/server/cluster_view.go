@@ -213,7 +213,7 @@ func (v *clusterView) buildStatus(metadataProblems problemList) *fairlogv1.GetSt
 			OutstandingBytes: leader.GetOutstandingBytes(), Reconfiguring: len(group.MemberReplicas) != len(group.DesiredReplicas),
 		}
 		for _, progress := range leader.GetProgress() {
-			if !isCurrent(progress) {
+			if !isCurrent(progress) && !slices.Contains(described.LaggingNodeIds, progress.NodeId) { // A refilling node has two replicas.
 				described.LaggingNodeIds = append(described.LaggingNodeIds, progress.NodeId)
 			}
 		}

@@ -36,8 +36,6 @@ const (
 	keysName         = "key-index"
 	// sentinelDirectoryName exists, unused, in a directory that the first release created.
 	sentinelDirectoryName = "sentinel"
-	// mountPointName exists in the root of an empty ext4 filesystem.
-	mountPointName = "lost+found"
 )
 
 // dataDirectory accesses the top-level files of a data directory. Its methods block.
@@ -121,7 +119,7 @@ func (d dataDirectory) checkForeignFiles(names []string) error {
 		return nil
 	}
 	for _, name := range names {
-		if name != mountPointName && (!isOwnName(name) || !slices.Contains(names, lockName)) {
+		if name != vfs.MountPointName && (!isOwnName(name) || !slices.Contains(names, lockName)) {
 			return fmt.Errorf("data directory %q holds the foreign file %q: use an empty directory or one that fairlog created", d.path, name)
 		}
 	}
@@ -169,7 +167,7 @@ func Initialize(filesystem vfs.FS, directory string, identity Identity, metadata
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	for _, name := range names {
-		if name != lockName && name != mountPointName {
+		if name != lockName && name != vfs.MountPointName {
 			return fmt.Errorf("data directory %q is not empty: it holds %q", directory, name)
 		}
 	}

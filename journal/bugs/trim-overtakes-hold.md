@@ -14,8 +14,6 @@ It waits even if it lowers a limit: the repetition of a change that timed out ca
 
 **Cost.** These changes need a quorum of the tenant's group. Without one they are committed, but end as `TIMEOUT` with an unknown outcome.
 The wait first started at format version 3, so one old node anywhere disabled it, as a model that tested upgrades found
-(`TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2`). It is still skipped if the receiving node or the group's leader runs an earlier release.
+(`TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2`). It was then still skipped if the leader answered `INVALID_ARGUMENT`, as one of format version 2 did. Such nodes are now refused, so that case is deleted.
 
-**Tests.** `TestHoldStopsATrimThatStartedBeforeIt`, `TestProtectingSettingIsNotConfirmedWhileATrimCanCommit`, `TestHoldIsNotConfirmedWhileTheLeaderLacksIt`.
-
-**Expected to fail.** `TestHoldWaitsForALeaderOfAnEarlierRelease`.
+**Tests.** `TestHoldStopsATrimThatStartedBeforeIt`, `TestProtectingSettingIsNotConfirmedWhileATrimCanCommit`, `TestHoldIsNotConfirmedWhileTheLeaderLacksIt`, `TestHoldIsNotConfirmedByTheLeadersRefusal`.

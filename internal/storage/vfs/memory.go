@@ -278,13 +278,17 @@ func (m *Memory) SyncContent(directory string, names []string) error {
 	}
 	for _, name := range names {
 		if _, top := m.resolvePath(filepath.Join(directory, name)); top != nil {
-			top.walkTree(func(node *inode) {
-				m.syncLinks(node)
-				node.durablePages, node.durableSizeBytes = nil, node.sizeBytes
-			})
+			m.syncTree(top)
 		}
 	}
 	return nil
+}
+
+func (m *Memory) syncTree(top *inode) {
+	top.walkTree(func(node *inode) {
+		m.syncLinks(node)
+		node.durablePages, node.durableSizeBytes = nil, node.sizeBytes
+	})
 }
 
 func (m *Memory) syncLinks(directory *inode) {

@@ -98,20 +98,31 @@ func (m *Memory) Clone() *Memory {
 	return clone
 }
 
-// CloneUnsynced is Clone with nothing durable, like the result of cp.
-func (m *Memory) CloneUnsynced() *Memory {
-	clone := m.Clone()
-	clone.root.walkTree(func(node *inode) {
-		for _, name := range slices.Sorted(maps.Keys(node.entries)) {
-			clone.unsyncedLinks = append(clone.unsyncedLinks, linkChange{node: node.entries[name], to: link{node, name}})
-		}
+// ReplaceByUnsyncedCopy simulates `cp -a` to a new volume: all content stays visible, and none of it is durable.
+// No file may be open.
+func (m *Memory) ReplaceByUnsyncedCopy() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.unsyncedLinks = nil
+	m.root.walkTree(func(node *inode) {
 		clear(node.durableEntries)
-		node.durableLink, node.durableSizeBytes, node.durablePages = link{}, 0, map[int]*page{}
-		for index := range node.pages {
-			node.durablePages[index] = nil
+		for _, name := range slices.Sorted(maps.Keys(node.entries)) {
+			m.unsyncedLinks = append(m.unsyncedLinks, linkChange{node: node.entries[name], to: link{node, name}})
+		}
+		node.durableLink, node.durablePages, node.durableSizeBytes = link{}, map[int]*page{}, 0
+		for index, content := range node.pages {
+			if content != nil && content != holePage {
+				node.durablePages[index] = nil
+			}
 		}
 	})
-	return clone
+}
+
+// WriteBack makes all content durable, as the kernel does after some time. It calls no Hook.
+func (m *Memory) WriteBack() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.syncTree(m.root)
 }
 
 // ListFiles returns the paths of all files below directory, in name order.

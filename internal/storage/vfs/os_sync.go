@@ -28,7 +28,7 @@ func (f osFS) startSyncs(syncs *errgroup.Group, directory string, names []string
 		path := filepath.Join(directory, name)
 		information, err := os.Stat(path)
 		switch {
-		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, fs.ErrNotExist), name == MountPointName:
 		case err != nil:
 			return err
 		case information.Mode().IsRegular():

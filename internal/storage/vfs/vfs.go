@@ -10,6 +10,9 @@ import (
 // BlockBytes is the alignment of direct I/O.
 const BlockBytes = 4096
 
+// MountPointName exists in the root of an ext4 filesystem. Only root can open it.
+const MountPointName = "lost+found"
+
 // ErrCorrupt is wrapped by every storage error that reports damaged or missing data.
 var ErrCorrupt = errors.New("damaged data")
 

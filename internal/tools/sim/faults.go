@@ -40,6 +40,7 @@ func (s *simulation) listFaults() []fault {
 		{"kill", 4, alwaysPossible(func(m *machine) { s.crashNode(m, false) })},
 		{"power loss", 4, alwaysPossible(func(m *machine) { s.crashNode(m, true) })},
 		{"power loss on all nodes", 1, alwaysPossible(func(*machine) { s.crashAllNodes() })},
+		{"start from an unsynced copy", 2, alwaysPossible(s.restartFromUnsyncedCopy)},
 		{"armed power loss", 4, alwaysPossible(func(m *machine) { m.disk.crashCountdown = 1 + s.random.IntN(30) })},
 		{"armed message trigger", 6, alwaysPossible(s.armTrigger)},
 		{"fsync error", 1, alwaysPossible(func(m *machine) { m.disk.failingOperation = vfs.OperationSync })},
@@ -136,6 +137,16 @@ func (s *simulation) endFaults() {
 func (s *simulation) crashNode(m *machine, isPowerLoss bool) {
 	m.stopNode(isPowerLoss)
 	s.scheduleRepair(m.restartNode)
+}
+
+// restartFromUnsyncedCopy moves m's directory to another volume, and arms a power loss for soon after its start.
+func (s *simulation) restartFromUnsyncedCopy(m *machine) {
+	m.stopNode(false)
+	m.isCopyPending = true
+	s.scheduleRepair(func() {
+		m.restartNode()
+		m.disk.crashCountdown = 1 + s.random.IntN(100)
+	})
 }
 
 func (s *simulation) crashAllNodes() {

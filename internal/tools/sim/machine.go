@@ -35,6 +35,8 @@ type machine struct {
 
 	diskID    uint64 // Of the last boot; 0 for an empty disk.
 	isDamaged bool   // A fault has changed the content of diskID.
+	// isCopyPending makes the next start use a copy of the directory that nobody has synced.
+	isCopyPending bool
 
 	runtimeMemory [rollback.MarkFileWordCount]uint64 // The content of the runtime directory.
 	isMoved       bool                               // The directory has come from another machine.
@@ -82,7 +84,7 @@ func (m *machine) startProcess() {
 	options.Loop, options.FS, options.Directory, options.NodeID = p, diskFS{m.disk.memory, &m.disk}, dataDirectory, m.id
 	options.Random, options.Logger, options.OnFatal = newRandom(s.random.Uint64()), slog.New(logHandler{m}), p.handleFatalError
 	var err error
-	if p.store, err = storage.Open(options); err == nil {
+	if p.store, err = m.openStore(options); err == nil {
 		m.checkDiskID(p.store.GetDiskID())
 		p.engine, err = node.New(node.Config{
 			Archive:          s.getArchiveOptions(),
@@ -101,6 +103,20 @@ func (m *machine) startProcess() {
 		return
 	}
 	p.engine.SetSeeds(m.seeds)
+}
+
+// openStore opens the data directory, or a new copy of it if isCopyPending is set.
+func (m *machine) openStore(options storage.Options) (*storage.Store, error) {
+	if !m.isCopyPending {
+		return storage.Open(options)
+	}
+	m.isCopyPending = false
+	m.disk.memory.ReplaceByUnsyncedCopy()
+	store, err := storage.Open(options)
+	if err != nil { // The operator keeps the original until the node is up.
+		m.disk.memory.WriteBack()
+	}
+	return store, err
 }
 
 // checkDiskID verifies that a node discards its data only after real damage.

@@ -224,7 +224,7 @@ func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 		s.appendRecords(20)
 		for _, m := range s.machines {
 			m.stopNode(false)
-			m.disk.setMemory(m.disk.memory.CloneUnsynced())
+			m.isCopyPending = true
 			m.restartNode()
 			s.waitFor("the clearance", m.isReadyInAllGroups)
 			s.appendRecords(5)
@@ -236,5 +236,18 @@ func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 			m.restartNode()
 		}
 		s.readFrom(s.waitForLeader(), nodeapi.ReadRequest{MaxBytes: 1 << 20}).expectSuccess()
+	})
+}
+
+func TestGroupSurvivesTheNextStopOnceARefilledNodeIsReady(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, m := range s.machines {
+			s.getLink(m.id, s.c.id).extraDelay = 10 * time.Millisecond // The joint configuration then lasts for several polls.
+		}
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.waitFor("the readiness", s.c.isReadyInAllGroups)
+		s.a.stopNode(true)
+		s.appendRecords(1)
 	})
 }

@@ -1,0 +1,23 @@
+# A node voted from files that nobody had synced
+
+**Found by** a model's randomized faults on real processes. **Fixed.**
+
+**Symptom.** Two data directories were moved with `cp -a`, as the runbook says. A power loss on all nodes 3 s later left their `identity` and index files empty.
+Both were quarantined, and a recovery from the third node kept 20 of 40 acknowledged appends.
+
+**Cause.** A start synced the directory, the WAL's last frames and what it wrote itself. It took every other file for durable because fairlog had once synced it.
+The simulator's copies were durable too, so it could not find this.
+
+**Fix.** `FS.SyncContent` runs under the directory's lock, before anything is read. It syncs each of fairlog's files and subdirectories, the directory, and its ancestors on that filesystem.
+It skips foreign files and `lost+found`, which the node's user may be unable to open.
+
+| Option | Result |
+|---|---|
+| `sync` in the runbook | Leaves the default unsafe |
+| One `syncfs` | Not measured. It also waits for every other program's writes on that filesystem, misses a subdirectory on another one, and macOS lacks it |
+| An fsync of each file, 32 at a time | Chosen. 10,000 clean files take 0.35 s on ext4 on a shared virtual disk, and 0.27 s with 64 at a time |
+
+**Limit.** If the writeback of the copy fails, the first start reports that. Linux then marks the pages clean, so a second start cannot see it.
+
+**Tests.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`, and the random fault "start from an unsynced copy", with which 11 of 100 seeds failed without the sync.
+The real filesystem was checked by hand, with ext4 images whose unsynced writes are dropped.

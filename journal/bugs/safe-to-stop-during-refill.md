@@ -1,0 +1,14 @@
+# `safe-to-stop` approved a stop just before another node's refill had ended
+
+**Found by** a model that replaced disks one after the other, gated on `safe-to-stop` and `/readyz`. 120 of 158 runs lost a quorum. **Fixed.**
+
+**Cause.** A refill ends with a joint configuration whose outgoing half has the node's lost replica. That half needs both other voters.
+`safe-to-stop` counted nodes, so the new replica made the lost one look healthy. `/readyz` asked only whether the new replica was a voter.
+
+**Fix.** A node counts toward a group's quorum only if neither the metadata nor the leader's outgoing half names another replica of it, and not while it is in a joint configuration that its leader has left.
+A node is not ready while its own configuration has its lost replica. The status, which listed the group once for each of the two replicas, names it once.
+
+The other causes needed no change. An uncleared replica and a learner report those roles, and the leader reports a follower that awaits a snapshot as lagging.
+A ready node's peer can still be in the joint configuration. It [learns the exit](outgoing-voter-blocks-election.md) from a pre-vote.
+
+**Tests.** `TestStopIsUnsafeUntilAnotherNodesRefillHasEnded`, `TestGroupSurvivesTheNextStopOnceARefilledNodeIsReady`, `TestStatusNamesARefillingNodeAndItsGroupOnce`.
