@@ -78,7 +78,7 @@ func TestStatusNamesARefillingNodeAndItsGroupOnce(t *testing.T) {
 		{NodeId: 2, Voter: true, Reachable: true}, {NodeId: 1, Voter: true}, {NodeId: 3, Voter: true, Reachable: true}, {NodeId: 1, Reachable: true, Lagging: true},
 	}}
 	view := newClusterView(nil, []*metadatapb.Group{{Id: 1}}, map[uint32]*fairlogv1.NodeReport{1: {}, 2: {Replicas: []*fairlogv1.ReplicaReport{leader}}})
-	if actual := view.buildStatus().Groups[0].LaggingNodeIds; len(actual) != 1 {
+	if actual := view.buildStatus(nil).Groups[0].LaggingNodeIds; len(actual) != 1 {
 		t.Errorf("lagging nodes = %v, expected [1]", actual)
 	}
 	const expected = "Node 1 has lagging or unreachable replicas of group 1, 0 bytes behind in total."

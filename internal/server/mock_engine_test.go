@@ -282,6 +282,11 @@ func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
 	report := &fairlogv1.NodeReport{NodeId: e.nodeID, DiskId: e.metadata.GetNode(e.nodeID).GetDiskId(), Ready: true, Disk: &fairlogv1.DiskReport{Slow: e.isSlow}}
 	for _, group := range e.metadata.GetGroups() {
 		replica := &fairlogv1.ReplicaReport{GroupId: group.Id, Role: "follower", LeaderNodeId: e.leaderNodeID, Term: 1}
+		for _, replicaID := range group.MemberReplicas {
+			if metadata.GetNodeID(replicaID) == e.nodeID {
+				replica.ReplicaId = replicaID
+			}
+		}
 		if e.nodeID == e.leaderNodeID {
 			replica.Role = "leader"
 			for _, engine := range e.engines {

@@ -242,12 +242,15 @@ func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 func TestGroupSurvivesTheNextStopOnceARefilledNodeIsReady(t *testing.T) {
 	runScript(t, func(s *script) {
 		for _, m := range s.machines {
-			s.getLink(m.id, s.c.id).extraDelay = 10 * time.Millisecond // The joint configuration then lasts for several polls.
+			s.getLink(m.id, s.b.id).extraDelay = 60 * time.Millisecond // The exit from the joint configuration waits for this node.
 		}
 		s.c.eraseDisk()
 		s.c.restartNode()
-		s.waitFor("the readiness", s.c.isReadyInAllGroups)
+		for deadline := s.now + stepTimeout; !s.c.isReadyInAllGroups(); s.advance(time.Millisecond) {
+			s.assertTrue(s.now < deadline, "node %d is not ready after %v", s.c.id, stepTimeout)
+		}
 		s.a.stopNode(true)
 		s.appendRecords(1)
+		s.addTenant(&fairlogv1.CreateTenantRequest{})
 	})
 }
