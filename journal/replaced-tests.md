@@ -390,3 +390,4 @@ No second model has checked these yet.
 |---|---|---|
 | `TestGroupElectsALeaderAfterADiskLossAtTheEndOfAJointConfiguration` | An allowed failure that ran one random seed, whose schedule changes with each new fault. It passed with [the fix](bugs/outgoing-voter-blocks-election.md) | `TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit` builds that state, and requires an election and a commit |
 | `TestHoldWaitsForALeaderOfAnEarlierRelease` | An expected failure | `TestHoldIsNotConfirmedByTheLeadersRefusal`: the same steps, and the hold must end as `TIMEOUT` |
+| `fairlog check` | It accepts `FAILED_PRECONDITION` for a write only with the message of a group that has one voter. `lose-quorum` names the lost zones, and requires each rebuilt data group to report `read_only` |

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
 // loseQuorum wipes zones A and C, and recovers from zone B. C is killed first, so that B has every
@@ -38,7 +39,7 @@ func (i *injector) loseQuorum(ctx context.Context) error {
 	})
 }
 
-// checkSoleVoters fails unless every group is led by its only voter.
+// checkSoleVoters fails unless every group is led by its only voter, which serves only reads in a data group.
 func (i *injector) checkSoleVoters(ctx context.Context) error {
 	status, err := i.getStatus(ctx)
 	recoveredCount := 0
@@ -47,7 +48,7 @@ func (i *injector) checkSoleVoters(ctx context.Context) error {
 			hasOtherVoter := slices.ContainsFunc(replica.Progress, func(progress *fairlogv1.ProgressReport) bool {
 				return progress.Voter && progress.NodeId != node.Id
 			})
-			if replica.Role == "leader" && !hasOtherVoter {
+			if replica.Role == "leader" && !hasOtherVoter && replica.ReadOnly == (replica.GroupId != metadata.GroupID) {
 				recoveredCount++
 			}
 		}

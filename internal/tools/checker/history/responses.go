@@ -1,5 +1,7 @@
 package history
 
+import "strings"
+
 // checkResponses applies the rules that need only one operation.
 func (l *tenantLog) checkResponses() {
 	for _, operation := range l.operations {
@@ -40,6 +42,8 @@ func isFailureExpected(o *Operation) bool {
 		return o.Kind != Tail // The SDK resumes a tail after each of these.
 	case "DISK_FULL", "KEY_CONFLICT", "KEY_FENCED":
 		return o.Kind == Append
+	case "FAILED_PRECONDITION": // Of a recovered group before its refill.
+		return (o.Kind == Append || o.Kind == Resolve || o.Kind == Trim) && strings.Contains(o.Message, "has one voter after a recovery")
 	case "OFFSET_MISMATCH":
 		return o.ExpectedOffset != nil && (o.Outcome == Unknown || *o.ExpectedOffset != o.EndOffset)
 	case "POSITION_DISCARDED": // Of a retry after a recovery. The checker repeats a refused request with the epoch.
