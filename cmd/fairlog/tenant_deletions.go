@@ -67,5 +67,8 @@ func formatErasure(deletion *fairlogv1.Deletion) string {
 	if deletion.ArchivePending {
 		text += "; waiting for the archive"
 	}
+	if deletion.ArchiveObstacle != "" {
+		text += ": " + deletion.ArchiveObstacle
+	}
 	return text
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -48,7 +49,23 @@ func (s clusterService) ListDeletions(
 	if response.Deletions, version = s.metadata.ListDeletions(request.Name, version, maxPageSize); version != 0 {
 		response.NextPageToken = strconv.FormatUint(version, 10)
 	}
+	findObstacle := sync.OnceValue(func() string { return s.findArchiveObstacle(ctx) })
+	for _, deletion := range response.Deletions {
+		if deletion.ArchivePending {
+			deletion.ArchiveObstacle = findObstacle()
+		}
+	}
 	return response, nil
+}
+
+// findArchiveObstacle returns Deletion.ArchiveObstacle, which is empty unless the metadata leader reports one.
+func (s clusterService) findArchiveObstacle(ctx context.Context) string {
+	view, failure := s.collectView(ctx)
+	if failure != nil {
+		return ""
+	}
+	report := view.reports[view.leaders[metadata.GroupID].nodeID].GetArchive()
+	return cmp.Or(report.GetError(), report.GetErasureObstacle())
 }
 
 func (s clusterService) RestoreTenant(ctx context.Context, request *fairlogv1.RestoreTenantRequest) (*fairlogv1.Tenant, error) {

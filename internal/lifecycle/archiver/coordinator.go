@@ -29,6 +29,7 @@ type coordinator struct {
 	erasure       *erasure
 	nextErasureAt time.Duration
 	nextSweepAt   time.Duration
+	confirmation  *erasureConfirmation
 
 	nextChangeCheckAt time.Duration
 	bucketCopy        *bucketCopy
@@ -61,6 +62,12 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	}
 	if c.isAvailable && !c.isMarking && c.catalogVersion != 0 && c.markedNonce != c.verifiedNonce {
 		c.markEarlierErasures(current)
+	}
+	if c.confirmation == nil || c.confirmation.locationNonce != c.verifiedNonce { // Another bucket has other objects.
+		c.confirmation, c.erasure = &erasureConfirmation{locationNonce: c.verifiedNonce}, nil
+	}
+	if c.isAvailable {
+		c.confirmErasures(now, current)
 	}
 	if c.isAvailable && !c.isErasing && now >= c.nextErasureAt {
 		c.advanceErasure(now, current)

@@ -3,7 +3,6 @@ package archiver
 import (
 	"time"
 
-	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
@@ -12,7 +11,7 @@ import (
 // erasureDelayIntervals lets the uploads that were in progress at a deletion arrive before the erasure.
 const erasureDelayIntervals = 4
 
-// erasure removes the objects of the tenants that were deleted up to version. Only its job accesses it.
+// erasure removes the current objects of the tenants that were deleted up to version. Only its job accesses it.
 type erasure struct {
 	version           uint64
 	tenantIDs         map[uint64]bool
@@ -72,7 +71,7 @@ func (c *coordinator) markEarlierErasures(a *archive.Archive) {
 func (c *coordinator) planErasure() *erasure {
 	planned := &erasure{tenantIDs: map[uint64]bool{}, checkedPacks: map[string]bool{}}
 	for _, deletion := range c.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
-		if deletion.Version <= c.markedVersion {
+		if deletion.Version > c.confirmation.sweptVersion && deletion.Version <= c.markedVersion {
 			planned.version, planned.tenantIDs[deletion.TenantId] = deletion.Version, true
 		}
 	}
@@ -112,12 +111,9 @@ func (c *coordinator) advanceErasure(now time.Duration, a *archive.Archive) {
 	}
 	c.isErasing, c.nextErasureAt = true, now+c.config.Interval
 	c.runJob(func() error { return c.eraseObjects(a.WithRetries(archive.ScanAttemptCount), e) }, func(err error) {
-		if err != nil || !e.arePacksErased {
-			c.isErasing = false
-			return
+		if c.isErasing = false; err == nil && e.arePacksErased && e == c.erasure {
+			c.confirmation.sweptVersion, c.erasure = e.version, nil
 		}
-		command := metadata.NewErasureConfirmation(metadata.ArchiveNodeID, e.version, c.config.Loop.UnixNano())
-		c.config.Host.ProposeMetadata(command, func(*fairlogv1.Failure) { c.isErasing, c.erasure = false, nil })
 	})
 }
 

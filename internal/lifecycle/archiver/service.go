@@ -238,6 +238,9 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 	for _, g := range s.groups {
 		groupLag, sizeBytes := g.measureLag()
 		lag, report.Archive.UnarchivedBytes = max(lag, groupLag), report.Archive.UnarchivedBytes+sizeBytes
+		if g.coordinator != nil {
+			g.coordinator.reportErasure(report)
+		}
 	}
 	report.Archive.LagSeconds = lag.Seconds()
 	addProblem := func(kind, severity, format string, arguments ...any) {

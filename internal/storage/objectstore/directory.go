@@ -221,3 +221,9 @@ func listTemporaryFiles(root *os.Root, isSelected func(fs.DirEntry) bool) (names
 	}
 	return names, err
 }
+
+func (b directoryBucket) ListsVersions(string) (bool, error) { return false, nil }
+
+func (b directoryBucket) FindVersion(string, string, func(Version) bool) (*Version, error) {
+	return nil, errors.ErrUnsupported
+}

@@ -81,3 +81,13 @@ func (f Faulty) AbortUploads() error {
 	_, err := runRequest(f.DrawFault(), func() (any, error) { return nil, f.Bucket.AbortUploads() })
 	return err
 }
+
+// ListsVersions implements Bucket.
+func (f Faulty) ListsVersions(existingName string) (bool, error) {
+	return runRequest(f.DrawFault(), func() (bool, error) { return f.Bucket.ListsVersions(existingName) })
+}
+
+// FindVersion implements Bucket.
+func (f Faulty) FindVersion(prefix, after string, isSelected func(Version) bool) (*Version, error) {
+	return runRequest(f.DrawFault(), func() (*Version, error) { return f.Bucket.FindVersion(prefix, after, isSelected) })
+}

@@ -67,3 +67,13 @@ func (b markedBucket) List(directory, after string, limit int) ([]string, error)
 func (b markedBucket) Delete(names ...string) error {
 	return b.checkResult(b.Bucket.Delete(names...), false)
 }
+
+func (b markedBucket) ListsVersions(existingName string) (bool, error) {
+	listsVersions, err := b.Bucket.ListsVersions(existingName)
+	return listsVersions, b.checkResult(err, listsVersions)
+}
+
+func (b markedBucket) FindVersion(prefix, after string, isSelected func(Version) bool) (*Version, error) {
+	version, err := b.Bucket.FindVersion(prefix, after, isSelected)
+	return version, b.checkResult(err, version != nil)
+}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/url"
 	"path/filepath"
+	"time"
 )
 
 // MaxPageSize is the most names of one List or Delete.
@@ -31,6 +32,21 @@ type Bucket interface {
 	Delete(names ...string) error
 	// AbortUploads removes the data of every Put that has not finished. One that is still running may start again.
 	AbortUploads() error
+	// ListsVersions returns true if FindVersion works, false if the bucket keeps no old versions, and otherwise an error.
+	// existingName is any object that exists.
+	ListsVersions(existingName string) (bool, error)
+	// FindVersion calls isSelected with the versions whose names start with prefix and are above after, in ascending
+	// order of their names. It returns the first selected one, or nil. It omits delete markers.
+	FindVersion(prefix, after string, isSelected func(Version) bool) (*Version, error)
+}
+
+// Version is the data of one Put. A versioned bucket keeps it after the object has been deleted or overwritten.
+type Version struct {
+	Name      string
+	IsCurrent bool
+	// On the bucket's clock. DeleteTime is when the object was first deleted after PutTime, or zero if that is unknown.
+	PutTime, DeleteTime time.Time
+	Lock                string // What is known to forbid its deletion, or "". Set only in the result of FindVersion.
 }
 
 // Open returns the bucket of s3://BUCKET/PREFIX or file:///DIRECTORY. It does not access the bucket.

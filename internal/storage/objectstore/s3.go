@@ -29,6 +29,8 @@ const (
 	defaultRegion  = "us-east-1"
 )
 
+var errIncompleteListing = errors.New("the response is an incomplete listing")
+
 // s3Bucket is the objects of an S3 bucket whose keys start with prefix.
 type s3Bucket struct {
 	client *s3.Client
@@ -131,7 +133,7 @@ func (b *s3Bucket) List(directory, after string, limit int) (names []string, err
 			}
 			// The SDK takes a response that ends before its root element for an empty listing.
 			if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
-				return errors.New("the response is an incomplete listing")
+				return errIncompleteListing
 			}
 			return nil
 		}); err != nil {

@@ -4,8 +4,11 @@ package objectstore
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/hollowmere/fairlog/internal/tools/s3server"
 )
@@ -31,4 +34,48 @@ func TestS3IsABucket(t *testing.T) {
 			t.Errorf("error = %v, expected %s", err, expected)
 		}
 	}
+}
+
+func TestS3FindsOldVersions(t *testing.T) {
+	server := s3server.Start(t)
+	bucket := openBucket(t, server.GetURL("prefix"))
+	checkOldVersionCount := func(after string, expected int) {
+		t.Helper()
+		if listsVersions, err := bucket.ListsVersions("marker"); !listsVersions {
+			t.Fatalf("ListsVersions = false, error = %v, expected true", err)
+		}
+		actual := 0
+		if _, err := bucket.FindVersion("a/", after, func(version Version) bool {
+			if !version.IsCurrent {
+				actual++
+			}
+			return false
+		}); err != nil || actual != expected {
+			t.Errorf("old versions after %q = %d, error = %v, expected %d", after, actual, err, expected)
+		}
+	}
+	putObjects(t, bucket, "", "marker")
+	checkOldVersionCount("", 0)
+
+	server.SetVersioning(types.BucketVersioningStatusEnabled)
+	var names []string
+	for index := range MaxPageSize/2 + 20 {
+		names = append(names, fmt.Sprintf("a/1/%04d", index))
+	}
+	putObjects(t, bucket, "", names...)
+	putObjects(t, bucket, "", names...)
+	lastName := names[len(names)-1]
+	if err := bucket.Delete(lastName); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := bucket.FindVersion("a/", "", func(version Version) bool { return !version.DeleteTime.IsZero() }); actual == nil || actual.Name != lastName {
+		t.Errorf("first deleted version = %v, error = %v, expected one of %s", actual, err, lastName)
+	}
+	checkOldVersionCount("", len(names)+1)
+	checkOldVersionCount(names[9], len(names)+1-10)
+
+	server.SetVersioning(types.BucketVersioningStatusSuspended)
+	checkOldVersionCount("", len(names)+1)
+	server.ExpireVersions()
+	checkOldVersionCount("", 0)
 }

@@ -38,7 +38,11 @@ type Server struct {
 	// FailurePeriod, if it is not 0, makes one in that many requests fail, in each way in turn.
 	FailurePeriod atomic.Uint64
 	FailureCount  atomic.Uint64
+	// DeniesVersionListing refuses ListObjectVersions, as for credentials without s3:ListBucketVersions.
+	DeniesVersionListing atomic.Bool
 
+	t            *testing.T
+	client       *s3.Client // Bypasses the proxy.
 	endpoint     string
 	backend      http.Handler
 	requestCount atomic.Uint64
@@ -54,7 +58,7 @@ func Start(t *testing.T) *Server {
 	if err != nil {
 		t.Fatalf("start SeaweedFS: %v", err)
 	}
-	s := &Server{backend: httputil.NewSingleHostReverseProxy(address)}
+	s := &Server{t: t, client: newClient(address), backend: httputil.NewSingleHostReverseProxy(address)}
 	proxy := httptest.NewServer(s)
 	t.Cleanup(proxy.Close)
 	s.endpoint = proxy.URL
@@ -67,14 +71,18 @@ func (s *Server) GetURL(prefix string) string {
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if period := s.FailurePeriod.Load(); period == 0 || s.requestCount.Add(1)%period != 0 {
-		s.backend.ServeHTTP(writer, request)
-		return
-	}
 	writeError := func(status int, code string) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		writer.WriteHeader(status)
 		fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
+	}
+	if s.DeniesVersionListing.Load() && request.URL.Query().Has("versions") {
+		writeError(http.StatusForbidden, "AccessDenied")
+		return
+	}
+	if period := s.FailurePeriod.Load(); period == 0 || s.requestCount.Add(1)%period != 0 {
+		s.backend.ServeHTTP(writer, request)
+		return
 	}
 	switch s.FailureCount.Add(1) % 3 {
 	case 0:
@@ -122,11 +130,15 @@ func startSeaweedFS(t *testing.T) (*url.URL, error) {
 	return address, nil
 }
 
-func createBucket(ctx context.Context, address *url.URL) error {
-	client := s3.New(s3.Options{
+func newClient(address *url.URL) *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: new(address.String()), UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
 	})
+}
+
+func createBucket(ctx context.Context, address *url.URL) error {
+	client := newClient(address)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	var err error

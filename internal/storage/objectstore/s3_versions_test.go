@@ -1,0 +1,51 @@
+package objectstore
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestOnlyAnUnversionedS3BucketMayLackTheListingOfVersions(t *testing.T) {
+	type response struct {
+		statusCode int
+		body       string
+	}
+	const versioning = "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>"
+	var (
+		listed = response{200, "<ListVersionsResult><IsTruncated>false</IsTruncated>" +
+			"<Version><Key>marker</Key><IsLatest>true</IsLatest></Version></ListVersionsResult>"}
+		ignored        = response{200, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>marker</Key></Contents></ListBucketResult>"}
+		notImplemented = response{501, "<Error><Code>NotImplemented</Code></Error>"}
+		denied         = response{403, "<Error><Code>AccessDenied</Code></Error>"}
+		unversioned    = response{200, "<VersioningConfiguration/>"}
+	)
+	for _, c := range []struct {
+		versions, versioning response
+		expected             string
+	}{
+		{listed, denied, "true <nil>"},
+		{notImplemented, notImplemented, "false <nil>"},
+		{notImplemented, unversioned, "false <nil>"},
+		{ignored, unversioned, "false <nil>"},
+		{notImplemented, response{200, fmt.Sprintf(versioning, "Enabled")}, "versioning is Enabled"},
+		{ignored, response{200, fmt.Sprintf(versioning, "Suspended")}, "versioning is Suspended"},
+		{notImplemented, denied, "s3:GetBucketVersioning"},
+		{denied, unversioned, "s3:ListBucketVersions"},
+		{response{200, ""}, unversioned, "incomplete listing"},
+	} {
+		bucket := openMockS3(t, func(w http.ResponseWriter, request *http.Request) {
+			selected := c.versions
+			if request.URL.Query().Has("versioning") {
+				selected = c.versioning
+			}
+			w.WriteHeader(selected.statusCode)
+			_, _ = io.WriteString(w, selected.body)
+		})
+		if actual := fmt.Sprint(bucket.ListsVersions("marker")); !strings.Contains(actual, c.expected) {
+			t.Errorf("ListsVersions with the responses %v and %v = %s, expected %q", c.versions, c.versioning, actual, c.expected)
+		}
+	}
+}
