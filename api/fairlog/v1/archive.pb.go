@@ -38,6 +38,8 @@ type ArchiveReport struct {
 	DownloadedBytes uint64 `protobuf:"varint,7,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// The node's --archive-interval.
 	IntervalSeconds float64 `protobuf:"fixed64,8,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	// At the metadata leader: why the erasure of deleted tenants is not confirmed, although their current objects are gone.
+	ErasureObstacle string `protobuf:"bytes,9,opt,name=erasure_obstacle,json=erasureObstacle,proto3" json:"erasure_obstacle,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *ArchiveReport) GetIntervalSeconds() float64 {
 		return x.IntervalSeconds
 	}
 	return 0
+}
+
+func (x *ArchiveReport) GetErasureObstacle() string {
+	if x != nil {
+		return x.ErasureObstacle
+	}
+	return ""
 }
 
 // RestoreTenantRequest has fields of an archive's catalog.
@@ -438,13 +447,15 @@ type Deletion struct {
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	TenantId   uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	DeleteTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=delete_time,json=deleteTime,proto3" json:"delete_time,omitempty"`
-	// Set once no node and no object of the archive holds records or keys of the tenant.
+	// Set once no node and no object of the archive, or old version of one, holds records or keys of the tenant.
 	EraseTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=erase_time,json=eraseTime,proto3" json:"erase_time,omitempty"`
 	// The nodes that have not confirmed the erasure of their files.
 	PendingNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=pending_node_ids,json=pendingNodeIds,proto3" json:"pending_node_ids,omitempty"`
 	ArchivePending bool     `protobuf:"varint,6,opt,name=archive_pending,json=archivePending,proto3" json:"archive_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What keeps the archive from confirming, if it is known: old versions, Object Lock, a missing permission or an error.
+	ArchiveObstacle string `protobuf:"bytes,7,opt,name=archive_obstacle,json=archiveObstacle,proto3" json:"archive_obstacle,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Deletion) Reset() {
@@ -519,12 +530,19 @@ func (x *Deletion) GetArchivePending() bool {
 	return false
 }
 
+func (x *Deletion) GetArchiveObstacle() string {
+	if x != nil {
+		return x.ArchiveObstacle
+	}
+	return ""
+}
+
 var File_fairlog_v1_archive_proto protoreflect.FileDescriptor
 
 const file_fairlog_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18fairlog/v1/archive.proto\x12\n" +
-	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc3\x02\n" +
+	"fairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\x02\n" +
 	"\rArchiveReport\x12\x1f\n" +
 	"\vlag_seconds\x18\x01 \x01(\x01R\n" +
 	"lagSeconds\x12)\n" +
@@ -535,7 +553,8 @@ const file_fairlog_v1_archive_proto_rawDesc = "" +
 	"\x0euploaded_bytes\x18\x05 \x01(\x04R\ruploadedBytes\x122\n" +
 	"\x15uploaded_object_count\x18\x06 \x01(\x04R\x13uploadedObjectCount\x12)\n" +
 	"\x10downloaded_bytes\x18\a \x01(\x04R\x0fdownloadedBytes\x12)\n" +
-	"\x10interval_seconds\x18\b \x01(\x01R\x0fintervalSeconds\"l\n" +
+	"\x10interval_seconds\x18\b \x01(\x01R\x0fintervalSeconds\x12)\n" +
+	"\x10erasure_obstacle\x18\t \x01(\tR\x0ferasureObstacle\"l\n" +
 	"\x14RestoreTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12#\n" +
@@ -556,7 +575,7 @@ const file_fairlog_v1_archive_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"s\n" +
 	"\x15ListDeletionsResponse\x122\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x14.fairlog.v1.DeletionR\tdeletions\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x86\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb1\x02\n" +
 	"\bDeletion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12;\n" +
@@ -565,7 +584,8 @@ const file_fairlog_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"erase_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\teraseTime\x12(\n" +
 	"\x10pending_node_ids\x18\x05 \x03(\rR\x0ependingNodeIds\x12'\n" +
-	"\x0farchive_pending\x18\x06 \x01(\bR\x0earchivePendingBU\n" +
+	"\x0farchive_pending\x18\x06 \x01(\bR\x0earchivePending\x12)\n" +
+	"\x10archive_obstacle\x18\a \x01(\tR\x0farchiveObstacleBU\n" +
 	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
