@@ -76,7 +76,7 @@ func (s *simulation) sendKeyQuery(r route, t *tenant, k *key, resolve bool, done
 	var answer *fairlogv1.KeyResponse
 	s.callEngine(r, c, func(p *process, finish func(*fairlogv1.Failure)) {
 		floor, query := t.getBounds(), nodeapi.KeyQuery{TenantID: t.id, Key: k.name, FirstSentTime: k.firstSentTime, Resolve: resolve}
-		p.engine.QueryKey(query, func(response *fairlogv1.KeyResponse, failure *fairlogv1.Failure) {
+		p.getShard().QueryKey(query, func(response *fairlogv1.KeyResponse, failure *fairlogv1.Failure) {
 			if answer = response; failure == nil {
 				s.counts[c.name+" state: "+response.State.String()]++
 				s.checkKeyResponse(t, k, floor, response)
@@ -97,7 +97,7 @@ func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, d
 	s.callEngine(r, call{name: "read"}, func(p *process, finish func(*fairlogv1.Failure)) {
 		floor, isGone := t.getBounds(), t.isGone
 		request.LogEpoch = cmp.Or(request.LogEpoch, p.getLogEpoch(t))
-		p.engine.Read(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
+		p.getShard().Read(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 			if answer = result; isGone && failure == nil {
 				s.fail(checkRead, "node %d served the log of the deleted tenant %d", p.machine.id, t.id)
 			}
@@ -112,7 +112,7 @@ func (s *simulation) sendTrim(r route, t *tenant, offset uint64, done func(*fair
 	t.requestedStart = max(t.requestedStart, offset)
 	s.callEngine(r, call{name: "trim"}, func(p *process, finish func(*fairlogv1.Failure)) {
 		request := nodeapi.TrimRequest{TenantID: t.id, LogEpoch: p.getLogEpoch(t), Offset: offset}
-		p.engine.Trim(request, func(startOffset uint64, failure *fairlogv1.Failure) {
+		p.getShard().Trim(request, func(startOffset uint64, failure *fairlogv1.Failure) {
 			s.checkTrimResult(t, offset, startOffset, failure)
 			finish(failure)
 		})
@@ -131,7 +131,7 @@ type watch struct {
 func (p *process) startWatch(t *tenant, offset uint64, notify func()) *watch {
 	s, w := p.simulation, &watch{tenant: t, offset: offset}
 	p.watches = append(p.watches, w)
-	w.cancel = p.engine.Watch(t.id, offset, func() {
+	w.cancel = p.getShard().Watch(t.id, offset, func() {
 		if w.isEnded {
 			s.fail(checkCallback, "node %d notified an ended watch of tenant %d at offset %d", p.machine.id, t.id, offset)
 		}

@@ -87,7 +87,7 @@ func (h *raftHistory) forgetCandidacies(m *machine) {
 	maps.DeleteFunc(h.candidates, func(_ entryKey, p *process) bool { return p.machine == m })
 }
 
-// ObserveEntry implements node.Observer.
+// ObserveEntry implements shard.Observer.
 func (s *simulation) ObserveEntry(groupID uint32, index, term uint64, payload []byte) {
 	s.observeAdoptedAppends()
 	s.model.applyingGroupID = groupID

@@ -7,8 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/shard"
+
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/node"
 )
 
 const (
@@ -165,7 +166,7 @@ func (s *simulation) findHeldResource() string {
 			return fmt.Sprintf("node %d is down", m.id)
 		}
 		p.watches = slices.DeleteFunc(p.watches, func(w *watch) bool { return w.isEnded })
-		if audit := p.engine.Audit(); audit != (node.Audit{WatcherCount: len(p.watches)}) {
+		if audit := p.engine.Audit(); audit != (shard.Audit{WatcherCount: len(p.watches)}) {
 			return fmt.Sprintf("node %d has %d open watches and holds %+v", m.id, len(p.watches), audit)
 		}
 		report := p.engine.GetReport()

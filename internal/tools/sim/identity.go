@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/hollowmere/fairlog/internal/engine/control"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
+
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/peers/identity"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
@@ -47,7 +49,7 @@ func (m *machine) initializeDirectory() {
 	mustSucceed(identity.InitializeDirectory(m.disk.memory, dataDirectory, [16]byte{}, m.id, s.firstMetadata, random))
 }
 
-func (m *machine) getObserver() node.Observer {
+func (m *machine) getObserver() shard.Observer {
 	if m.isForeign {
 		return nil
 	}
@@ -56,7 +58,7 @@ func (m *machine) getObserver() node.Observer {
 
 // isRefusalExpected reports whether err ends a node that the run has started by mistake.
 func (m *machine) isRefusalExpected(err error) bool {
-	return m.isRetired && errors.Is(err, node.ErrRemoved) || m.isForeign && errors.Is(err, node.ErrForeignDirectory)
+	return m.isRetired && errors.Is(err, control.ErrRemoved) || m.isForeign && errors.Is(err, control.ErrForeignDirectory)
 }
 
 // reinitializeDisk wipes a founding node, and runs 'fairlog init' on it by mistake. Every node must have stored

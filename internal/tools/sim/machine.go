@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/control"
+
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
@@ -141,7 +143,7 @@ func (p *process) handleFatalError(err error) {
 	}
 	p.isExiting = true
 	s.writeTrace("node %d: fatal error: %v", m.id, err)
-	if errors.Is(err, node.ErrForeignDirectory) && p.metadata.GetVersion() == 0 {
+	if errors.Is(err, control.ErrForeignDirectory) && p.metadata.GetVersion() == 0 {
 		m.isDamaged = true // A directory without any content starts again when it meets two lineages.
 	}
 	isCorrupt := errors.Is(err, vfs.ErrCorrupt)

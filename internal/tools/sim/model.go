@@ -121,7 +121,7 @@ func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 		envelope.FirstByte == a.FirstByte && envelope.CommitTime == a.CommitTime && envelope.Digest == a.Digest && envelope.RecordCount == a.RecordCount
 }
 
-// ObserveAppend implements node.Observer.
+// ObserveAppend implements shard.Observer.
 func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t := s.model.tenantsByID[tenantID]
 	if s.model.hasSoleVoters && !s.isTenantGroup(t, s.model.applyingGroupID) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
@@ -47,6 +48,9 @@ type process struct {
 func (p *process) isServing() bool {
 	return p != nil && p.engine != nil && !p.isDead && !p.isExiting && !p.isPowerFailing
 }
+
+// getShard returns the shard that serves every tenant.
+func (p *process) getShard() nodeapi.Shard { return p.engine.FindShard(metadata.GroupID) }
 
 func (p *process) Now() time.Duration { return p.simulation.now + p.simulation.idleTime - p.startedAt }
 

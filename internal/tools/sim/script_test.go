@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/shard"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -254,7 +255,7 @@ func (s *script) startWriters(writerCount, recordCount, recordBytes int) *load {
 func (s *script) startImports(importCount int) *load { return s.startWriters(importCount, 16, 64<<10) }
 
 // runMeasured advances the simulation, and returns the most that any node has held.
-func (s *script) runMeasured(duration time.Duration) (peak node.Audit) {
+func (s *script) runMeasured(duration time.Duration) (peak shard.Audit) {
 	for end := s.now + duration; s.now < end; s.advance(5 * time.Millisecond) {
 		for _, m := range s.listMachines() {
 			if m.process.isServing() {

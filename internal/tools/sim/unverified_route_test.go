@@ -32,7 +32,7 @@ func TestRefusalOfAnUnverifiedTenantNamesItsLeader(t *testing.T) {
 			if leader := s.findLeader(sourceGroupID); leader != nil {
 				p := leader.process
 				p.Post(func() {
-					p.engine.Read(nodeapi.ReadRequest{TenantID: s.tenant.id, MaxBytes: 1}, func(_ nodeapi.ReadResult, failure *fairlogv1.Failure) {
+					p.getShard().Read(nodeapi.ReadRequest{TenantID: s.tenant.id, MaxBytes: 1}, func(_ nodeapi.ReadResult, failure *fairlogv1.Failure) {
 						if strings.Contains(failure.GetMessage(), "gets a new epoch") {
 							isRefused = true
 							s.assertTrue(failure.LeaderNodeId == leader.id, "leader_node_id = %d, expected %d", failure.LeaderNodeId, leader.id)

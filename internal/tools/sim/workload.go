@@ -182,7 +182,7 @@ func (s *simulation) runTrim(t *tenant, done func()) {
 // runAdminQuery does what the server does for GetTenant.
 func (s *simulation) runAdminQuery(t *tenant, done func()) {
 	s.callEngine(s.drawRoute(t), call{name: "metadata sync", maxLatency: maxSyncLatency}, func(p *process, finish func(*fairlogv1.Failure)) {
-		if usage, _ := p.engine.GetTenantUsage(t.id); usage.GetEndOffset() > t.endOffset {
+		if usage, _ := p.getShard().GetTenantUsage(t.id); usage.GetEndOffset() > t.endOffset {
 			s.fail(checkRead, "node %d reports end offset %d for tenant %d, which ends at %d", p.machine.id, usage.EndOffset, t.id, t.endOffset)
 		}
 		minVersion := s.metadata.GetVersion()

@@ -104,9 +104,9 @@ func (s *simulation) sendAttempt(r route, w *write, options attemptOptions, done
 			finish(result.Failure)
 			s.checkAppendResult(a, floor, result)
 		}}
-		p.engine.SubmitAppends(request)
+		p.getShard().SubmitAppends(request)
 		if options.cancelAfter > 0 {
-			p.After(options.cancelAfter, func() { p.engine.CancelAppend(request) })
+			p.After(options.cancelAfter, func() { p.getShard().CancelAppend(request) })
 		}
 	}, done)
 }
@@ -135,7 +135,7 @@ func (u *sender) sendChunk(request *nodeapi.Append) {
 	start, end := u.sentBytes, min(u.sentBytes+chunkBytes, u.grantedBytes)
 	if u.isSending = end > start && (u.options.stallAtBytes == 0 || end <= u.options.stallAtBytes); u.isSending {
 		u.sentBytes = end
-		u.process.engine.AddChunk(request, bufferpool.Wrap(u.body[start:end:end]))
+		u.process.getShard().AddChunk(request, bufferpool.Wrap(u.body[start:end:end]))
 		u.process.After(u.options.chunkInterval, func() { u.sendChunk(request) })
 	}
 }

@@ -1,0 +1,57 @@
+package control
+
+import (
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
+)
+
+func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
+	n := h.Node
+	switch request.Method {
+	case peerpb.Request_PING:
+		respond(nil, nil)
+	case peerpb.Request_GET_LOAD:
+		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
+	case peerpb.Request_FIND_CHALLENGE:
+		n.getCatalogArchiver().ServeChallenge(request, respond)
+	case peerpb.Request_GET_METADATA:
+		n.metadataCache.ServeFetch(request, respond)
+	case peerpb.Request_DESCRIBE_TARGET:
+		n.serveDescribeTarget(request, respond)
+	case peerpb.Request_LIST_ACTIVATED_LOGS:
+		n.serveActivatedLogs(request, respond)
+	case peerpb.Request_PREPARE_REPLICAS:
+		n.servePrepareReplicas(n.loop.Now()+prepareReplicasTimeout, respond)
+	case peerpb.Request_LIST_SOURCES:
+		if n.metadata.GetVersion() < request.Version { // Only the metadata shows that an unsealed log has moved.
+			n.metadataCache.FetchIfNewer(callerID, request.Version)
+			respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d lacks metadata version %d", n.id, request.Version))
+			return
+		}
+		n.serveSourceList(respond)
+	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS, peerpb.Request_FETCH_SNAPSHOT_STATE:
+		if logcopy.IsSourceFetch(request) {
+			n.serveSourceFetch(request, respond)
+		} else {
+			n.findShard(request.GroupId).HandleRequest(callerID, request, respond)
+		}
+	case peerpb.Request_GET_METADATA_VERSION, peerpb.Request_CHANGE_METADATA:
+		n.handleMetadataRequest(request, respond)
+	default:
+		n.findShard(request.GroupId).HandleRequest(callerID, request, respond)
+	}
+}
+
+func (n *Node) handleMetadataRequest(request *peerpb.Request, respond peers.Responder) {
+	switch l := n.findMetadataLeadership(); {
+	case l == nil || !l.IsServing():
+		respond(nil, n.getMetadataShard().RefuseAsNotLeader(metadata.GroupID))
+	case request.Method == peerpb.Request_GET_METADATA_VERSION:
+		n.metadataCache.ServeVersion(l, respond)
+	default:
+		n.metadataCache.ServeChange(l, request, respond)
+	}
+}

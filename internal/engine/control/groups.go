@@ -1,0 +1,107 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
+)
+
+// groupTable has the groups of all shards. A group never changes its shard while the node runs.
+type groupTable struct {
+	shards     []*shard.Shard // The first has the metadata group.
+	groups     []*group       // Sorted by ID.
+	groupsByID map[uint32]*group
+	// shardIndexes has the index in shards by group ID, or 0 for a group that the node lacks.
+	shardIndexes [metadata.MaxGroupCount + 1]atomic.Int32
+}
+
+// group is a shard's group, with what only the control plane knows of it.
+type group struct {
+	*shard.Group
+	node *Node
+
+	// mayBeRecreated is set if the replica was created after a recovery of the metadata that its ID precedes,
+	// and after the deletion of a replica with at least that ID.
+	mayBeRecreated   bool
+	recoveryProgress *recovery.Progress // Of the last recovery, also from an earlier boot, or nil.
+	recoveryError    error              // Of the step that it repeats.
+}
+
+// GetShardIndex implements nodeapi.Engine.
+func (n *Node) GetShardIndex(groupID uint32) int {
+	if groupID > metadata.MaxGroupCount {
+		return 0
+	}
+	return int(n.shardIndexes[groupID].Load())
+}
+
+// findShard returns the shard that has a group, or else the one that refuses its requests.
+func (n *Node) findShard(groupID uint32) *shard.Shard { return n.shards[n.GetShardIndex(groupID)] }
+
+// findLogShard returns the shard that stores or retains a log, or any shard if none does.
+func (n *Node) findLogShard(logID uint64) *shard.Shard {
+	for _, g := range n.groups {
+		if g.State.Logs[logID] != nil {
+			return g.Shard
+		}
+	}
+	return n.shards[max(slices.IndexFunc(n.shards, func(s *shard.Shard) bool { return s.Indexes.Retained[logID] != nil }), 0)]
+}
+
+// getMetadataShard returns the shard on the control loop.
+func (n *Node) getMetadataShard() *shard.Shard { return n.shards[0] }
+
+// getOnlyShard is for the callers that do not yet combine several shards. journal/shards.md lists them.
+func (n *Node) getOnlyShard() *shard.Shard {
+	if len(n.shards) != 1 {
+		panic(fmt.Sprintf("the node has %d shards, expected 1", len(n.shards)))
+	}
+	return n.shards[0]
+}
+
+// getCatalogArchiver returns the archiver that keeps the archive's catalog and location.
+func (n *Node) getCatalogArchiver() *archiver.Service { return n.getMetadataShard().Archiver }
+
+// addGroup adds a group without a replica to the shard that new groups get.
+func (n *Node) addGroup(groupID uint32) *group { return n.addGroupToShard(groupID, 0) }
+
+func (n *Node) addGroupToShard(groupID uint32, shardIndex int) *group {
+	g := &group{Group: n.shards[shardIndex].AddGroup(groupID), node: n}
+	n.groups, n.groupsByID[groupID] = slices.Insert(n.groups, n.searchGroups(groupID), g), g
+	n.shardIndexes[groupID].Store(int32(shardIndex))
+	return g
+}
+
+// searchGroups returns the number of groups whose ID is below groupID.
+func (n *Node) searchGroups(groupID uint32) int {
+	index, _ := slices.BinarySearchFunc(n.groups, groupID, func(g *group, id uint32) int { return cmp.Compare(g.ID, id) })
+	return index
+}
+
+// GetLeader returns the node that leads a group, or 0 if this node does not know.
+func (n *Node) GetLeader(groupID uint32) uint32 { return n.findShard(groupID).GetLeader(groupID) }
+
+// hasDivergedMetadata reports whether the node's metadata is from a history that the metadata group has lost.
+// Its IDs and versions then mean something else to the other nodes.
+func (n *Node) hasDivergedMetadata() bool {
+	g := n.groupsByID[metadata.GroupID]
+	return g != nil && g.Replica.GetDivergence() != nil
+}
+
+// removeGroup removes a replica, and frees those of its logs that keptState does not have.
+func (n *Node) removeGroup(groupID uint32, keptState *groupstate.State) {
+	g := n.groupsByID[groupID]
+	n.membership.maxDeletedReplicaID = max(n.membership.maxDeletedReplicaID, g.Replica.GetID())
+	delete(n.groupsByID, groupID)
+	n.clearance.RemoveReplica(groupID)
+	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
+	g.Remove(keptState)
+	n.shardIndexes[groupID].Store(0)
+}

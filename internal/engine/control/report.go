@@ -1,0 +1,76 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
+)
+
+// maxUnsharedStatusAge replaces shard.MaxStatusAge for a peer that shares no group, and so sends one status per second.
+const maxUnsharedStatusAge = time.Second + shard.MaxStatusAge
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
+
+// GetReport implements nodeapi.Engine.
+func (n *Node) GetReport() *fairlogv1.NodeReport {
+	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
+	report := &fairlogv1.NodeReport{
+		NodeId: n.id, Ready: n.isReadyWithin(electionGracePeriod) && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
+		DiskId: n.store.GetDiskID(), MaxFormatVersion: metadata.MaxFormatVersion,
+		Disk: &fairlogv1.DiskReport{
+			Slow: health.Slow, FsyncP50Ms: convertToMilliseconds(health.FlushP50), FsyncP99Ms: convertToMilliseconds(health.FlushP99),
+			OldestFsyncAgeMs: convertToMilliseconds(health.OldestFlushAge), FsyncCount: health.FlushCount, UnsyncedBytes: health.UnsyncedBytes,
+			UsedBytes: space.UsedBytes, FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes,
+			KeyCount: keys.KeyCount, KeyMemoryBytes: keys.MemoryBytes,
+			DamagedAppendCount: logs.DamagedAppendCount, RepairedAppendCount: logs.RepairedAppendCount, ScrubbedBytes: n.store.GetScrubbedBytes(),
+			UnsortedBytes: logs.UnsortedBytes,
+		},
+	}
+	if age := n.store.GetStalledReadAge(); age > 0 {
+		report.Disk.Slow, report.Disk.StalledReadAgeMs = true, convertToMilliseconds(age)
+	}
+	unerasedCount, unerasedAge := n.store.DescribeErasure()
+	report.Disk.UnerasedLogCount, report.Disk.OldestUnerasedAgeSeconds = uint64(unerasedCount), unerasedAge.Seconds()
+	report.Problems = n.clearance.ListProblems()
+	n.getOnlyShard().FillReport(report)
+	report.BalancePlan = n.getBalancePlan()
+	n.getOnlyShard().Archiver.FillReport(report, slices.ContainsFunc(n.groups, func(g *group) bool { return n.getCatalogArchiver().HasLogAtEarlierLocation(g.State) }))
+	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems())
+	for _, s := range n.shards {
+		report.Problems = append(report.Problems, s.ListMoveProblems()...)
+	}
+	outstandingByNode := map[uint32]uint64{}
+	for _, g := range n.groups {
+		replicaReport := g.DescribeReplica()
+		report.Replicas = append(report.Replicas, replicaReport)
+		report.MaxLogId = max(report.MaxLogId, g.findMaxLogID())
+		if replicaReport.LeaderNodeId == 0 {
+			replicaReport.RolledBack = n.clearance.IsRolledBack(g.ID)
+			g.Shard.Archiver.ReportLeaderlessGroup(report, g.ID, g.State)
+		}
+		for _, progress := range replicaReport.Progress {
+			if progress.Reachable {
+				replicaReport.OutstandingBytes += progress.LagBytes
+				outstandingByNode[progress.NodeId] += progress.LagBytes
+			}
+		}
+	}
+	for _, p := range n.peers.ListPeers() {
+		if p != n.self && (p.IsHeard(n.loop.Now(), shard.MaxStatusAge) || !p.SharesGroup && p.IsHeard(n.loop.Now(), maxUnsharedStatusAge)) {
+			report.RunningPeerIds = append(report.RunningPeerIds, p.ID)
+		}
+		if outstandingBytes, isFed := outstandingByNode[p.ID]; isFed {
+			delay, baseline := p.Window.GetDelays()
+			report.Windows = append(report.Windows, &fairlogv1.WindowReport{
+				NodeId: p.ID, WindowBytes: uint64(p.Window.GetSize()), OutstandingBytes: outstandingBytes,
+				DelayMs: convertToMilliseconds(delay), BaselineMs: convertToMilliseconds(baseline), Slow: p.Window.Slow,
+			})
+		}
+	}
+	return report
+}

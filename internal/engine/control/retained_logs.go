@@ -1,0 +1,86 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// tickRetainedLogs frees the retained logs that no recovery can need. It must precede tickErasure.
+func (n *Node) tickRetainedLogs(indexes *groupstate.Indexes) {
+	if len(indexes.Retained) == 0 {
+		return
+	}
+	// Every drop requires its metadata.
+	isMetadataStale := slices.ContainsFunc(n.groups, func(g *group) bool { return g.State.MetadataVersion > n.metadata.GetVersion() })
+	for _, logID := range indexes.Retained.ListIDs() {
+		if !n.keepsRetainedLog(indexes, logID, isMetadataStale) {
+			indexes.DropLog(logID)
+		}
+	}
+	if n.isTickDue(shard.TicksPerSecond, n.id) {
+		n.pollTargetGroups(indexes)
+	}
+}
+
+func (n *Node) keepsRetainedLog(indexes *groupstate.Indexes, logID uint64, isMetadataStale bool) bool {
+	tenantID, level := indexes.Retained[logID].TenantID, n.store.GetSpace().Level
+	tenant := n.metadata.GetTenant(tenantID)
+	if tenant == nil {
+		return level == storage.SpaceAvailable && isMetadataStale && tenantID >= n.metadata.GetNextID()
+	}
+	isRecovering := isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(tenant.GroupId))
+	if level != storage.SpaceAvailable && !isRecovering { // A recovery frees what it has copied, and otherwise waits for space.
+		return false
+	}
+	if indexes.Retained[logID].Phase == groupstate.Importing {
+		return recovery.MayNeedTarget(tenant, indexes.Logs, logID)
+	}
+	g := n.groupsByID[tenant.GroupId]
+	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.State, logID) ||
+		n.isSourceForOtherNodes(indexes, tenant, logID) && indexes.Retained[logID].MeasureAge(n.clock.UnixNano()) < maxRemoteSourceAge
+}
+
+// newSourceCopy takes the groups that the node rebuilds, from which a recovery adopts logs instead of copying them.
+func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(groupID uint32) bool) *recovery.SourceCopy {
+	n, indexes := g.node, g.node.getOnlyShard().Indexes
+	listSources := func() groupstate.RetainedLogs {
+		sources := maps.Clone(indexes.Retained)
+		for _, other := range n.groups {
+			if isRebuilt(other.ID) || n.metadata.GetGroup(other.ID) == nil { // An unlisted group has discarded records.
+				continue
+			}
+			freedLogIDs := other.Copies.ListFreedLogs()
+			for logID := range other.State.Logs {
+				if n.metadata.GetTenantByLog(logID) == nil && !slices.Contains(freedLogIDs, logID) {
+					sources[logID] = other.State.DetachLog(logID)
+				}
+			}
+		}
+		return sources
+	}
+	return &recovery.SourceCopy{Indexes: indexes, State: g.State, Copies: g.Copies, Tenants: tenants, ListSources: listSources}
+}
+
+func (n *Node) rebuildsGroup(groupID uint32) bool {
+	return isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(groupID))
+}
+
+// copyMovedLogs calls done once the group's logs have all that the sources of their finished moves have on this node,
+// and all that the targets of their unfinished ones have.
+func (g *group) copyMovedLogs(done func()) {
+	n := g.node
+	g.State.CatchUpElapsed(n.loop.Now(), n.clock.UnixNano())
+	sourceCopy := g.newSourceCopy(n.metadata.ListGroupTenants(g.ID), n.rebuildsGroup)
+	sourceCopy.CommittedOffsets = g.recoveryProgress.CommittedOffsets
+	sourceCopy.Run(func(err error) {
+		if !g.retryRecoveryStep(err, func() { g.copyMovedLogs(done) }) {
+			g.copyMoveTargets(done)
+		}
+	})
+}

@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+)
+
+const (
+	// minCatchUpBytes is the least catch-up payload in flight to a healthy disk, which other groups may depend on.
+	minCatchUpBytes = 1 << 20
+	// maxBatchCatchUpBytes bounds the payload that one batch of events copies for the catch-ups that no commit waits for.
+	maxBatchCatchUpBytes = 1 << 20
+	// starvedCatchUpTime spans the pauses between the reads of a catch-up.
+	starvedCatchUpTime = time.Second
+	// maxPinnedBytes bounds the WAL that is kept for lagging followers. One that lags more gets a snapshot.
+	maxPinnedBytes = 2 << 30
+)
+
+// IsWriteBacklogged reports whether the shard takes no more entries, as a leader or a follower.
+func (s *Shard) IsWriteBacklogged() bool {
+	return s.wal.GetEndPosition()-s.wal.GetDurablePosition() > s.maxUnsyncedBytes || s.disk.IsCheckpointBehind()
+}
+
+// IsDiskFallingBehind reports whether the disk has a third of the backlog that would stop this node's leaders. They then
+// hold bulk work at its floor, and all hand off at once if the node is slow. The WAL does not count such a disk's large flushes as slow.
+func (s *Shard) IsDiskFallingBehind() bool {
+	return s.wal.GetEndPosition()-s.wal.GetDurablePosition() > s.maxUnsyncedBytes/3
+}
+
+// forEachFollower calls visit for each follower of each group that the shard leads.
+func (s *Shard) forEachFollower(visit func(g *Group, follower *replica.Follower, p *peers.Peer)) {
+	for _, g := range s.groups {
+		for _, follower := range g.Replica.GetFollowers() {
+			visit(g, follower, s.peers.GetPeer(metadata.GetNodeID(follower.ID)))
+		}
+	}
+}
+
+// sendEntries sends each follower what its disk's send window allows, and one that no commit waits for also only
+// what its link window allows. What does not fit stays an index range,
+// and is read from the WAL later, so memory does not depend on the lag.
+func (s *Shard) sendEntries() {
+	// Pages and spare entries share a link equally, and each gets what the other leaves.
+	s.peers.SendPages(0.5)
+	defer s.peers.SendPages(1)
+	for _, p := range s.peers.ListPeers() {
+		p.InFlightBytes, p.CatchUpBytes = 0, 0
+	}
+	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
+		inFlightBytes := g.Replica.CountInFlightBytes(follower)
+		p.InFlightBytes += inFlightBytes
+		if !follower.IsLive() {
+			p.CatchUpBytes += inFlightBytes
+		}
+	})
+	batchBudgetBytes, replays := maxBatchCatchUpBytes, map[*peers.Peer][]replay{}
+	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
+		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
+		isCatchUp := !follower.IsLive()
+		isUrgent := isCatchUp && g.NeedsCatchUpForQuorum()
+		if isCatchUp && !p.Status.Slow && !isUrgent {
+			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
+		}
+		if isCatchUp && !isUrgent {
+			budgetBytes = min(budgetBytes, batchBudgetBytes)
+		}
+		// One slow flush must not make a follower fall behind, because the other follower may fail next.
+		isPersistentlySlow := p.Status.Slow && s.host.IsSlow(p.ID)
+		isSpare := isCatchUp && !isUrgent || isPersistentlySlow && g.hasFastQuorum() ||
+			s.peers.IsCongested(p) && g.hasQuorumWithoutQueues()
+		if isSpare {
+			budgetBytes = min(budgetBytes, p.Link.GetFreeBytes())
+		}
+		isSuspended := p.GetSpaceLevel() == storage.SpaceFull && g.hasQuorumWithSpace(storage.SpaceFull)
+		if isSuspended {
+			budgetBytes = 0
+		}
+		// Neither the metadata group nor one that cannot commit waits for the replays of other groups.
+		readsAlone := g.ID == metadata.GroupID || isUrgent && !g.Replica.GetConfiguration().HasQuorum(g.Replica.IsCurrent)
+		sentBytes := g.Replica.SendEntries(follower, budgetBytes, readsAlone)
+		if !follower.IsLive() && follower.IsReachable() && !readsAlone && !isSuspended {
+			replays[p] = append(replays[p], replay{g, follower})
+		}
+		p.InFlightBytes += sentBytes
+		if isCatchUp {
+			p.CatchUpBytes += sentBytes
+			batchBudgetBytes -= sentBytes
+		}
+		if isSpare {
+			p.Link.AddSentBytes(sentBytes)
+		}
+	})
+	for _, p := range s.peers.ListPeers() {
+		if len(replays[p]) > 0 {
+			s.loadReplayRange(replays[p])
+		}
+	}
+}
+
+// DetectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this
+// node's congested disk.
+func (s *Shard) DetectStarvedCatchUp(now time.Duration) bool {
+	if budget := s.disk.GetIOScheduler(); budget.IsCongested() && budget.HasJobs(ioscheduler.CatchUp) {
+		s.forEachFollower(func(_ *Group, follower *replica.Follower, p *peers.Peer) {
+			isReading := follower.IsFedFromDisk() || follower.IsAwaitingSnapshot()
+			if isReading && follower.IsReachable() && !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull {
+				s.catchUpStarvedUntil = now + starvedCatchUpTime
+			}
+		})
+	}
+	return now < s.catchUpStarvedUntil
+}
+
+// hasFastQuorum reports whether the group commits without its slow disks.
+func (g *Group) hasFastQuorum() bool {
+	return g.Replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		return g.Replica.IsCurrent(replicaID) && !g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID)).Status.Slow
+	})
+}
+
+// hasQuorumWithoutQueues reports whether the group commits without its slow disks and the links that have a queue.
+func (g *Group) hasQuorumWithoutQueues() bool {
+	return g.Replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		p := g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID))
+		return g.Replica.IsCurrent(replicaID) && !p.Status.Slow && !g.Shard.peers.HasQueue(p)
+	})
+}
+
+// NeedsCatchUpForQuorum reports whether the group cannot commit, or only through a slow disk, until a lagging follower
+// has caught up.
+func (g *Group) NeedsCatchUpForQuorum() bool {
+	configuration := g.Replica.GetConfiguration()
+	isFastAndReachable := func(replicaID uint64) bool {
+		follower, p := g.Replica.GetFollower(replicaID), g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID))
+		return (follower == nil || follower.IsReachable()) && !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull
+	}
+	return !configuration.HasQuorum(g.Replica.IsCurrent) || !g.hasFastQuorum() && configuration.HasQuorum(isFastAndReachable)
+}
+
+// hasQuorumWithSpace reports whether a majority of the group is reachable and has more space than level.
+func (g *Group) hasQuorumWithSpace(level storage.SpaceLevel) bool {
+	return g.Replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		follower := g.Replica.GetFollower(replicaID)
+		return (follower == nil || follower.IsReachable()) && g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID)).GetSpaceLevel() < level
+	})
+}
+
+// hasMemberWithLittleSpace reports whether the disk of any reachable member is nearly low, low or full.
+func (g *Group) hasMemberWithLittleSpace() bool {
+	hasLittleSpace := func(p *peers.Peer) bool {
+		return p.Status.SpaceNearlyLow || p.GetSpaceLevel() != storage.SpaceAvailable
+	}
+	for _, follower := range g.Replica.GetFollowers() {
+		if follower.IsReachable() && hasLittleSpace(g.Shard.peers.GetPeer(metadata.GetNodeID(follower.ID))) {
+			return true
+		}
+	}
+	return hasLittleSpace(g.Shard.self)
+}
+
+// findSpaceLevel returns the level at which the group refuses writes: that of the disks which a commit needs.
+func (g *Group) findSpaceLevel() storage.SpaceLevel {
+	worst := g.Shard.self.GetSpaceLevel()
+	for _, follower := range g.Replica.GetFollowers() {
+		if follower.IsReachable() {
+			worst = max(worst, g.Shard.peers.GetPeer(metadata.GetNodeID(follower.ID)).GetSpaceLevel())
+		}
+	}
+	for worst > storage.SpaceAvailable && g.hasQuorumWithSpace(worst) {
+		worst--
+	}
+	return worst
+}
+
+// FindPinnedPositions returns from where the followers need the WAL on disk, and from where in memory.
+// A live follower with a slow disk has its unacknowledged entries in its own memory.
+func (s *Shard) FindPinnedPositions() (diskPosition, cachePosition uint64) {
+	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
+	now, minPosition := s.loop.Now(), max(s.wal.GetEndPosition(), maxPinnedBytes)-maxPinnedBytes
+	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
+		position := g.Replica.GetPinnedPosition(follower, minPosition)
+		diskPosition = min(diskPosition, position)
+		if isBuffering := follower.IsLive() && p.Status.Slow && p.IsHeard(now, MaxStatusAge); !isBuffering {
+			cachePosition = min(cachePosition, position)
+		}
+	})
+	return diskPosition, cachePosition
+}

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/move"
+)
+
+// maxCurrentLag is the age of its oldest unacknowledged entry at which a follower is reported as lagging.
+// It is below the 1 s for which admission remembers an entry.
+const maxCurrentLag = 750 * time.Millisecond
+
+// DescribeReplica does not set RolledBack and OutstandingBytes.
+func (g *Group) DescribeReplica() *fairlogv1.ReplicaReport {
+	r := g.Replica
+	report := &fairlogv1.ReplicaReport{
+		GroupId: g.ID, ReplicaId: r.GetID(), Role: "follower", LeaderNodeId: g.GetLeaderNodeID(), Term: r.GetTerm(), AppliedIndex: r.GetAppliedIndex(),
+		ReadOnly: g.isReadOnly(),
+	}
+	switch {
+	case r.GetDivergence() != nil:
+		report.Role = "diverged"
+	case !r.IsStarted():
+		report.Role = "unconfirmed"
+	case g.isBecomingLeader():
+		report.Role, report.LeaderNodeId = "candidate", 0
+	case !r.GetConfiguration().IsVoter(r.GetID()):
+		report.Role = "learner"
+	case r.IsLeader():
+		report.Role = "leader"
+		report.Progress = []*fairlogv1.ProgressReport{{
+			NodeId: g.Shard.nodeID, Voter: true, Reachable: true, LagBytes: uint64(r.CountBytesAfter(r.GetDurableIndex())),
+		}}
+		for _, follower := range r.GetFollowers() {
+			isLagging := !r.IsCurrent(follower.ID) || g.leadership.GetCredits().GetLag(g.Shard.loop.Now(), follower.GetDurableIndex()) > maxCurrentLag
+			report.Progress = append(report.Progress, &fairlogv1.ProgressReport{
+				NodeId: metadata.GetNodeID(follower.ID), Voter: r.GetConfiguration().IsVoter(follower.ID), Reachable: follower.IsReachable(),
+				Lagging: isLagging, LagBytes: uint64(r.CountBytesAfter(follower.GetDurableIndex())),
+			})
+		}
+	}
+	if report.LeaderNodeId == 0 {
+		last := r.GetLastPosition()
+		report.LastTerm, report.LastIndex = last.Term, last.Index
+	}
+	if configuration := r.GetConfiguration(); report.LeaderNodeId == 0 || len(configuration.OutgoingVoters) > 0 {
+		report.Voters, report.OutgoingVoters = configuration.Voters, configuration.OutgoingVoters
+	}
+	return report
+}
+
+// DescribeLoads returns the load of each group that the shard has led for move.MeasurementPeriod.
+func (s *Shard) DescribeLoads(now time.Duration, listsTenants bool) (loads []*peerpb.GroupLoad) {
+	for _, g := range s.groups {
+		if l := g.leadership; l != nil && now-l.startedAt >= move.MeasurementPeriod {
+			loads = append(loads, move.DescribeGroup(g.ID, l.ListLoads(now), listsTenants))
+		}
+	}
+	return loads
+}
