@@ -81,7 +81,7 @@ func printUsage(command *cobra.Command, usage *fairlogv1.GetUsageHistoryResponse
 		})
 	}
 	return printTable(command, usage, func(table io.Writer) {
-		fmt.Fprintln(table, "TIME\tTENANT\tAPPENDS\tRATE\tPEAK\tGUARANTEED\tBULK\tSHARE\tP50\tP99\tMAX\tLATE\tTARGET\tNODES\tREFUSED")
+		fmt.Fprintln(table, "TIME\tTENANT\tAPPENDS\tRATE\tPEAK\tGUARANTEED\tBULK\tSHARE\tP50\tP99\tMAX\tLATE\tTARGET\tNODES\tUNAVAILABLE\tREFUSED")
 		for _, row := range usage.Rows {
 			fmt.Fprintln(table, strings.Join(formatUsageRow(row), "\t"))
 		}
@@ -123,7 +123,7 @@ func formatUsageRow(row *fairlogv1.UsageRow) []string {
 		formatRate(row.PointRate), formatRate(row.PeakPointRate), formatRate(row.GuaranteedRate), formatRate(row.BulkRate), share,
 		formatLatency(row.P50Ms), formatLatency(row.P99Ms), formatLatency(row.MaxMs),
 		fmt.Sprint(row.LateCount), []string{"-", "met", "missed"}[rankVerdict(row)],
-		fmt.Sprint(row.NodeIds), cmp.Or(strings.Join(refusals, " "), "-"),
+		fmt.Sprint(row.NodeIds), (time.Duration(row.UnavailableMs) * time.Millisecond).String(), cmp.Or(strings.Join(refusals, " "), "-"),
 	}
 }
 

@@ -175,7 +175,7 @@ type UsageRow struct {
 	TenantId  uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
-	// Stored appends, and their cost.
+	// Stored appends, and their cost. Those that were stored after LEADERSHIP_LOST have no latency.
 	PointCount uint64 `protobuf:"varint,5,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
 	PointBytes uint64 `protobuf:"varint,6,opt,name=point_bytes,json=pointBytes,proto3" json:"point_bytes,omitempty"`
 	BulkCount  uint64 `protobuf:"varint,7,opt,name=bulk_count,json=bulkCount,proto3" json:"bulk_count,omitempty"`
@@ -200,15 +200,21 @@ type UsageRow struct {
 	// Point appends that took longer than the cluster's latency target at the time, and those of them in share.
 	LateCount        uint64 `protobuf:"varint,19,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
 	LateInShareCount uint64 `protobuf:"varint,20,opt,name=late_in_share_count,json=lateInShareCount,proto3" json:"late_in_share_count,omitempty"`
-	// Over 1% of the in-share point appends were late. Or over 1% of the appends failed as UNAVAILABLE,
+	// unavailable_ms or cluster_failure_count is not 0.
+	// Or over 1% of the in-share point appends were late. Or over 1% of the appends failed as UNAVAILABLE,
 	// LEADERSHIP_LOST, DISK_FULL or INTERNAL. If within_share is set, late appends count as failed.
 	MissedTarget bool `protobuf:"varint,21,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
 	// Failed attempts, by Reason name.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,22,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The nodes that measured the row.
-	NodeIds       []uint32 `protobuf:"varint,23,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeIds []uint32 `protobuf:"varint,23,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The time for which no leader of the tenant's group has recorded that it could commit. A transfer or a pause of up to
+	// 600 ms does not count. A summary covers the tenant's first to last minute with attempts. 0 before format version 4.
+	UnavailableMs uint64 `protobuf:"varint,24,opt,name=unavailable_ms,json=unavailableMs,proto3" json:"unavailable_ms,omitempty"`
+	// Attempts that were refused, or left unknown, for a cause that cannot be the tenant's.
+	ClusterFailureCount uint64 `protobuf:"varint,25,opt,name=cluster_failure_count,json=clusterFailureCount,proto3" json:"cluster_failure_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UsageRow) Reset() {
@@ -402,6 +408,20 @@ func (x *UsageRow) GetNodeIds() []uint32 {
 	return nil
 }
 
+func (x *UsageRow) GetUnavailableMs() uint64 {
+	if x != nil {
+		return x.UnavailableMs
+	}
+	return 0
+}
+
+func (x *UsageRow) GetClusterFailureCount() uint64 {
+	if x != nil {
+		return x.ClusterFailureCount
+	}
+	return 0
+}
+
 // GetNodeUsageRequest selects records of one node's history. Minutes count from the Unix epoch.
 type GetNodeUsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -513,8 +533,10 @@ type GetNodeUsageResponse struct {
 	CopiedSources []*UsageSource `protobuf:"bytes,5,rep,name=copied_sources,json=copiedSources,proto3" json:"copied_sources,omitempty"`
 	// The blocks that made it incomplete. records has nothing of them. Release 77f9a9b leaves it empty.
 	UnreadableBlockIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unreadable_block_ids,json=unreadableBlockIds,proto3" json:"unreadable_block_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of the minutes of records, and of those between them.
+	Coverage      *UsageCoverage `protobuf:"bytes,7,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeUsageResponse) Reset() {
@@ -589,6 +611,58 @@ func (x *GetNodeUsageResponse) GetUnreadableBlockIds() []uint64 {
 	return nil
 }
 
+func (x *GetNodeUsageResponse) GetCoverage() *UsageCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// UsageCoverage has the times at which a node's leaders were able to commit.
+type UsageCoverage struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Intervals     []*UsageCoverage_Interval `protobuf:"bytes,1,rep,name=intervals,proto3" json:"intervals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCoverage) Reset() {
+	*x = UsageCoverage{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCoverage) ProtoMessage() {}
+
+func (x *UsageCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCoverage.ProtoReflect.Descriptor instead.
+func (*UsageCoverage) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UsageCoverage) GetIntervals() []*UsageCoverage_Interval {
+	if x != nil {
+		return x.Intervals
+	}
+	return nil
+}
+
 // UsageSource is the data directory of a node that has measured usage.
 type UsageSource struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -603,7 +677,7 @@ type UsageSource struct {
 
 func (x *UsageSource) Reset() {
 	*x = UsageSource{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +689,7 @@ func (x *UsageSource) String() string {
 func (*UsageSource) ProtoMessage() {}
 
 func (x *UsageSource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +702,7 @@ func (x *UsageSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSource.ProtoReflect.Descriptor instead.
 func (*UsageSource) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UsageSource) GetNodeId() uint32 {
@@ -664,7 +738,7 @@ type UsageBlockSet struct {
 
 func (x *UsageBlockSet) Reset() {
 	*x = UsageBlockSet{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +750,7 @@ func (x *UsageBlockSet) String() string {
 func (*UsageBlockSet) ProtoMessage() {}
 
 func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +763,7 @@ func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlockSet.ProtoReflect.Descriptor instead.
 func (*UsageBlockSet) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageBlockSet) GetBlockIds() []uint64 {
@@ -722,7 +796,7 @@ type UsageBlock struct {
 
 func (x *UsageBlock) Reset() {
 	*x = UsageBlock{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +808,7 @@ func (x *UsageBlock) String() string {
 func (*UsageBlock) ProtoMessage() {}
 
 func (x *UsageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +821,7 @@ func (x *UsageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlock.ProtoReflect.Descriptor instead.
 func (*UsageBlock) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageBlock) GetMinute() int64 {
@@ -816,13 +890,18 @@ type UsageRecord struct {
 	OverLimitCount uint64 `protobuf:"varint,15,opt,name=over_limit_count,json=overLimitCount,proto3" json:"over_limit_count,omitempty"`
 	// The point bytes of each 10 s in which a leadership began or ended, by their start in Unix seconds.
 	PartialPeriodBytes map[int64]uint64 `protobuf:"bytes,16,rep,name=partial_period_bytes,json=partialPeriodBytes,proto3" json:"partial_period_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty before format version 4, when leaders may record no coverage.
+	Groups              []*UsageRecord_GroupSpan `protobuf:"bytes,17,rep,name=groups,proto3" json:"groups,omitempty"`
+	ClusterFailureCount uint64                   `protobuf:"varint,18,opt,name=cluster_failure_count,json=clusterFailureCount,proto3" json:"cluster_failure_count,omitempty"`
+	// Point appends that were stored after LEADERSHIP_LOST. They are in point_bytes, and in no bucket.
+	UnacknowledgedCount uint64 `protobuf:"varint,19,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +913,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +926,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UsageRecord) GetTenantId() uint64 {
@@ -962,6 +1041,149 @@ func (x *UsageRecord) GetPartialPeriodBytes() map[int64]uint64 {
 	return nil
 }
 
+func (x *UsageRecord) GetGroups() []*UsageRecord_GroupSpan {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *UsageRecord) GetClusterFailureCount() uint64 {
+	if x != nil {
+		return x.ClusterFailureCount
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetUnacknowledgedCount() uint64 {
+	if x != nil {
+		return x.UnacknowledgedCount
+	}
+	return 0
+}
+
+// Interval is from start_time_ms to below end_time_ms, since the Unix epoch.
+type UsageCoverage_Interval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	StartTimeMs   int64                  `protobuf:"varint,2,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	EndTimeMs     int64                  `protobuf:"varint,3,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCoverage_Interval) Reset() {
+	*x = UsageCoverage_Interval{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCoverage_Interval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCoverage_Interval) ProtoMessage() {}
+
+func (x *UsageCoverage_Interval) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCoverage_Interval.ProtoReflect.Descriptor instead.
+func (*UsageCoverage_Interval) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *UsageCoverage_Interval) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_Interval) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
+	}
+	return 0
+}
+
+func (x *UsageCoverage_Interval) GetEndTimeMs() int64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
+// GroupSpan has the first and the last minute in which a group had attempts of the tenant. A history file omits both.
+type UsageRecord_GroupSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	FirstMinute   int64                  `protobuf:"varint,2,opt,name=first_minute,json=firstMinute,proto3" json:"first_minute,omitempty"`
+	LastMinute    int64                  `protobuf:"varint,3,opt,name=last_minute,json=lastMinute,proto3" json:"last_minute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRecord_GroupSpan) Reset() {
+	*x = UsageRecord_GroupSpan{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRecord_GroupSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRecord_GroupSpan) ProtoMessage() {}
+
+func (x *UsageRecord_GroupSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRecord_GroupSpan.ProtoReflect.Descriptor instead.
+func (*UsageRecord_GroupSpan) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{9, 2}
+}
+
+func (x *UsageRecord_GroupSpan) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *UsageRecord_GroupSpan) GetFirstMinute() int64 {
+	if x != nil {
+		return x.FirstMinute
+	}
+	return 0
+}
+
+func (x *UsageRecord_GroupSpan) GetLastMinute() int64 {
+	if x != nil {
+		return x.LastMinute
+	}
+	return 0
+}
+
 var File_fairlog_v1_usage_proto protoreflect.FileDescriptor
 
 const file_fairlog_v1_usage_proto_rawDesc = "" +
@@ -978,7 +1200,7 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x17GetUsageHistoryResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.fairlog.v1.UsageRowR\x04rows\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12(\n" +
-	"\x10missing_node_ids\x18\x03 \x03(\rR\x0emissingNodeIds\"\x89\a\n" +
+	"\x10missing_node_ids\x18\x03 \x03(\rR\x0emissingNodeIds\"\xe4\a\n" +
 	"\bUsageRow\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x129\n" +
@@ -1010,7 +1232,9 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x13late_in_share_count\x18\x14 \x01(\x04R\x10lateInShareCount\x12#\n" +
 	"\rmissed_target\x18\x15 \x01(\bR\fmissedTarget\x12N\n" +
 	"\x0erefusal_counts\x18\x16 \x03(\v2'.fairlog.v1.UsageRow.RefusalCountsEntryR\rrefusalCounts\x12\x19\n" +
-	"\bnode_ids\x18\x17 \x03(\rR\anodeIds\x1a@\n" +
+	"\bnode_ids\x18\x17 \x03(\rR\anodeIds\x12%\n" +
+	"\x0eunavailable_ms\x18\x18 \x01(\x04R\runavailableMs\x122\n" +
+	"\x15cluster_failure_count\x18\x19 \x01(\x04R\x13clusterFailureCount\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x02\n" +
@@ -1022,7 +1246,7 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x0ffirst_tenant_id\x18\x04 \x01(\x04R\rfirstTenantId\x12\x18\n" +
 	"\asummary\x18\x05 \x01(\bR\asummary\x12(\n" +
 	"\x10max_record_count\x18\x06 \x01(\rR\x0emaxRecordCount\x12<\n" +
-	"\rcopied_source\x18\a \x01(\v2\x17.fairlog.v1.UsageSourceR\fcopiedSource\"\xaa\x02\n" +
+	"\rcopied_source\x18\a \x01(\v2\x17.fairlog.v1.UsageSourceR\fcopiedSource\"\xe1\x02\n" +
 	"\x14GetNodeUsageResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.fairlog.v1.UsageRecordR\arecords\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x1e\n" +
@@ -1031,7 +1255,14 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"incomplete\x12/\n" +
 	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
 	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\x120\n" +
-	"\x14unreadable_block_ids\x18\x06 \x03(\x06R\x12unreadableBlockIds\"r\n" +
+	"\x14unreadable_block_ids\x18\x06 \x03(\x06R\x12unreadableBlockIds\x125\n" +
+	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\xbc\x01\n" +
+	"\rUsageCoverage\x12@\n" +
+	"\tintervals\x18\x01 \x03(\v2\".fairlog.v1.UsageCoverage.IntervalR\tintervals\x1ai\n" +
+	"\bInterval\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
+	"\rstart_time_ms\x18\x02 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
+	"\vend_time_ms\x18\x03 \x01(\x03R\tendTimeMs\"r\n" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +
@@ -1046,7 +1277,7 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x19\n" +
 	"\bblock_id\x18\x04 \x01(\x04R\ablockId\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevision\"\xc1\x06\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\"\xcf\b\n" +
 	"\vUsageRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06minute\x18\x02 \x01(\x03R\x06minute\x12\x1f\n" +
@@ -1068,13 +1299,21 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\rbucket_counts\x18\r \x03(\x04R\fbucketCounts\x12Q\n" +
 	"\x0erefusal_counts\x18\x0e \x03(\v2*.fairlog.v1.UsageRecord.RefusalCountsEntryR\rrefusalCounts\x12(\n" +
 	"\x10over_limit_count\x18\x0f \x01(\x04R\x0eoverLimitCount\x12a\n" +
-	"\x14partial_period_bytes\x18\x10 \x03(\v2/.fairlog.v1.UsageRecord.PartialPeriodBytesEntryR\x12partialPeriodBytes\x1a@\n" +
+	"\x14partial_period_bytes\x18\x10 \x03(\v2/.fairlog.v1.UsageRecord.PartialPeriodBytesEntryR\x12partialPeriodBytes\x129\n" +
+	"\x06groups\x18\x11 \x03(\v2!.fairlog.v1.UsageRecord.GroupSpanR\x06groups\x122\n" +
+	"\x15cluster_failure_count\x18\x12 \x01(\x04R\x13clusterFailureCount\x121\n" +
+	"\x14unacknowledged_count\x18\x13 \x01(\x04R\x13unacknowledgedCount\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aE\n" +
 	"\x17PartialPeriodBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01BU\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aj\n" +
+	"\tGroupSpan\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12!\n" +
+	"\ffirst_minute\x18\x02 \x01(\x03R\vfirstMinute\x12\x1f\n" +
+	"\vlast_minute\x18\x03 \x01(\x03R\n" +
+	"lastMinuteBU\n" +
 	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -1089,41 +1328,47 @@ func file_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
 	(*UsageRow)(nil),                // 2: fairlog.v1.UsageRow
 	(*GetNodeUsageRequest)(nil),     // 3: fairlog.v1.GetNodeUsageRequest
 	(*GetNodeUsageResponse)(nil),    // 4: fairlog.v1.GetNodeUsageResponse
-	(*UsageSource)(nil),             // 5: fairlog.v1.UsageSource
-	(*UsageBlockSet)(nil),           // 6: fairlog.v1.UsageBlockSet
-	(*UsageBlock)(nil),              // 7: fairlog.v1.UsageBlock
-	(*UsageRecord)(nil),             // 8: fairlog.v1.UsageRecord
-	nil,                             // 9: fairlog.v1.UsageRow.RefusalCountsEntry
-	nil,                             // 10: fairlog.v1.UsageRecord.RefusalCountsEntry
-	nil,                             // 11: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	(*timestamppb.Timestamp)(nil),   // 12: google.protobuf.Timestamp
+	(*UsageCoverage)(nil),           // 5: fairlog.v1.UsageCoverage
+	(*UsageSource)(nil),             // 6: fairlog.v1.UsageSource
+	(*UsageBlockSet)(nil),           // 7: fairlog.v1.UsageBlockSet
+	(*UsageBlock)(nil),              // 8: fairlog.v1.UsageBlock
+	(*UsageRecord)(nil),             // 9: fairlog.v1.UsageRecord
+	nil,                             // 10: fairlog.v1.UsageRow.RefusalCountsEntry
+	(*UsageCoverage_Interval)(nil),  // 11: fairlog.v1.UsageCoverage.Interval
+	nil,                             // 12: fairlog.v1.UsageRecord.RefusalCountsEntry
+	nil,                             // 13: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*UsageRecord_GroupSpan)(nil),   // 14: fairlog.v1.UsageRecord.GroupSpan
+	(*timestamppb.Timestamp)(nil),   // 15: google.protobuf.Timestamp
 }
 var file_fairlog_v1_usage_proto_depIdxs = []int32{
-	12, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	15, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	15, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	2,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
-	12, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	12, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
-	9,  // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
-	5,  // 6: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
-	8,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
-	5,  // 8: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
-	5,  // 9: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
-	6,  // 10: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
-	10, // 11: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	11, // 12: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	15, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	10, // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
+	6,  // 6: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
+	9,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
+	6,  // 8: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
+	6,  // 9: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
+	5,  // 10: fairlog.v1.GetNodeUsageResponse.coverage:type_name -> fairlog.v1.UsageCoverage
+	11, // 11: fairlog.v1.UsageCoverage.intervals:type_name -> fairlog.v1.UsageCoverage.Interval
+	7,  // 12: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
+	12, // 13: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	13, // 14: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	14, // 15: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_usage_proto_init() }
@@ -1137,7 +1382,7 @@ func file_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,6 +77,7 @@ func (s *Set) StartLeadership(groupID uint32, log Log, group Group, state *group
 		tenantsByLog: map[uint64]*tenant{}, inactiveTargets: map[uint64]uint64{}, locks: newLockTable(), startedAt: s.loop.Now(),
 	}
 	leadership.startClock()
+	leadership.startCoverage()
 	leadership.next.proposal = s.allocateProposal()
 	leadership.credits = s.scheduler.AddGroup(leadership, log.GetLastIndex())
 	index, _ := s.searchTerms(groupID)
@@ -90,6 +91,7 @@ func (leadership *Leadership) End(successorNodeID uint32) {
 	s := leadership.set
 	index, _ := s.searchTerms(leadership.groupID)
 	s.leaderships = slices.Delete(s.leaderships, index, index+1)
+	leadership.endCoverage(successorNodeID != 0)
 	s.scheduler.RemoveGroup(leadership.credits)
 	notLeader := s.RefuseAsNotLeader(leadership.groupID)
 	if notLeader.LeaderNodeId == 0 && successorNodeID != 0 {
@@ -166,8 +168,9 @@ func (leadership *Leadership) SetMemberWithLittleSpace(exists bool) {
 	leadership.hasMemberWithLittleSpace = exists
 }
 
-// ExpireRequests answers the requests whose deadline has passed.
+// ExpireRequests answers the requests whose deadline has passed, and extends the coverage. Call it at each tick.
 func (leadership *Leadership) ExpireRequests(now time.Duration) {
+	leadership.extendCoverage(now)
 	leadership.locks.shrink()
 	leadership.expireProposals(now)
 	leadership.expireBarriers(now)

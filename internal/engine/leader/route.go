@@ -69,9 +69,11 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 	default:
 		t := leadership.getTenant(record, metadata.GetServingLogID(record))
 		if !t.isServing() {
+			t.countMoveRefusal()
 			serve(nil, t.refuseAsMoving())
 			return
 		}
+		t.usage.firstMoveRefusalAt = 0
 		s.routes.tenants.Set(tenantID, t)
 		s.filterSnapshots.getSlot(tenantID).Store(s.keys.GetFilterSnapshot(t.logID))
 		serve(t, nil)

@@ -23,6 +23,7 @@ type statistics struct {
 type tenantUsage struct {
 	pointRate, bulkRate admission.Rate
 	meter               usage.Meter
+	firstMoveRefusalAt  time.Duration // 0 while the tenant is served.
 }
 
 // SetUsageSink implements nodeapi.Shard.
@@ -36,8 +37,11 @@ func (op *operation) countRefusal(failure *fairlogv1.Failure) {
 	switch recorder := &op.set.statistics.recorder; {
 	case op.tenant != nil:
 		op.tenant.usage.meter.CountRefusal(failure.Reason)
+		if op.set.isClusterFailure(failure) {
+			op.tenant.usage.meter.CountClusterFailure()
+		}
 	case failure.RetryAfter != nil: // An election or a move delays the tenant. A redirect does not.
-		recorder.CountTenantRefusals(op.request.TenantID, failure.Reason, 1)
+		recorder.CountUnrouted(op.request.TenantID, op.set.selectCoveredGroup(failure.GroupId), failure.Reason, op.set.isClusterFailure(failure))
 	default:
 		recorder.CountRefusal(failure.Reason)
 	}

@@ -73,7 +73,7 @@ func (leadership *Leadership) getTenant(record *metadatapb.Tenant, logID uint64)
 		t.share.SetShare(share)
 	}
 	t.record, t.storageQuota = record, record.StorageQuota
-	t.usage.meter.GuaranteedRate = share.GuaranteedRate
+	t.usage.meter.GuaranteedRate, t.usage.meter.GroupID = share.GuaranteedRate, t.set.selectCoveredGroup(leadership.groupID)
 	return t
 }
 

@@ -95,3 +95,6 @@ func decodeTermHistory(reader *codec.Reader, last Position) termHistory {
 	}
 	return history.extendTo(last)
 }
+
+// FindAppliedTerm returns the term of the entry at an index up to GetAppliedIndex, or 0 if it is not known.
+func (r *Replica) FindAppliedTerm(index uint64) uint64 { return r.log.terms.findTerm(index) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
@@ -28,7 +29,8 @@ type Group struct {
 	hasCaughtUp  bool          // With some leader, since the boot.
 	leaderLostAt time.Duration // 0 while the replica knows a leader.
 
-	stallTimer stallTimer
+	stallTimer     stallTimer
+	unacknowledged leader.UnacknowledgedAppends
 
 	Copies *logcopy.Group
 	// OfferedTerm is the replica's term when it last accepted the offer of a snapshot, or 0 if that is unknown.
@@ -119,6 +121,7 @@ func (g *Group) tick(now time.Duration) {
 		g.Copies.HandleCaughtUp(g.Replica.GetAppliedIndex())
 	}
 	s.ExpireDeferred(g.ID, now)
+	g.unacknowledged.CountStored(s.leaders, g.Replica)
 	g.State.TrackElapsed(now)
 	if s.isTickDue(TicksPerSecond, g.ID) {
 		g.reportClockObservation(now)

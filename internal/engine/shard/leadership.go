@@ -65,6 +65,7 @@ func (l *Leadership) end() {
 		l.endTransfer()
 	}
 	l.archiver.End()
+	l.group.unacknowledged.AddProposals(l.Leadership, l.term)
 	l.End(successorNodeID)
 }
 

@@ -42,7 +42,7 @@ func (v *verdictCounts) isWithinShare() bool {
 	return isWithinGuarantee || !exceedsOnePercent(v.overShareCount+v.throttledCount, v.pointCount+v.throttledCount)
 }
 
-// hasMissedTarget is the missed_target of fairlogv1.UsageRow.
+// hasMissedTarget is the part of the missed_target of fairlogv1.UsageRow that percentages decide.
 func (v *verdictCounts) hasMissedTarget() bool {
 	appendCount := v.pointCount + v.bulkCount + v.failedCount
 	return exceedsOnePercent(v.lateInShareCount, v.pointCount-v.overShareCount) ||
@@ -84,6 +84,12 @@ type Counts struct {
 	partialStartTime int64
 	// partialPeriodBytes is as in fairlogv1.UsageRecord. Other leaders have the rest of these periods.
 	partialPeriodBytes map[int64]uint64
+
+	// As in fairlogv1.UsageRecord.
+	clusterFailureCount, unacknowledgedCount uint64
+	// A Recorder sets groupID, as in Meter. AddRecord sets groupSpans, by group ID.
+	groupID    uint32
+	groupSpans map[uint32]minuteSpan
 }
 
 // maxPartialPeriodCount bounds Counts.partialPeriodBytes. At the bound, the smallest part is dropped.
@@ -125,6 +131,8 @@ func (c *Counts) addRefusals(reason fairlogv1.Reason, count uint64) {
 func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
 	c.tenantID = record.TenantId
 	c.pointBytes += record.PointBytes
+	c.clusterFailureCount += record.ClusterFailureCount
+	c.unacknowledgedCount += record.UnacknowledgedCount
 	c.bulkCount += record.BulkCount
 	c.bulkBytes += record.BulkBytes
 	c.maxLatency = max(c.maxLatency, time.Duration(record.MaxLatencyUs)*time.Microsecond)
@@ -139,9 +147,21 @@ func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
 	for startTime, pointBytes := range record.PartialPeriodBytes {
 		c.addPartialPeriod(startTime, pointBytes)
 	}
+	for _, group := range record.Groups {
+		c.addGroupSpan(group.GroupId, minuteSpan{group.FirstMinute, group.LastMinute})
+	}
 	for reason, count := range record.RefusalCounts {
 		c.addRefusals(fairlogv1.Reason(reason), count)
 	}
+}
+
+func (c *Counts) addGroupSpan(groupID uint32, added minuteSpan) {
+	if span, exists := c.groupSpans[groupID]; exists {
+		added = minuteSpan{min(span.first, added.first), max(span.last, added.last)}
+	} else if c.groupSpans == nil {
+		c.groupSpans = map[uint32]minuteSpan{}
+	}
+	c.groupSpans[groupID] = added
 }
 
 // BuildRecord returns the stored form of c, without its minute.
@@ -150,8 +170,15 @@ func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
 		TenantId: c.tenantID, PointBytes: c.pointBytes, BulkCount: c.bulkCount, BulkBytes: c.bulkBytes,
 		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate, OverShareCount: c.overShareCount,
 		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, OverLimitCount: c.overLimitCount,
-		MaxLatencyUs:       uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
-		PartialPeriodBytes: maps.Clone(c.partialPeriodBytes),
+		MaxLatencyUs:        uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
+		PartialPeriodBytes:  maps.Clone(c.partialPeriodBytes),
+		ClusterFailureCount: c.clusterFailureCount, UnacknowledgedCount: c.unacknowledgedCount,
+	}
+	if c.groupID != 0 {
+		record.Groups = append(record.Groups, &fairlogv1.UsageRecord_GroupSpan{GroupId: c.groupID})
+	}
+	for groupID, span := range c.groupSpans {
+		record.Groups = append(record.Groups, &fairlogv1.UsageRecord_GroupSpan{GroupId: groupID, FirstMinute: span.first, LastMinute: span.last})
 	}
 	if first := slices.IndexFunc(c.latency[:], func(count uint64) bool { return count > 0 }); first >= 0 {
 		end := bucketCount
@@ -179,12 +206,13 @@ func (c *Counts) BuildRow(duration time.Duration) *fairlogv1.UsageRow {
 	}
 	return &fairlogv1.UsageRow{
 		TenantId:   c.tenantID,
-		PointCount: c.pointCount, PointBytes: c.pointBytes, PointRate: uint64(float64(c.pointBytes) / duration.Seconds()),
+		PointCount: c.pointCount + c.unacknowledgedCount, PointBytes: c.pointBytes, PointRate: uint64(float64(c.pointBytes) / duration.Seconds()),
 		BulkCount: c.bulkCount, BulkBytes: c.bulkBytes, BulkRate: uint64(float64(c.bulkBytes) / duration.Seconds()),
 		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate,
 		WithinShare: c.isWithinShare(), OverShareCount: c.overShareCount,
 		P50Ms: findMilliseconds(0.5), P99Ms: findMilliseconds(0.99), P999Ms: findMilliseconds(0.999), MaxMs: findMilliseconds(1),
-		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, MissedTarget: c.hasMissedTarget(),
-		RefusalCounts: c.refusals.GetByName(),
+		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, MissedTarget: c.hasMissedTarget() || c.clusterFailureCount > 0,
+		ClusterFailureCount: c.clusterFailureCount,
+		RefusalCounts:       c.refusals.GetByName(),
 	}
 }

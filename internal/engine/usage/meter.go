@@ -27,6 +27,8 @@ type Meter struct {
 	refusals RefusalCounts
 	// GuaranteedRate is the tenant's current guaranteed rate.
 	GuaranteedRate uint64
+	// GroupID is the group whose Coverage applies to the tenant, or 0 if none does.
+	GroupID uint32
 }
 
 // NewMeter returns a Meter that reports to r.
@@ -44,7 +46,7 @@ func (m *Meter) startPeriod() {
 	isFirst := m.latest == nil
 	m.previous = m.listRecent()[1]
 	m.latest, m.periodNumber = m.recorder.addCounts(m.tenantID), m.recorder.periodNumber
-	m.latest.guaranteedRate = m.GuaranteedRate
+	m.latest.guaranteedRate, m.latest.groupID = m.GuaranteedRate, m.GroupID
 	if isFirst {
 		m.latest.partialStartTime = m.recorder.getStartSeconds()
 	}
@@ -107,6 +109,9 @@ func (m *Meter) CountRefusal(reason fairlogv1.Reason) {
 	m.refusals.add(reason, 1)
 	m.recorder.CountRefusal(reason)
 }
+
+// CountClusterFailure records that the cause of a failure cannot be the tenant's.
+func (m *Meter) CountClusterFailure() { m.openPeriod().clusterFailureCount++ }
 
 // GetRefusals returns the refusals since the Meter was created.
 func (m *Meter) GetRefusals() RefusalCounts { return m.refusals }

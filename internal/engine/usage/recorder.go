@@ -6,6 +6,7 @@
 package usage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,8 @@ var exportedBounds = []time.Duration{
 type Period struct {
 	StartUnixNano int64
 	// Tenants can have several elements for a tenant whose leadership ended and began again.
-	Tenants []*Counts
+	Tenants  []*Counts
+	Coverage Coverage
 }
 
 // bandLatency counts all tenants' point appends of one band since the latency target was set.
@@ -38,13 +40,14 @@ type bandLatency struct {
 
 // Recorder holds the measurements of one event loop. The zero value is ready to use.
 type Recorder struct {
-	// OnPeriod, if set, receives each period that had an append. It must not block.
+	// OnPeriod, if set, receives each period that had an append or coverage. It must not block.
 	OnPeriod func(Period)
 
 	latencyTarget time.Duration
 	periodNumber  uint64 // Grows by 1 with each period, whatever the wall clock does.
 	period        Period
-	unmetered     map[uint64]*Counts // Of CountTenantRefusals in this period, by tenant ID.
+	unmetered     map[uint64]*Counts // Of the appends without a Meter in this period, by tenant ID.
+	coverage      Coverage           // That no period has taken yet.
 
 	sampleCount int
 	samples     [128]sample
@@ -59,7 +62,9 @@ type Recorder struct {
 // Tick sets the latency target, and ends the period if the wall clock has left it. It must precede the first append.
 func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 	if start := unixNano - unixNano%int64(PeriodDuration); start != r.period.StartUnixNano {
-		r.EndPeriod()
+		if r.EndPeriod(); start < r.period.StartUnixNano {
+			r.coverage = nil // It is of a wrong time.
+		}
 		r.period.StartUnixNano = start
 	}
 	if latencyTarget != r.latencyTarget {
@@ -73,7 +78,8 @@ func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 // EndPeriod ends the current period. Besides Tick, only a node that is stopping calls it.
 func (r *Recorder) EndPeriod() {
 	r.applySamples()
-	if r.OnPeriod != nil && len(r.period.Tenants) > 0 {
+	r.period.Coverage = r.takeCoverage()
+	if r.OnPeriod != nil && len(r.period.Tenants)+len(r.period.Coverage) > 0 {
 		r.OnPeriod(r.period)
 	}
 	r.periodNumber++
@@ -83,14 +89,43 @@ func (r *Recorder) EndPeriod() {
 
 // CountTenantRefusals counts failed appends that have not reached their tenant's Meter.
 func (r *Recorder) CountTenantRefusals(tenantID uint64, reason fairlogv1.Reason, count uint64) {
+	r.openUnmetered(tenantID, 0).addRefusals(reason, count)
+	r.refusals.add(reason, count)
+}
+
+// CountUnrouted is CountTenantRefusals for one append that its group has not taken. groupID is as in Meter.
+func (r *Recorder) CountUnrouted(tenantID uint64, groupID uint32, reason fairlogv1.Reason, isClusterFailure bool) {
+	r.CountTenantRefusals(tenantID, reason, 1)
+	if counts := r.openUnmetered(tenantID, groupID); isClusterFailure {
+		counts.clusterFailureCount++
+	}
+}
+
+// CountUnacknowledged counts an append that was stored after its leadership had ended. groupID is as in Meter.
+// The time of its commit is not known, so it has no latency.
+func (r *Recorder) CountUnacknowledged(tenantID uint64, groupID uint32, cost int, isBulk bool) {
+	counts := r.openUnmetered(tenantID, groupID)
+	if r.storedCount++; isBulk {
+		counts.bulkCount++
+		counts.bulkBytes += uint64(cost)
+		r.bulkBytes += uint64(cost)
+	} else {
+		counts.unacknowledgedCount++
+		counts.pointBytes += uint64(cost)
+		r.pointBytes += uint64(cost)
+	}
+}
+
+func (r *Recorder) openUnmetered(tenantID uint64, groupID uint32) *Counts {
 	if r.unmetered == nil {
 		r.unmetered = map[uint64]*Counts{}
 	}
 	if r.unmetered[tenantID] == nil {
 		r.unmetered[tenantID] = r.addCounts(tenantID)
 	}
-	r.unmetered[tenantID].addRefusals(reason, count)
-	r.refusals.add(reason, count)
+	counts := r.unmetered[tenantID]
+	counts.groupID = cmp.Or(groupID, counts.groupID)
+	return counts
 }
 
 func (r *Recorder) getStartSeconds() int64 { return r.period.StartUnixNano / int64(time.Second) }

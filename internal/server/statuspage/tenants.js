@@ -59,6 +59,7 @@ const historyColumns = {
   p99: (row) => formatLatency(row.p99Ms),
   Max: (row) => formatLatency(row.maxMs),
   Target: createVerdict,
+  Unavailable: (row) => (toNumber(row.unavailableMs) ? `${toNumber(row.unavailableMs) / 1000} s` : ""),
   Refused: (row) => Object.entries(row.refusalCounts ?? {}).map(([reason, count]) => `${reason} ${count}`).join(", "),
 };
 

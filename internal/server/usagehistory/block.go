@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -93,8 +94,30 @@ func encodeBlock(tenants []*usage.Counts) []byte {
 	return slices.Concat(binary.LittleEndian.AppendUint32(header, uint32(computeChecksum(index))), chunks)
 }
 
-// scanBlock passes the records from firstTenantID on to visit, in order, until visit returns false.
-func scanBlock(block io.ReaderAt, firstTenantID uint64, visit func(*fairlogv1.UsageRecord) bool) error {
+// appendCoverage adds the trailer to a result of encodeBlock.
+func appendCoverage(block []byte, coverage usage.Coverage) []byte {
+	if len(coverage) == 0 {
+		return block
+	}
+	encoded := codec.MustMarshal(coverage.BuildRecord())
+	return append(binary.LittleEndian.AppendUint32(block, uint32(computeChecksum(encoded))), encoded...)
+}
+
+// readCoverage decodes the trailer at offset, if the block has one.
+func readCoverage(block io.ReaderAt, offset int64, coverage *fairlogv1.UsageCoverage) error {
+	data, err := io.ReadAll(io.NewSectionReader(block, offset, math.MaxInt64-offset))
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	trailer := codec.NewReader(data)
+	if checksum := uint64(trailer.ReadUint32()); trailer.Err() != nil || checksum != computeChecksum(trailer.PeekRest()) {
+		return errInvalidBlock
+	}
+	return coverage.UnmarshalVT(trailer.PeekRest())
+}
+
+// scanBlock passes the records from firstTenantID on to visit, in order, until visit returns false. It then fills coverage.
+func scanBlock(block io.ReaderAt, firstTenantID uint64, visit func(*fairlogv1.UsageRecord) bool, coverage *fairlogv1.UsageCoverage) error {
 	buffer := make([]byte, maxHeaderBytes)
 	readBytes, err := block.ReadAt(buffer, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -106,25 +129,23 @@ func scanBlock(block io.ReaderAt, firstTenantID uint64, visit func(*fairlogv1.Us
 	if header.Err() != nil || string(prefix) != blockPrefix || checksum != computeChecksum(encodedIndex) {
 		return errInvalidBlock
 	}
-	offset := int64(readBytes - header.Len())
+	offset, isVisiting := int64(readBytes-header.Len()), true
 	for index := codec.NewReader(encodedIndex); index.Len() > 0 && index.Err() == nil; {
 		lastTenantID, sizeBytes, checksum := index.ReadUvarint(), int64(index.ReadUvarint()), index.ReadUvarint()
-		if offset += sizeBytes; lastTenantID < firstTenantID {
+		if offset += sizeBytes; lastTenantID < firstTenantID || !isVisiting {
 			continue
 		}
 		chunk, err := io.ReadAll(io.NewSectionReader(block, offset-sizeBytes, sizeBytes))
 		if err != nil || computeChecksum(chunk) != checksum {
 			return cmp.Or(err, errInvalidBlock)
 		}
-		for records := codec.NewReader(chunk); records.Len() > 0; {
+		for records := codec.NewReader(chunk); isVisiting && records.Len() > 0; {
 			record := new(fairlogv1.UsageRecord)
 			if err := cmp.Or(record.UnmarshalVT(records.ReadBytes()), records.Err()); err != nil {
 				return err
 			}
-			if record.TenantId >= firstTenantID && !visit(record) {
-				return nil
-			}
+			isVisiting = record.TenantId < firstTenantID || visit(record)
 		}
 	}
-	return nil
+	return readCoverage(block, offset, coverage)
 }

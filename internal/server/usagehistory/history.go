@@ -34,7 +34,7 @@ type Options struct {
 	Directory string
 	Source    Source
 	Logger    *slog.Logger
-	// MinuteCount is the number of minutes with appends that are kept; 0 for DefaultMinuteCount.
+	// MinuteCount is the number of minutes with measurements that are kept; 0 for DefaultMinuteCount.
 	MinuteCount int
 }
 
@@ -67,6 +67,7 @@ type openBlock struct {
 	// copyNodeID never changes, so that no two nodes have copies of one block, and a query counts it once.
 	copyNodeID uint32
 	tenants    []*usage.Counts
+	coverage   usage.Coverage // Empty except in the first block.
 }
 
 // Open lists the existing blocks. It writes nothing, so it succeeds on a full disk.
@@ -134,6 +135,10 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 		h.openMinute, h.openBlocks = minute, nil
 		clear(h.openTenants)
 	}
+	if len(h.openBlocks) == 0 {
+		h.addOpenBlock(peers)
+	}
+	h.openBlocks[0].coverage.AddRecord(period.Coverage.BuildRecord())
 	for _, counts := range period.Tenants {
 		h.openTenant(counts.GetTenantID(), peers).AddRecord(counts.BuildRecord())
 	}
@@ -141,7 +146,7 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 		open.revision++
 		block := &fairlogv1.UsageBlock{
 			Minute: h.openMinute, NodeId: h.source.NodeID, DiskId: h.source.DiskID, BlockId: open.blockID,
-			Data: encodeBlock(open.tenants), Revision: open.revision,
+			Data: appendCoverage(encodeBlock(open.tenants), open.coverage), Revision: open.revision,
 		}
 		h.unsaved.addDelivery(&delivery{block: block})
 		if open.copyNodeID != 0 {
@@ -150,11 +155,15 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 	}
 }
 
+func (h *History) addOpenBlock(peers Peers) {
+	h.openBlocks = append(h.openBlocks, &openBlock{blockID: rand.Uint64(), copyNodeID: peers.ChooseUsageCopyNode(), coverage: usage.Coverage{}})
+}
+
 // openTenant returns the tenant's counts in the current minute, which it adds to a block if they are new.
 func (h *History) openTenant(tenantID uint64, peers Peers) *usage.Counts {
 	if h.openTenants[tenantID] == nil {
-		if len(h.openTenants)%maxRecordCount == 0 {
-			h.openBlocks = append(h.openBlocks, &openBlock{blockID: rand.Uint64(), copyNodeID: peers.ChooseUsageCopyNode()})
+		if len(h.openTenants) == len(h.openBlocks)*maxRecordCount {
+			h.addOpenBlock(peers)
 		}
 		h.openTenants[tenantID] = new(usage.Counts)
 		block := h.openBlocks[len(h.openBlocks)-1]

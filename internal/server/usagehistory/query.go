@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
@@ -206,7 +207,9 @@ func (q Query) runReads(ctx context.Context, reads []*nodeRead, readNode NodeRea
 
 func (q Query) mergeReads(reads []*nodeRead) *fairlogv1.GetUsageHistoryResponse {
 	response, rows := new(fairlogv1.GetUsageHistoryResponse), newPage(maxPageRowCount)
+	coverage := usage.Coverage{}
 	for _, read := range reads {
+		coverage.AddRecord(read.response.GetCoverage())
 		if read.response == nil || read.response.Incomplete {
 			response.MissingNodeIds = append(response.MissingNodeIds, cmp.Or(read.copiedSource.GetNodeId(), read.nodeID))
 		}
@@ -222,7 +225,7 @@ func (q Query) mergeReads(reads []*nodeRead) *fairlogv1.GetUsageHistoryResponse 
 	slices.Sort(response.MissingNodeIds)
 	response.MissingNodeIds = slices.Compact(response.MissingNodeIds)
 	for _, key := range rows.listKeys() {
-		response.Rows = append(response.Rows, q.buildRow(key.minute, rows.sums[key]))
+		response.Rows = append(response.Rows, q.buildRow(key.minute, rows.sums[key], coverage))
 	}
 	if last := rows.lastKey; last != nil {
 		response.NextPageToken = fmt.Sprintf(pageTokenFormat, last.minute, q.request.LastMinute, last.tenantID+1)
@@ -230,7 +233,7 @@ func (q Query) mergeReads(reads []*nodeRead) *fairlogv1.GetUsageHistoryResponse 
 	return response
 }
 
-func (q Query) buildRow(minute int64, sum *rowSum) *fairlogv1.UsageRow {
+func (q Query) buildRow(minute int64, sum *rowSum, coverage usage.Coverage) *fairlogv1.UsageRow {
 	startTime, duration := getStartTime(minute), time.Minute
 	if q.request.Summary {
 		duration = getStartTime(q.request.LastMinute + 1).Sub(startTime)
@@ -239,6 +242,8 @@ func (q Query) buildRow(minute int64, sum *rowSum) *fairlogv1.UsageRow {
 	duration = max(min(duration, q.now.Truncate(usage.PeriodDuration).Sub(startTime)), usage.PeriodDuration)
 	row := sum.BuildRow(duration)
 	row.StartTime, row.EndTime = timestamppb.New(startTime), timestamppb.New(startTime.Add(duration))
+	// Another node can end a period later than this one.
+	sum.ApplyCoverage(row, coverage, q.now.Add(-2*clock.Tolerance).Truncate(usage.PeriodDuration))
 	row.NodeIds = slices.Sorted(slices.Values(sum.nodeIDs))
 	return row
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
 // ReadRecords serves GetNodeUsage. It waits while maxScanCount scans run, and fails only when ctx ends.
@@ -66,6 +67,7 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 			response.CopiedSources = append(response.CopiedSources, encodeSource(copied, copiedNames))
 		}
 	}
+	coverage := usage.Coverage{}
 	for _, name := range names {
 		if selected := request.CopiedSource.GetBlocks(); selected != nil && !containsBlock(selected, name.blockID) {
 			continue
@@ -75,14 +77,18 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 			continue
 		}
 		var records []*fairlogv1.UsageRecord
+		var blockCoverage fairlogv1.UsageCoverage
 		err := h.scanNamedBlock(name, unsaved[name], firstKey.tenantID, func(record *fairlogv1.UsageRecord) bool {
 			record.Minute = firstKey.minute
 			if request.TenantId != 0 && record.TenantId != request.TenantId || rows.isBeyondEnd(getRowKey(record)) {
 				return false
 			}
+			for _, group := range record.Groups {
+				group.FirstMinute, group.LastMinute = name.minute, name.minute
+			}
 			records = append(records, record)
 			return request.TenantId == 0
-		})
+		}, &blockCoverage)
 		if err != nil { // No record of the block counts, so that another node's file can replace it.
 			if !response.Incomplete {
 				h.logger.Warn("a usage history file cannot be read", "path", h.directory.getPath(name), "error", err)
@@ -93,6 +99,7 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 		for _, record := range records {
 			rows.addRecord(record, source.NodeID)
 		}
+		coverage.AddRecord(&blockCoverage)
 		rows.applyLimit()
 	}
 	for _, key := range rows.listKeys() {
@@ -100,7 +107,7 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 		record.Minute = key.minute
 		response.Records = append(response.Records, record)
 	}
-	response.Truncated = rows.lastKey != nil
+	response.Truncated, response.Coverage = rows.lastKey != nil, coverage.BuildRecord()
 	return response
 }
 
@@ -114,17 +121,17 @@ func getFirstKey(request *fairlogv1.GetNodeUsageRequest, minute int64) rowKey {
 
 // scanNamedBlock is scanBlock for unsavedData or, if that is nil, for the block's file.
 func (h *History) scanNamedBlock(
-	name blockName, unsavedData []byte, firstTenantID uint64, visit func(*fairlogv1.UsageRecord) bool,
+	name blockName, unsavedData []byte, firstTenantID uint64, visit func(*fairlogv1.UsageRecord) bool, coverage *fairlogv1.UsageCoverage,
 ) error {
 	if unsavedData != nil {
-		return scanBlock(bytes.NewReader(unsavedData), firstTenantID, visit)
+		return scanBlock(bytes.NewReader(unsavedData), firstTenantID, visit, coverage)
 	}
 	file, err := h.directory.openBlockFile(name)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	return scanBlock(file, firstTenantID, visit)
+	return scanBlock(file, firstTenantID, visit, coverage)
 }
 
 // encodeSource sorts names.

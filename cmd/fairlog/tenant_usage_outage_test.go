@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+// waitForUsage returns the summary of the only tenant, once isExpected accepts it.
+func (r *commandRunner) waitForUsage(isExpected func(*fairlogv1.UsageRow) bool) *fairlogv1.UsageRow {
+	var usage fairlogv1.GetUsageHistoryResponse
+	for ctx := r.newContext(); ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+		r.requireNoError(protojson.Unmarshal([]byte(r.checkCommand("tenant usage --summary --json", "", 0, "")), &usage))
+		if len(usage.Rows) == 1 && isExpected(usage.Rows[0]) {
+			return usage.Rows[0]
+		}
+	}
+	r.requireNoError(fmt.Errorf("timeout with the rows %v", usage.Rows))
+	return nil
+}
+
+func TestUsageReportsAnOutageWithoutARefusal(t *testing.T) {
+	t.Parallel()
+	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "before\n", 0, "")
+	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+		runner.requireNoError(cluster.Terminate(nodeID))
+	}
+	time.Sleep(2 * time.Second)
+	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+		runner.requireNoError(cluster.Restart(nodeID))
+	}
+	runner.requireNoError(cluster.WaitUntilReady(runner.newContext()))
+	runner.checkCommand("append payments", "after\n", 0, "")
+	if row := runner.waitForUsage(func(row *fairlogv1.UsageRow) bool { return row.UnavailableMs >= 1400 }); !row.MissedTarget {
+		t.Errorf("row = %v, expected missed_target", row)
+	}
+}
+
+func TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost(t *testing.T) {
+	t.Parallel()
+	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("group transfer-leader 1 1", "", 0, "")
+	connection, err := client.New(t.Context(), client.Config{Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken()})
+	runner.requireNoError(err)
+	defer func() { _ = connection.Close() }()
+	appendRecord := func(key string) error {
+		_, err := connection.Append(runner.newContext(), client.AppendRequest{Tenant: "payments", Key: key, Records: [][]byte{nil}})
+		return err
+	}
+	runner.requireNoError(appendRecord("first"))
+	runner.requireNoError(cluster.Pause(2))
+	runner.requireNoError(cluster.Pause(3))
+	result := make(chan error)
+	go func() { result <- appendRecord("second") }()
+	time.Sleep(3 * time.Second)
+	runner.requireNoError(cluster.Resume(2)) // It cannot elect a leader that lacks the append.
+	runner.requireNoError(<-result)
+	runner.requireNoError(cluster.Resume(3))
+
+	row := runner.waitForUsage(func(row *fairlogv1.UsageRow) bool { return row.PointCount >= 2 })
+	if row.PointCount != 2 || !row.MissedTarget {
+		t.Errorf("row = %v, expected 2 appends and missed_target", row)
+	}
+}

@@ -1,0 +1,69 @@
+package leader
+
+import (
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
+)
+
+// startCoverage also covers the earlier part of the minute for a group that has never had a tenant, as a new one.
+func (leadership *Leadership) startCoverage() {
+	s, state := leadership.set, leadership.state
+	if leadership.groupID != metadata.GroupID && state.Elapsed == 0 && len(s.metadata.ListGroupTenants(leadership.groupID)) == 0 {
+		s.statistics.recorder.CoverGroup(leadership.groupID, s.clock.UnixNano()-int64(time.Minute), time.Minute)
+	}
+	leadership.extendCoverage(s.loop.Now())
+}
+
+// extendCoverage covers the group until usage.MaxInterruption after its oldest uncommitted proposal, or else after now.
+// So the coverage ends by itself if the commits or the process stop.
+func (leadership *Leadership) extendCoverage(now time.Duration) {
+	if leadership.groupID == metadata.GroupID || leadership.group.IsReadOnly() {
+		return
+	}
+	s, duration := leadership.set, usage.MaxInterruption
+	if len(leadership.proposals) > 0 {
+		duration -= now - leadership.proposals[0].proposedAt
+	}
+	s.statistics.recorder.CoverGroup(leadership.groupID, s.clock.UnixNano(), duration)
+}
+
+// endCoverage lets the coverage outlast a transfer that leaves no outcome unknown, which gives the successor time to start.
+func (leadership *Leadership) endCoverage(isTransfer bool) {
+	if s := leadership.set; !isTransfer || len(leadership.proposals) > 0 {
+		s.statistics.recorder.EndCoverage(leadership.groupID, s.clock.UnixNano())
+	}
+}
+
+// isClusterFailure reports whether an append has failed for a cause that cannot be its tenant's. The refusals
+// of a leader change or of a move are judged by their duration instead.
+func (s *Set) isClusterFailure(failure *fairlogv1.Failure) bool {
+	switch failure.Reason {
+	case fairlogv1.Reason_UNAVAILABLE:
+		return failure.LeaderNodeId != s.nodeID // See refuseAsUnavailable.
+	case fairlogv1.Reason_DISK_FULL, fairlogv1.Reason_INTERNAL:
+		return true
+	default:
+		return failure.Outcome == fairlogv1.Outcome_UNKNOWN
+	}
+}
+
+// countMoveRefusal counts a failure once a move has refused the tenant's requests for longer than usage.MaxInterruption.
+func (t *tenant) countMoveRefusal() {
+	now := t.set.loop.Now()
+	if t.usage.firstMoveRefusalAt == 0 {
+		t.usage.firstMoveRefusalAt = now
+	} else if now-t.usage.firstMoveRefusalAt > usage.MaxInterruption {
+		t.usage.meter.CountClusterFailure()
+	}
+}
+
+// selectCoveredGroup returns groupID if every leader records its coverage, and otherwise 0.
+func (s *Set) selectCoveredGroup(groupID uint32) uint32 {
+	if !s.metadata.HasFormatVersion(metadata.FormatVersion4) {
+		return 0
+	}
+	return groupID
+}

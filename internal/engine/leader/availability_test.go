@@ -1,0 +1,135 @@
+package leader_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
+	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/storage"
+)
+
+// usageFixture leads the group of tenant "a" from the start of a minute on, and collects its usage.
+type usageFixture struct {
+	*leadertest.Fixture
+	startTime time.Time
+	counts    usage.Counts
+	coverage  usage.Coverage
+}
+
+func startUsageFixture(t *testing.T) *usageFixture {
+	f := &usageFixture{Fixture: leadertest.New(t, "a"), coverage: usage.Coverage{}}
+	f.startTime = f.getTime().Truncate(time.Minute).Add(time.Minute)
+	f.Set.SetUsageSink(func(period usage.Period) {
+		f.coverage.AddRecord(period.Coverage.BuildRecord())
+		for _, counts := range period.Tenants {
+			record := counts.BuildRecord()
+			for _, group := range record.Groups {
+				group.FirstMinute, group.LastMinute = f.startTime.Unix()/60, f.startTime.Unix()/60
+			}
+			f.counts.AddRecord(record)
+		}
+	})
+	f.runTicks(f.startTime.Sub(f.getTime()))
+	for index := range 200 { // One failure is then below 1%.
+		submitAppend(f.Fixture, "a", strconv.Itoa(index))
+		f.Commit()
+	}
+	return f
+}
+
+func (f *usageFixture) getTime() time.Time { return time.Unix(0, f.Loop.UnixNano()) }
+
+func (f *usageFixture) runTicks(duration time.Duration) {
+	for end := f.Loop.Now() + duration; f.Loop.Now() < end; {
+		f.Loop.Advance(50 * time.Millisecond)
+		f.Loop.Post(func() { f.Leadership.ExpireRequests(f.Loop.Now()) })
+		f.Loop.RunUntilIdle()
+	}
+}
+
+func (f *usageFixture) changeLeader(successorNodeID uint32, gap time.Duration) {
+	f.Leadership.End(successorNodeID)
+	f.Loop.Advance(gap)
+	f.ApplyProposals()
+	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
+}
+
+func (f *usageFixture) finishMinute() *fairlogv1.UsageRow {
+	endTime := f.startTime.Add(time.Minute)
+	f.runTicks(endTime.Sub(f.getTime()) + time.Second)
+	row := f.counts.BuildRow(time.Minute)
+	row.StartTime, row.EndTime = timestamppb.New(f.startTime), timestamppb.New(endTime)
+	f.counts.ApplyCoverage(row, f.coverage, endTime)
+	return row
+}
+
+func TestMinuteWithAnOutageMissesTheTarget(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt             func(*usageFixture)
+		expectedUnavailableMs uint64
+		expectedMissed        bool
+	}{
+		"no interruption": {func(*usageFixture) {}, 0, false},
+		"transfer":        {func(f *usageFixture) { f.changeLeader(2, 500*time.Millisecond) }, 0, false},
+		"failed transfer": {func(f *usageFixture) { f.changeLeader(2, 2*time.Second) }, 1400, true},
+		"election":        {func(f *usageFixture) { f.changeLeader(0, 100*time.Millisecond) }, 100, true},
+		"paused process":  {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
+		"stalled commit": {func(f *usageFixture) {
+			submitAppend(f.Fixture, "a", "stalled")
+			f.Loop.RunUntilIdle()
+			f.runTicks(3 * time.Second)
+			f.Commit()
+		}, 2450, true},
+		"one append on a full disk": {func(f *usageFixture) {
+			f.Leadership.SetSpaceLevel(storage.SpaceFull)
+			submitAppend(f.Fixture, "a", "refused")
+			f.Commit()
+		}, 0, true},
+		"one failed condition": {func(f *usageFixture) {
+			submitAppend(f.Fixture, "a", "refused", func(request *nodeapi.Append) { request.HasExpectedOffset = true })
+			f.Commit()
+		}, 0, false},
+	} {
+		f := startUsageFixture(t)
+		f.runTicks(9800 * time.Millisecond) // The interruption reaches into the next period.
+		test.interrupt(f)
+		if row := f.finishMinute(); row.UnavailableMs != test.expectedUnavailableMs || row.MissedTarget != test.expectedMissed {
+			t.Errorf("%s: row = %v, expected unavailable_ms %d and missed_target %t", name, row, test.expectedUnavailableMs, test.expectedMissed)
+		}
+	}
+}
+
+// appliedTerms has the term of each applied entry, from index 1 on.
+type appliedTerms []uint64
+
+func (a appliedTerms) GetAppliedIndex() uint64             { return uint64(len(a)) }
+func (a appliedTerms) FindAppliedTerm(index uint64) uint64 { return a[index-1] }
+
+func TestUnacknowledgedAppendIsCountedOnceIfItIsStored(t *testing.T) {
+	f := startUsageFixture(t)
+	for _, key := range []string{"stored", "replaced", "truncated"} {
+		submitAppend(f.Fixture, "a", key)
+		f.runTicks(50 * time.Millisecond)
+	}
+	log := appliedTerms(slices.Repeat([]uint64{1}, int(f.GetAppliedIndex())))
+	var unacknowledged leader.UnacknowledgedAppends
+	unacknowledged.AddProposals(f.Leadership, 1)
+	f.Leadership.End(0)
+	for _, term := range []uint64{1, 2, 2} {
+		unacknowledged.CountStored(f.Set, log)
+		log = append(log, term)
+		unacknowledged.CountStored(f.Set, log)
+	}
+	f.Set.FlushUsage()
+	if row := f.counts.BuildRow(time.Minute); row.PointCount != 201 || row.ClusterFailureCount != 3 {
+		t.Errorf("row = %v, expected 201 appends and 3 failures", row)
+	}
+}

@@ -1,0 +1,119 @@
+package usage
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// MaxInterruption is the longest pause of a group's commits, or of a tenant's move, that is not an outage.
+// It is 1% of a minute, as the latency target is a p99.
+const MaxInterruption = 600 * time.Millisecond
+
+// interval is the Unix milliseconds from start to below end.
+type interval struct{ start, end int64 }
+
+// Coverage has, by group ID, the times at which a leader was able to commit. No node may be running to measure an outage,
+// so an outage is the absence of coverage. The intervals of a group are sorted, and neither overlap nor touch.
+type Coverage map[uint32][]interval
+
+func (c Coverage) addInterval(groupID uint32, added interval) {
+	if added.start >= added.end {
+		return
+	}
+	intervals := c[groupID]
+	first := searchInterval(intervals, added.start)
+	end := first
+	for ; end < len(intervals) && intervals[end].start <= added.end; end++ {
+		added = interval{min(added.start, intervals[end].start), max(added.end, intervals[end].end)}
+	}
+	c[groupID] = slices.Replace(intervals, first, end, added)
+}
+
+// searchInterval returns the index of the first interval whose end is at least instant.
+func searchInterval(intervals []interval, instant int64) int {
+	index, _ := slices.BinarySearchFunc(intervals, instant, func(i interval, instant int64) int { return cmp.Compare(i.end, instant) })
+	return index
+}
+
+// intersect returns the part of c that lies within bounds.
+func (c Coverage) intersect(bounds interval) Coverage {
+	result := Coverage{}
+	for groupID, intervals := range c {
+		for _, i := range intervals {
+			result.addInterval(groupID, interval{max(i.start, bounds.start), min(i.end, bounds.end)})
+		}
+	}
+	return result
+}
+
+// AddRecord adds a result of BuildRecord, which may be nil.
+func (c Coverage) AddRecord(record *fairlogv1.UsageCoverage) {
+	for _, i := range record.GetIntervals() {
+		c.addInterval(i.GroupId, interval{i.StartTimeMs, i.EndTimeMs})
+	}
+}
+
+// BuildRecord returns the stored form of c.
+func (c Coverage) BuildRecord() *fairlogv1.UsageCoverage {
+	record := new(fairlogv1.UsageCoverage)
+	for _, groupID := range slices.Sorted(maps.Keys(c)) {
+		for _, i := range c[groupID] {
+			record.Intervals = append(record.Intervals, &fairlogv1.UsageCoverage_Interval{GroupId: groupID, StartTimeMs: i.start, EndTimeMs: i.end})
+		}
+	}
+	return record
+}
+
+// measureGaps returns the milliseconds within bounds that no leader of a group has covered.
+func (c Coverage) measureGaps(groupID uint32, bounds interval) int64 {
+	gapMs, intervals := max(bounds.end-bounds.start, 0), c[groupID]
+	for index := searchInterval(intervals, bounds.start); index < len(intervals) && intervals[index].start < bounds.end; index++ {
+		gapMs -= max(min(intervals[index].end, bounds.end)-max(intervals[index].start, bounds.start), 0)
+	}
+	return gapMs
+}
+
+func convertToUnixMs(unixNano int64) int64 { return unixNano / int64(time.Millisecond) }
+
+// CoverGroup records that this node's leader covers a group for duration from unixNano on. That can reach into later periods.
+func (r *Recorder) CoverGroup(groupID uint32, unixNano int64, duration time.Duration) {
+	if r.coverage == nil {
+		r.coverage = Coverage{}
+	}
+	r.coverage.addInterval(groupID, interval{convertToUnixMs(unixNano), convertToUnixMs(unixNano + int64(duration))})
+}
+
+// EndCoverage withdraws a group's coverage from unixNano on.
+func (r *Recorder) EndCoverage(groupID uint32, unixNano int64) {
+	if r.coverage != nil {
+		r.coverage[groupID] = Coverage{groupID: r.coverage[groupID]}.intersect(interval{0, convertToUnixMs(unixNano)})[groupID]
+	}
+}
+
+// takeCoverage removes the coverage up to the end of the current period, and returns the part in that period's minute.
+func (r *Recorder) takeCoverage() Coverage {
+	start := r.period.StartUnixNano
+	endMs := convertToUnixMs(start + int64(PeriodDuration))
+	taken := r.coverage.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs})
+	r.coverage = r.coverage.intersect(interval{endMs, math.MaxInt64})
+	return taken
+}
+
+// minuteSpan is the minutes from first to last, both included.
+type minuteSpan struct{ first, last int64 }
+
+// ApplyCoverage adds the outages of the tenant's groups before judgedEnd to row, which BuildRow has returned.
+func (c *Counts) ApplyCoverage(row *fairlogv1.UsageRow, coverage Coverage, judgedEnd time.Time) {
+	const minuteMs = int64(time.Minute / time.Millisecond)
+	for groupID, span := range c.groupSpans {
+		row.UnavailableMs += uint64(coverage.measureGaps(groupID, interval{span.first * minuteMs, min((span.last+1)*minuteMs, judgedEnd.UnixMilli())}))
+	}
+	// A tenant that has moved has two groups in one minute.
+	row.UnavailableMs = min(row.UnavailableMs, uint64(row.EndTime.AsTime().Sub(row.StartTime.AsTime()).Milliseconds()))
+	row.MissedTarget = row.MissedTarget || row.UnavailableMs > 0
+}

@@ -1,0 +1,88 @@
+package usagehistory
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/usage"
+)
+
+// leadGroup covers group 1 from start to end after testStart, with one append of tenant 7 in each period.
+func (n *testNode) leadGroup(start, end time.Duration) {
+	recorder := usage.Recorder{OnPeriod: n.AddPeriod}
+	meter := recorder.NewMeter(7)
+	meter.GroupID = 1
+	for sinceStart := start.Truncate(usage.PeriodDuration); sinceStart < end; sinceStart += usage.PeriodDuration {
+		recorder.Tick(testStart.Add(sinceStart).UnixNano(), 20*time.Millisecond)
+		recorder.CoverGroup(1, testStart.Add(start).UnixNano(), end-start)
+		meter.CountPoint(600, time.Millisecond, true)
+	}
+	recorder.EndPeriod()
+}
+
+func (c *testCluster) expectOutages(isSummary bool, expected string) {
+	c.Helper()
+	rows, _ := c.queryAllPages(7, isSummary)
+	actual := ""
+	for _, row := range rows {
+		actual += fmt.Sprintf("%s %d %t; ", row.StartTime.AsTime().Format("15:04"), row.UnavailableMs, row.MissedTarget)
+	}
+	if actual != expected {
+		c.Errorf("summary=%t: rows = %q, expected %q", isSummary, actual, expected)
+	}
+}
+
+func TestGapsBetweenLeadersAreOutages(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	c.nodes[1].leadGroup(0, 25*time.Second)
+	c.nodes[2].leadGroup(24*time.Second, 110*time.Second)
+	c.nodes[3].leadGroup(185*time.Second, 5*time.Minute)
+	c.flushNodes()
+	for _, downNodeID := range []uint32{1, 2, 3} {
+		c.nodes[downNodeID].isDown = true
+		c.expectOutages(false, "14:00 0 false; 14:01 10000 true; 14:03 5000 true; 14:04 0 false; ")
+		c.expectOutages(true, "14:00 75000 true; ")
+		c.nodes[downNodeID].isDown = false
+	}
+}
+
+func TestUnavailableTimeIsWhatNoRandomLeaderHasCovered(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 20 {
+		c, isCovered := startCluster(t, 2, 0), map[int]bool{}
+		for range 1 + random.IntN(8) {
+			start := random.IntN(60)
+			end := min(start+1+random.IntN(20), 60)
+			c.nodes[1+random.Uint32N(2)].leadGroup(time.Duration(start)*time.Second, time.Duration(end)*time.Second)
+			for second := start; second < end; second++ {
+				isCovered[second] = true
+			}
+		}
+		c.flushNodes()
+		c.expectOutages(false, fmt.Sprintf("14:00 %d %t; ", 1000*(60-len(isCovered)), len(isCovered) < 60))
+	}
+}
+
+func TestDamageNeverHidesAnOutage(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	node := c.nodes[1]
+	node.leadGroup(0, 50*time.Second)
+	c.flushNodes()
+	path := node.directory.getPath((*node.directory.names.Load())[0])
+	valid, err := os.ReadFile(path)
+	c.requireNoError(err)
+	for index := range valid {
+		flipped := slices.Clone(valid)
+		flipped[index] ^= 1
+		for _, damaged := range [][]byte{flipped, valid[:index]} {
+			c.requireNoError(os.WriteFile(path, damaged, 0o600))
+			if rows, missingNodeIDs := c.queryAllPages(7, false); len(missingNodeIDs) == 0 && rows[0].UnavailableMs != 60_000 {
+				t.Errorf("rows after damage at byte %d = %v, expected a missing node or no coverage", index, rows)
+			}
+		}
+	}
+}
