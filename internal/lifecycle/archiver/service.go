@@ -160,6 +160,7 @@ func (s *Service) acceptsLogs() bool {
 func (s *Service) Tick(now time.Duration) {
 	s.expireReaders(now)
 	s.flushExports(now)
+	s.cancelLateUploads(now)
 	s.uploads.rate.updateRate(now, s.config.Interval)
 	s.catalog.recordVersions(0, s.config.Metadata.GetVersion(), now)
 	s.advanceHandover(now)

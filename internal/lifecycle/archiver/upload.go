@@ -25,6 +25,7 @@ const (
 type uploadQueue struct {
 	waiting       [classCount][]*upload
 	redactions    []func() // At most one of each group. They precede classFullSegment, so that a backlog does not stop them.
+	putJobs       []*putJob
 	runningCount  int
 	reservedBytes int
 	rate          uploadRate
@@ -167,7 +168,11 @@ func (u *upload) storeObject() {
 		u.markLocation(&id, first)
 	}
 	var sizeBytes int
-	u.runJob(func() (err error) {
+	var tenantIDs []uint64
+	for _, p := range parts {
+		tenantIDs = append(tenantIDs, p.log.TenantID)
+	}
+	u.runPutJob(tenantIDs, func() (err error) {
 		if u.kind == kindSegment {
 			sizeBytes, err = chain.PutSegment(id, &u.builder, first.manifest, first.progress.End)
 			return err

@@ -227,3 +227,6 @@ func (b directoryBucket) ListsVersions(string) (bool, error) { return false, nil
 func (b directoryBucket) FindVersion(string, string, func(Version) bool) (*Version, error) {
 	return nil, errors.ErrUnsupported
 }
+
+// CancelPuts has nothing to do, because AbortUploads reaches the uploads of every process.
+func (b directoryBucket) CancelPuts() {}

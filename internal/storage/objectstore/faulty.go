@@ -91,3 +91,6 @@ func (f Faulty) ListsVersions(existingName string) (bool, error) {
 func (f Faulty) FindVersion(prefix, after string, isSelected func(Version) bool) (*Version, error) {
 	return runRequest(f.DrawFault(), func() (*Version, error) { return f.Bucket.FindVersion(prefix, after, isSelected) })
 }
+
+// CancelPuts implements Bucket.
+func (f Faulty) CancelPuts() { f.Bucket.CancelPuts() }

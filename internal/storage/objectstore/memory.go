@@ -138,3 +138,6 @@ func (m *Memory) FindVersion(prefix, after string, isSelected func(Version) bool
 	}
 	return nil, nil
 }
+
+// CancelPuts implements Bucket.
+func (m *Memory) CancelPuts() {}

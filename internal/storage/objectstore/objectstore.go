@@ -32,6 +32,9 @@ type Bucket interface {
 	Delete(names ...string) error
 	// AbortUploads removes the data of every Put that has not finished. One that is still running may start again.
 	AbortUploads() error
+	// CancelPuts makes the calls of Put that this process is running fail, where a slow link can prolong them without
+	// a bound. It does not block.
+	CancelPuts()
 	// ListsVersions returns true if FindVersion works, false if the bucket keeps no old versions, and otherwise an error.
 	// existingName is any object that exists.
 	ListsVersions(existingName string) (bool, error)

@@ -108,12 +108,14 @@ func TestDeleteRemovesOnlyAbandonedUploads(t *testing.T) {
 
 func TestOpenNamesTheMistakeOfAURL(t *testing.T) {
 	for address, expected := range map[string]string{
-		"/var/archive":            "expected s3://",
-		"file://archive":          "file:///ABSOLUTE_PATH",
-		"s3:///prefix":            "expected s3://",
-		"s3://bucket?endpiont=x":  `parameter "endpiont"`,
-		"s3://user:hunter@bucket": "has credentials",
-		"s3://user:hunter@[":      "missing ']'",
+		"/var/archive":                "expected s3://",
+		"file://archive":              "file:///ABSOLUTE_PATH",
+		"s3:///prefix":                "expected s3://",
+		"s3://bucket?endpiont=x":      `parameter "endpiont"`,
+		"s3://bucket?addressing=host": "expected path or virtual",
+		"s3://ledger--use1-az4--x-s3": "directory bucket",
+		"s3://user:hunter@bucket":     "has credentials",
+		"s3://user:hunter@[":          "missing ']'",
 	} {
 		if _, err := Open(address); err == nil || !strings.Contains(err.Error(), expected) ||
 			strings.Contains(err.Error(), "hunter") {

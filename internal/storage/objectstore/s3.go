@@ -9,62 +9,40 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-)
-
-const (
-	// A request with its retries may take requestTimeout, and byteTimeout more for each byte.
-	requestTimeout = 10 * time.Second
-	byteTimeout    = time.Microsecond
-	defaultRegion  = "us-east-1"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 var errIncompleteListing = errors.New("the response is an incomplete listing")
 
 // s3Bucket is the objects of an S3 bucket whose keys start with prefix.
 type s3Bucket struct {
-	client *s3.Client
 	name   string
 	prefix string // Empty, or ends with "/".
-}
 
-func openS3(address *url.URL) (Bucket, error) {
-	query := address.Query()
-	for parameter := range query {
-		if parameter != "endpoint" && parameter != "region" {
-			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint or region", parameter)
-		}
-	}
-	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
-		transport.MaxIdleConnsPerHost = transport.MaxIdleConns // There is only one host.
-	})
-	settings, err := config.LoadDefaultConfig(context.Background(), config.WithHTTPClient(httpClient),
-		config.WithRegion(query.Get("region")), config.WithDefaultRegion(defaultRegion), config.WithBaseEndpoint(query.Get("endpoint")),
-		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),
-		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired))
-	if err != nil {
-		return nil, fmt.Errorf("load the AWS configuration: %w", err)
-	}
-	client := s3.NewFromConfig(settings, func(options *s3.Options) { options.UsePathStyle = options.BaseEndpoint != nil })
-	prefix := strings.TrimPrefix(strings.TrimRight(address.Path, "/")+"/", "/")
-	return &s3Bucket{client: client, name: address.Host, prefix: prefix}, nil
+	client             atomic.Pointer[s3.Client] // Replaced when the region changes.
+	isRegionConfigured bool
+	regionSource       atomic.Pointer[imds.Client] // Set until the machine's region is known, if that is needed.
+
+	runningPuts sync.Map // Its keys are of the type *context.CancelFunc.
 }
 
 // call runs one request, which transfers about sizeBytes.
-func (b *s3Bucket) call(name string, sizeBytes int, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+time.Duration(sizeBytes)*byteTimeout)
-	defer cancel()
-	err := request(ctx)
+func (b *s3Bucket) call(name string, sizeBytes int, request func(context.Context, *s3.Client) error) error {
+	err := runWithStallTimeout(stallTimeout+time.Duration(sizeBytes)*byteTimeout,
+		func(ctx context.Context) error { return b.callInRegion(ctx, request) })
 	if _, isMissing := errors.AsType[*types.NoSuchKey](err); isMissing {
 		err = ErrNotFound
 	}
@@ -76,8 +54,12 @@ func (b *s3Bucket) call(name string, sizeBytes int, request func(context.Context
 
 func (b *s3Bucket) Put(name string, data []byte) error {
 	digest := md5.Sum(data) //nolint:gosec // See the import.
-	return b.call(name, len(data), func(ctx context.Context) error {
-		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+	return b.call(name, len(data), func(ctx context.Context, client *s3.Client) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		b.runningPuts.Store(&cancel, nil)
+		defer b.runningPuts.Delete(&cancel)
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &b.name, Key: new(b.prefix + name), Body: bytes.NewReader(data),
 			ContentMD5: new(base64.StdEncoding.EncodeToString(digest[:])),
 		}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)) // The signature covers the digest.
@@ -85,10 +67,16 @@ func (b *s3Bucket) Put(name string, data []byte) error {
 	})
 }
 
+func (b *s3Bucket) CancelPuts() {
+	for cancel := range b.runningPuts.Range {
+		(*cancel.(*context.CancelFunc))()
+	}
+}
+
 // getRange reads the bytes of a Range header, which must be at least minBytes, into destination.
 func (b *s3Bucket) getRange(name, byteRange string, minBytes int, destination []byte) (data []byte, err error) {
-	err = b.call(name, len(destination), func(ctx context.Context) error {
-		output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + name), Range: &byteRange})
+	err = b.call(name, len(destination), func(ctx context.Context, client *s3.Client) error {
+		output, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + name), Range: &byteRange})
 		if err != nil {
 			return err
 		}
@@ -125,20 +113,28 @@ func (b *s3Bucket) List(directory, after string, limit int) (names []string, err
 			names = append(names, name)
 		}
 	}
-	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && len(names) < limit; {
+	for isTruncated, previousKey := true, ""; isTruncated && len(names) < limit; {
 		var page *s3.ListObjectsV2Output
-		if err := b.call(directory, 0, func(ctx context.Context) (err error) {
-			if page, err = pages.NextPage(ctx); err != nil {
+		if err := b.call(directory, 0, func(ctx context.Context, client *s3.Client) (err error) {
+			if page, err = client.ListObjectsV2(ctx, input); err != nil {
 				return err
 			}
 			// The SDK takes a response that ends before its root element for an empty listing.
-			if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
+			if page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "" {
 				return errIncompleteListing
+			}
+			for _, object := range page.Contents {
+				key := aws.ToString(object.Key)
+				if key < previousKey {
+					return fmt.Errorf("the bucket's listings are not ordered, which an archive needs: %.200q follows %.200q", key, previousKey)
+				}
+				previousKey = key
 			}
 			return nil
 		}); err != nil {
 			return nil, err
 		}
+		isTruncated, input.ContinuationToken = *page.IsTruncated, page.NextContinuationToken
 		for _, object := range page.Contents {
 			addKey(object.Key)
 		}
@@ -158,25 +154,44 @@ func (b *s3Bucket) Delete(names ...string) error {
 	for index, name := range names {
 		objects[index].Key = new(b.prefix + name)
 	}
-	return b.call(names[0], 0, func(ctx context.Context) error {
-		output, err := b.client.DeleteObjects(ctx,
-			&s3.DeleteObjectsInput{Bucket: &b.name, Delete: &types.Delete{Objects: objects, Quiet: new(true)}})
+	err := b.call(names[0], 0, func(ctx context.Context, client *s3.Client) error {
+		output, err := client.DeleteObjects(ctx,
+			&s3.DeleteObjectsInput{Bucket: &b.name, Delete: &types.Delete{Objects: objects, Quiet: new(true)}}, s3.WithAPIOptions(useContentMD5))
 		if err == nil && len(output.Errors) > 0 {
 			failed := output.Errors[0]
 			return fmt.Errorf("delete %s: %s: %s", aws.ToString(failed.Key), aws.ToString(failed.Code), aws.ToString(failed.Message))
 		}
 		return err
 	})
+	if hasStatusCode(err, http.StatusNotImplemented) {
+		return b.deleteEach(names)
+	}
+	return err
+}
+
+// useContentMD5 replaces the SDK's CRC-32, which not every server knows.
+func useContentMD5(stack *middleware.Stack) error {
+	if _, err := stack.Finalize.Remove("AWSChecksum:ComputeInputPayloadChecksum"); err != nil {
+		return err
+	}
+	return smithyhttp.AddContentChecksumMiddleware(stack)
+}
+
+// deleteEach is Delete for a server without DeleteObjects.
+func (b *s3Bucket) deleteEach(names []string) error {
+	for _, name := range names {
+		if err := b.call(name, 0, func(ctx context.Context, client *s3.Client) error {
+			_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: new(b.prefix + name)})
+			if refusal, isRefusal := errors.AsType[smithy.APIError](err); isRefusal && refusal.ErrorCode() == "NoSuchKey" {
+				return nil
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AbortUploads has nothing to remove, because each Put is one request.
 func (b *s3Bucket) AbortUploads() error { return nil }
-
-// GetEndpoint returns the S3 server of a result of Open, which the environment or ~/.aws can name in place of the URL.
-// It returns "" for AWS itself and for a directory.
-func GetEndpoint(bucket Bucket) string {
-	if b, isS3 := bucket.(*s3Bucket); isS3 {
-		return aws.ToString(b.client.Options().BaseEndpoint)
-	}
-	return ""
-}

@@ -33,8 +33,8 @@ func (b *s3Bucket) ListsVersions(existingName string) (bool, error) {
 	if version != nil || err != nil && !hasStatusCode(err, http.StatusNotImplemented) {
 		return version != nil, err
 	}
-	return false, b.call("", 0, func(ctx context.Context) error {
-		output, err := b.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &b.name})
+	return false, b.call("", 0, func(ctx context.Context, client *s3.Client) error {
+		output, err := client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &b.name})
 		switch {
 		case hasStatusCode(err, http.StatusNotImplemented):
 			return nil
@@ -53,8 +53,8 @@ func (b *s3Bucket) FindVersion(prefix, after string, isSelected func(Version) bo
 	deleteTimes := map[string][]time.Time{} // By key. A delete marker precedes the older versions, also across pages.
 	for {
 		var page *s3.ListObjectVersionsOutput
-		if err := b.call(prefix, 0, func(ctx context.Context) (err error) {
-			if page, err = b.client.ListObjectVersions(ctx, input); err != nil {
+		if err := b.call(prefix, 0, func(ctx context.Context, client *s3.Client) (err error) {
+			if page, err = client.ListObjectVersions(ctx, input); err != nil {
 				return namePermission(err, "s3:ListBucketVersions")
 			}
 			if page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextKeyMarker) == "" {
@@ -96,8 +96,8 @@ func (b *s3Bucket) FindVersion(prefix, after string, isSelected func(Version) bo
 
 // describeLock returns Version.Lock. Its permissions are optional, so it ignores errors.
 func (b *s3Bucket) describeLock(name string, versionID *string) (lock string) {
-	_ = b.call(name, 0, func(ctx context.Context) error {
-		output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.prefix + name), VersionId: versionID})
+	_ = b.call(name, 0, func(ctx context.Context, client *s3.Client) error {
+		output, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.prefix + name), VersionId: versionID})
 		switch {
 		case err != nil:
 		case output.ObjectLockLegalHoldStatus == types.ObjectLockLegalHoldStatusOn:

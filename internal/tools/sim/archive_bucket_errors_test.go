@@ -27,3 +27,18 @@ func TestErasureEndsWhileSomeRequestsToTheBucketFail(t *testing.T) {
 			"tenant %d is not erased 60 intervals after its deletion", deleted.id)
 	})
 }
+
+func TestSlowUploadDoesNotArriveAfterTheErasure(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.advance(4 * archiveInterval)
+		s.bucket.putDelay = 50 * archiveInterval
+		s.store(s.newWrite(deleted, 1, objectBytes))
+		s.advance(4 * archiveInterval)
+		s.bucket.putDelay = 0
+		s.deleteTenant(deleted, nil)
+		s.advance(60 * archiveInterval)
+		s.assertTrue(s.isErased(deleted) && len(s.listSegments(deleted)) == 0 && s.openBucketView().packed[deleted.id] == nil,
+			"isErased = %v with the segments %q, expected true and no object", s.isErased(deleted), s.listSegments(deleted))
+	})
+}

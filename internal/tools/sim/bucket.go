@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"io/fs"
 	"math/rand/v2"
 	"time"
@@ -23,8 +24,9 @@ const (
 type bucket struct {
 	objectstore.Memory
 	bucketFaults
-	simulation *simulation
-	stepCount  int // Each request has a step before its effect and one after it.
+	simulation  *simulation
+	stepCount   int // Each request has a step before its effect and one after it.
+	cancelCount int // Of the calls of CancelPuts.
 	// copiesByURL has the separate buckets of a script. Any other URL names this one.
 	copiesByURL map[string]*bucket
 	// hasSeparateCredentials lets each node access only the bucket of its own URL.
@@ -34,6 +36,7 @@ type bucket struct {
 type bucketFaults struct {
 	isDown      bool
 	refusesPuts bool
+	putDelay    time.Duration // The transfer of each Put, which CancelPuts ends.
 	faultChance float64
 	lossChance  float64       // Of a request, without any other fault.
 	extraDelay  time.Duration // Each step is delayed by up to this.
@@ -116,12 +119,20 @@ func (b *bucket) Put(name string, data []byte) error {
 	if b.refusesPuts {
 		return fs.ErrPermission
 	}
+	if s, cancelCount := b.simulation, b.cancelCount; b.putDelay > 0 && s.jobs.current != nil {
+		if !s.jobs.current.process.machine.disk.sleep(b.putDelay) || b.cancelCount != cancelCount {
+			return context.Canceled
+		}
+	}
 	if !b.simulation.drawChance(b.faultChance / 4) {
 		mustSucceed(b.Memory.Put(name, data))
 	}
 	b.takeStep()
 	return nil
 }
+
+// CancelPuts affects the slow uploads of all nodes.
+func (b *bucket) CancelPuts() { b.cancelCount++ }
 
 // Get sometimes flips a bit of its response.
 func (b *bucket) Get(name string, position int64, destination []byte) error {

@@ -1,0 +1,11 @@
+# A bucket with unordered listings was accepted
+
+**Found by** reading the S3 API reference.
+
+**Symptom.** The first name of a listing counts as the newest catalog or segment. A directory bucket returns names in any order, so a restore could take an older one.
+
+**Fix.** The names that AWS reserves for directory buckets are refused in the URL. From any other server, a listing whose keys descend is an error.
+
+**Limit.** A listing of one key cannot show its order. Such a server is noticed at a longer listing, such as that of a group's packs.
+
+**Tests.** `TestOpenNamesTheMistakeOfAURL`, `TestUnorderedS3ListingIsAnError`.
