@@ -17,6 +17,10 @@ It skips foreign files and `lost+found`, which the node's user may be unable to 
 | One `syncfs` | Not measured. It also waits for every other program's writes on that filesystem, misses a subdirectory on another one, and macOS lacks it |
 | An fsync of each file, 32 at a time | Chosen. 10,000 clean files take 0.35 s on ext4 on a shared virtual disk, and 0.27 s with 64 at a time |
 
+**The archive.** A `file://` bucket had the same flaw: the leaders verified an operator's copy from the page cache, after which the old bucket may be deleted.
+A move of the archive now syncs the new bucket before any node uses it (`Bucket.Sync`). A start does not, because a bucket can have millions of files.
+So objects that are copied later, under the same URL or with `--old-bucket-lost`, still need the operator's `sync`.
+
 **Limit.** If the writeback of the copy fails, the first start reports that. Linux then marks the pages clean, so a second start cannot see it.
 
 **Tests.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`, and the random fault "start from an unsynced copy", with which 11 of 100 seeds failed without the sync.

@@ -37,6 +37,9 @@ func (a *Archive) HasHandover(nonce uint64) (bool, error) {
 	return a.hasObject(getHandoverName(nonce))
 }
 
+// SyncCopiedObjects makes the operator's copy durable, before the nodes rely on it and the earlier bucket is deleted.
+func (a *Archive) SyncCopiedObjects() error { return a.bucket.Sync(a.root) }
+
 // CopyFrom is one step of a copy of the objects that a lacks, which starts with the name "". It copies the object with
 // name. For a directory it instead returns the names of the subdirectories and of the missing objects.
 func (a *Archive) CopyFrom(source *Archive, name string) (nextNames []string, err error) {

@@ -102,8 +102,12 @@ func (s *Service) advanceHandover(now time.Duration) {
 	case s.hasURLOf(location):
 		h.isRunning = true
 		var hasHandover bool
-		s.config.Loop.Go(func() { hasHandover, err = own.HasHandover(location.Nonce) }, func() {
-			if h.err = err; hasHandover {
+		s.config.Loop.Go(func() {
+			if hasHandover, err = own.HasHandover(location.Nonce); hasHandover {
+				err = own.SyncCopiedObjects()
+			}
+		}, func() {
+			if h.err = err; hasHandover && err == nil {
 				s.updateLocation(&metadatapb.UpdateArchiveLocation{Nonce: location.Nonce, HasHandover: true}, finish)
 			} else {
 				finish()
@@ -149,7 +153,10 @@ func (c *coordinator) advanceCopy() {
 			if target, err = c.openLocation(own, location); err != nil {
 				return err
 			}
-			return target.CheckLocation(location.Nonce)
+			if err = target.CheckLocation(location.Nonce); err != nil {
+				return err
+			}
+			return target.SyncCopiedObjects()
 		}, func(err error) {
 			if err == nil {
 				b.source, b.target = source, target

@@ -248,7 +248,11 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 		message := fmt.Sprintf("Node %d %s.", s.config.NodeID, fmt.Sprintf(format, arguments...))
 		report.Problems = append(report.Problems, &fairlogv1.Problem{Kind: kind, Severity: severity, Message: message})
 	}
-	err := errors.Join(s.getError(), s.describeHandover())
+	err := s.getError()
+	if hasUnverifiedLog && err != nil && !isBucketFailure(err) { // Any operation can be the last to meet the missing object.
+		err = fmt.Errorf("copy the objects of the earlier --archive-url again, and overwrite the damaged ones: %w", err)
+	}
+	err = errors.Join(err, s.describeHandover())
 	if s.config.Bucket == nil {
 		err = errNoBucket
 	}

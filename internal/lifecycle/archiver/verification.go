@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -123,10 +122,7 @@ func (g *Group) verifyNextSegment(t *tracker, check *locationCheck) {
 		} else {
 			verification, err = chain.VerifyNextSegment(verification)
 		}
-		if err != nil {
-			return fmt.Errorf("copy the objects of the earlier --archive-url again, and overwrite the damaged ones: %w", err)
-		}
-		return nil
+		return err
 	}, func(err error) {
 		s.verifications.runningCount--
 		if check.verification, check.isScheduled = verification, false; err != nil {

@@ -187,6 +187,10 @@ func (b directoryBucket) AbortUploads() error {
 	})
 }
 
+func (b directoryBucket) Sync(directory string) error {
+	return b.runOperation(func(*os.Root) error { return vfs.NewOS().SyncContent(b.root, []string{directory}) })
+}
+
 func removeFiles(root *os.Root, names []string) error {
 	directories := map[string]bool{}
 	for _, name := range names {

@@ -94,3 +94,9 @@ func (f Faulty) FindVersion(prefix, after string, isSelected func(Version) bool)
 
 // CancelPuts implements Bucket.
 func (f Faulty) CancelPuts() { f.Bucket.CancelPuts() }
+
+// Sync implements Bucket.
+func (f Faulty) Sync(directory string) error {
+	_, err := runRequest(f.DrawFault(), func() (any, error) { return nil, f.Bucket.Sync(directory) })
+	return err
+}

@@ -88,6 +88,9 @@ func (m *Memory) Delete(names ...string) error {
 // AbortUploads implements Bucket.
 func (m *Memory) AbortUploads() error { return nil }
 
+// Sync implements Bucket.
+func (m *Memory) Sync(string) error { return nil }
+
 // replaceVersion ends the current version of an object, and adds at most one. An overwrite counts as a deletion.
 func (m *Memory) replaceVersion(name string, added ...MemoryVersion) {
 	if m.GetTime == nil {

@@ -35,6 +35,8 @@ type Bucket interface {
 	// CancelPuts makes the calls of Put that this process is running fail, where a slow link can prolong them without
 	// a bound. It does not block.
 	CancelPuts()
+	// Sync makes durable the objects below directory that another program has copied into the bucket.
+	Sync(directory string) error
 	// ListsVersions returns true if FindVersion works, false if the bucket keeps no old versions, and otherwise an error.
 	// existingName is any object that exists.
 	ListsVersions(existingName string) (bool, error)

@@ -195,3 +195,6 @@ func (b *s3Bucket) deleteEach(names []string) error {
 
 // AbortUploads has nothing to remove, because each Put is one request.
 func (b *s3Bucket) AbortUploads() error { return nil }
+
+// Sync does nothing, because an object is durable once it is visible.
+func (b *s3Bucket) Sync(string) error { return nil }

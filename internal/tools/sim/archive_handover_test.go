@@ -16,6 +16,7 @@ func copyMissingObjects(source, target *bucket, directory string) {
 	objects := map[string][]byte{}
 	readBucketObjects(source, directory, objects)
 	putMissingObjects(&target.Memory, objects)
+	target.hasUnsyncedCopy = true
 }
 
 // separateOldBucket gives originalURL a bucket of its own, and archives more in it. The shared bucket, which every other
@@ -27,6 +28,7 @@ func (s *script) separateOldBucket() *bucket {
 		m.stopNode(false)
 	}
 	old := new(bucket)
+	s.bucket.hasUnsyncedCopy = true
 	copyMissingObjects(&s.bucket, old, "")
 	s.bucket.copiesByURL, s.tenant.hasLostAppends = map[string]*bucket{originalURL: old}, true
 	for _, m := range s.machines {
@@ -58,6 +60,7 @@ func (s *script) expectFinishedMove(old *bucket) {
 	s.appendRecords(1)
 	s.expectCompleteRestore()
 	s.expectReadable(0, s.tenant.endOffset)
+	s.assertTrue(!s.bucket.hasUnsyncedCopy, "the move has ended while the operator's copy is unsynced")
 	s.assertTrue(s.isRefusedByRestores(old) && !s.isRefusedByRestores(&s.bucket), "a restore refuses the old bucket: %t, and the new one: %t, expected true and false",
 		s.isRefusedByRestores(old), s.isRefusedByRestores(&s.bucket))
 }

@@ -31,6 +31,7 @@ type bucket struct {
 	copiesByURL map[string]*bucket
 	// hasSeparateCredentials lets each node access only the bucket of its own URL.
 	hasSeparateCredentials bool
+	hasUnsyncedCopy        bool // The operator has copied objects into it since the last Sync.
 }
 
 type bucketFaults struct {
@@ -133,6 +134,12 @@ func (b *bucket) Put(name string, data []byte) error {
 
 // CancelPuts affects the slow uploads of all nodes.
 func (b *bucket) CancelPuts() { b.cancelCount++ }
+
+// Sync implements objectstore.Bucket.
+func (b *bucket) Sync(string) error {
+	b.hasUnsyncedCopy = false
+	return nil
+}
 
 // Get sometimes flips a bit of its response.
 func (b *bucket) Get(name string, position int64, destination []byte) error {

@@ -246,7 +246,7 @@ func TestGroupSurvivesTheNextStopOnceARefilledNodeIsReady(t *testing.T) {
 		}
 		s.c.eraseDisk()
 		s.c.restartNode()
-		for deadline := s.now + stepTimeout; !s.c.isReadyInAllGroups(); s.advance(time.Millisecond) {
+		for deadline := s.now + stepTimeout; !s.c.process.engine.GetReport().Ready; s.advance(time.Millisecond) {
 			s.assertTrue(s.now < deadline, "node %d is not ready after %v", s.c.id, stepTimeout)
 		}
 		s.a.stopNode(true)
