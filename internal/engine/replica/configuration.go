@@ -85,8 +85,10 @@ func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTran
 		addChange(raftpb.ConfChangeAddLearnerNode, desired[absentIndex])
 	default:
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		// A sole voter commits on one disk, so it does not wait for a learner whose node may never return.
-		isPartial := len(current.Voters) == 1 && slices.Contains(desired, r.id)
+		// A sole voter commits on one disk, so it does not wait for a learner whose node may never return. If it leaves,
+		// two voters must replace it.
+		currentIDs := slices.DeleteFunc(slices.Clone(desired), func(id uint64) bool { return !r.IsCurrent(id) })
+		isPartial := len(current.Voters) == 1 && len(currentIDs) >= 2
 		for _, replicaID := range members {
 			switch {
 			case !slices.Contains(desired, replicaID):
@@ -105,11 +107,12 @@ func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTran
 
 // ProposeSwap enters a joint configuration in which the current learner learnerID replaces the voter voterID, if a
 // majority of the new voters is current. The other learners stay. ProposeNextChange leaves that configuration.
+// A sole voter is not swapped, because its successor would commit on one disk too.
 func (r *Replica) ProposeSwap(learnerID, voterID uint64, context []byte) {
 	r.catchUpRaft()
 	current := r.log.configuration
 	voters := append(slices.DeleteFunc(slices.Clone(current.Voters), func(id uint64) bool { return id == voterID }), learnerID)
-	if r.HasPendingChange() || len(current.OutgoingVoters) > 0 || !(Configuration{Voters: voters}).HasQuorum(r.IsCurrent) {
+	if r.HasPendingChange() || len(current.OutgoingVoters) > 0 || len(voters) == 1 || !(Configuration{Voters: voters}).HasQuorum(r.IsCurrent) {
 		return
 	}
 	r.proposeChange(&raftpb.ConfChangeV2{

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,5 +44,34 @@ func TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit(t *testing
 	cluster.tickReplica(2, HeartbeatTicks)
 	if actual := added.applied[len(added.applied)-1]; actual != "next" {
 		t.Fatalf("last payload that replica 4 applied = %q, expected %q", actual, "next")
+	}
+}
+
+// After a recovery on a node outside the group, a swap with the first learner would commit on that learner's disk alone.
+func TestLeavingSoleVoterIsReplacedByAtLeastTwoVoters(t *testing.T) {
+	cluster := &testCluster{t: t, members: map[uint64]*testMember{}}
+	for id, voters := range map[uint64][]uint64{1: {1}, 2: nil, 3: nil, 4: nil} {
+		cluster.members[id] = &testMember{cluster: cluster, isolated: id > 2}
+		cluster.members[id].restart(id, voters)
+	}
+	cluster.elect(1)
+	leader, desired := cluster.members[1].replica, []uint64{2, 3, 4}
+	reconcileMembers := func() Configuration {
+		for range 2 * len(desired) {
+			leader.ProposeNextChange(desired, nil)
+			cluster.tickReplica(1, 4*probeTicks)
+			leader.OfferSnapshot(leader.CaptureSnapshot([]byte("state")))
+			cluster.tickReplica(1, 4*probeTicks)
+		}
+		leader.ProposeSwap(2, 1, nil)
+		cluster.deliverAll()
+		return leader.GetConfiguration()
+	}
+	if actual := reconcileMembers(); !leader.IsCurrent(2) || !slices.Equal(actual.Voters, []uint64{1}) {
+		t.Fatalf("configuration with one current learner = %+v, expected voter 1", actual)
+	}
+	cluster.members[3].isolated = false
+	if actual := reconcileMembers(); !slices.Equal(actual.Voters, []uint64{2, 3}) {
+		t.Fatalf("configuration with two current learners = %+v, expected voters 2 and 3", actual)
 	}
 }
