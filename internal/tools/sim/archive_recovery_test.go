@@ -25,7 +25,7 @@ func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uin
 }
 
 func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {
-	if s.metadata.GetArchiveID() == "" {
+	if s.getArchiveID() == "" {
 		return 0
 	}
 	v := s.openBucketView()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -29,8 +30,12 @@ type bucketView struct {
 	packed  map[uint64][]archive.Part // By tenant ID.
 }
 
+func (s *simulation) getArchiveID() string {
+	return cmp.Or(s.metadata.GetArchiveID(), s.model.salvagedArchiveID)
+}
+
 func (s *simulation) openBucketView() *bucketView {
-	v := &bucketView{s, archive.Open(&s.bucket.Memory, s.metadata.GetArchiveID(), 1<<10), map[uint64][]archive.Part{}}
+	v := &bucketView{s, archive.Open(&s.bucket.Memory, s.getArchiveID(), 1<<10), map[uint64][]archive.Part{}}
 	names, err := v.archive.ListAllPacks()
 	v.requireReadable(err)
 	for _, name := range names {
@@ -210,7 +215,7 @@ func (s *simulation) findUnarchivedChange() string {
 	}
 	v := s.openBucketView()
 	for _, t := range s.model.tenants {
-		if s.metadata.GetTenant(t.id) != nil || s.model.hasSoleVoters { // A recovery can lose a tenant, whose objects then stay.
+		if s.metadata.GetTenant(t.id) != nil || s.model.hasQuorumRecovery { // A recovery can lose a tenant, whose objects then stay.
 			continue
 		}
 		if len(s.listSegments(t)) > 0 || v.packed[t.id] != nil {

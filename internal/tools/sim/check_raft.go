@@ -91,6 +91,7 @@ func (h *raftHistory) forgetCandidacies(m *machine) {
 func (s *simulation) ObserveEntry(groupID uint32, index, term uint64, payload []byte) {
 	s.observeAdoptedAppends()
 	s.model.applyingGroupID = groupID
+	s.detectPromotion(groupID)
 	if !recordOnce(s.model.raft.appliedHashes, entryKey{groupID: groupID, index: index}, xxhash.Sum64(payload)+term) {
 		s.fail(checkOrder, "replicas of group %d applied different entries at index %d; the second has term %d", groupID, index, term)
 	}

@@ -28,14 +28,15 @@ type model struct {
 	// applyingGroupID is the group of the last entry that any replica has applied.
 	applyingGroupID uint32
 	deferredAppends []deferredAppend
-	// hasSoleVoters is set after a recovery, whose groups commit on one disk until they are refilled.
-	hasSoleVoters bool
-	// hasFoundingRecovery is set after recoverUnfoundedGroups.
-	hasFoundingRecovery bool
+	// hasQuorumRecovery is set after a recovery that can discard history.
+	hasQuorumRecovery bool
+	// salvagedArchiveID is in the metadata that the last recovery rebuilds. Its survivor may not have applied it.
+	salvagedArchiveID string
+	soleVoters        soleVoterHistory
 }
 
 func newModel() model {
-	return model{tenantsByID: map[uint64]*tenant{}, raft: raftHistory{
+	return model{tenantsByID: map[uint64]*tenant{}, soleVoters: soleVoterHistory{}, raft: raftHistory{
 		appliedHashes: map[entryKey]uint64{}, sentHashes: map[entryKey]uint64{}, votes: map[entryKey]uint64{},
 		leaders: map[entryKey]*process{}, candidates: map[entryKey]*process{},
 	}}
@@ -124,7 +125,7 @@ func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 // ObserveAppend implements shard.Observer.
 func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	t := s.model.tenantsByID[tenantID]
-	if s.model.hasSoleVoters && !s.isTenantGroup(t, s.model.applyingGroupID) {
+	if s.model.hasQuorumRecovery && !s.isTenantGroup(t, s.model.applyingGroupID) {
 		s.deferAppend(t, envelope)
 		return
 	}
@@ -175,7 +176,7 @@ func (m *machine) findLog(groupID uint32, logID uint64) *groupstate.Log {
 func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 	a, w := stored.attempt, stored.attempt.write
 	voterCount := min(placement.ReplicaCount, s.settings.nodeCount)
-	if s.model.hasSoleVoters || s.model.hasFoundingRecovery && bits.OnesCount64(a.syncedNodes) == 1 && s.hasSoleVoter(s.model.applyingGroupID) {
+	if s.mayCommitOnOneDisk(s.model.applyingGroupID) {
 		voterCount = 1
 	}
 	switch name := w.key.name; {

@@ -15,7 +15,7 @@ import (
 // findArchivedFences returns the acknowledged fence tokens of t's unstored keys that a restore would keep.
 // It returns none if an object is unreadable.
 func (s *simulation) findArchivedFences(t *tenant) map[*key]uint64 {
-	if s.metadata.GetArchiveID() == "" {
+	if s.getArchiveID() == "" {
 		return nil
 	}
 	v, commitTimes := s.openBucketView(), map[keyindex.Hash]int64{}

@@ -355,8 +355,9 @@ func TestRecoveryWaitsUntilTheLastNodeWithASourceKnowsTheMove(t *testing.T) {
 
 // recoverOnCWithoutLoss omits discardLostHistory, which counts only the sources that are known as such.
 func (s *script) recoverOnCWithoutLoss() {
-	s.model.hasSoleVoters = true
+	s.model.hasQuorumRecovery = true
 	plan, _ := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{})
+	s.model.soleVoters.recordRecovery(plan.Command)
 	p, result := s.c.process, &answer{script: s}
 	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
 	result.expectSuccess()

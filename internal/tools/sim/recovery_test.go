@@ -45,7 +45,11 @@ func (s *simulation) recoverLostGroups() {
 
 // discardLostHistory removes from the model what the survivor m has not indexed.
 func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverGroups) {
-	s.model.hasSoleVoters = true
+	s.model.hasQuorumRecovery = true
+	s.model.soleVoters.recordRecovery(command)
+	if (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID) {
+		s.model.salvagedArchiveID = m.process.engine.SalvageMetadata(command.MaxLogId).GetArchiveID()
+	}
 	for _, group := range command.Groups {
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {

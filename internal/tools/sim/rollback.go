@@ -340,7 +340,7 @@ func (s *simulation) recoverUnfoundedGroups() {
 	}
 	source := s.getMachine(lostGroups[0].GetSourceNodeID())
 	if command, p := s.planRecovery(source), source.process; command != nil {
-		s.model.hasFoundingRecovery = true
+		s.model.soleVoters.recordRecovery(command)
 		s.recordEvent("recovery without a founder", source.id)
 		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
 	}
@@ -382,14 +382,4 @@ func (s *simulation) planRecovery(m *machine) *metadatapb.RecoverGroups {
 		return nil
 	}
 	return plan.Command
-}
-
-// hasSoleVoter reports whether a running replica of a group is its only voter.
-func (s *simulation) hasSoleVoter(groupID uint32) bool {
-	return slices.ContainsFunc(s.listMachines(), func(m *machine) bool {
-		return m.process.isServing() && slices.ContainsFunc(m.process.engine.GetReport().Replicas, func(r *fairlogv1.ReplicaReport) bool {
-			isOtherVoter := func(p *fairlogv1.ProgressReport) bool { return p.Voter && p.NodeId != m.id }
-			return r.GroupId == groupID && r.LeaderNodeId == m.id && !slices.ContainsFunc(r.Progress, isOtherVoter)
-		})
-	})
 }
