@@ -30,6 +30,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		return printTable(command, status, func(table io.Writer) {
 			writeNodeRows(table, status)
+			writeBudgetRows(table, status)
 			if *listGroups {
 				writeGroupRows(table, status)
 			}
@@ -84,6 +85,28 @@ func writeNodeRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
 		}
 		fmt.Fprintf(table, "%s\t%.1f ms\t%s\t%s\t", fsyncText, node.Report.InShareP99Ms, humanize.Bytes(disk.UsedBytes), humanize.Bytes(disk.FreeBytes))
 		fmt.Fprintf(table, "%s (format %d)\n", escapeText(cmp.Or(node.Report.Build, "unknown")), max(node.Report.MaxFormatVersion, 1))
+	}
+}
+
+// writeBudgetRows writes a table of the nodes whose disks have a budget, if there are any.
+func writeBudgetRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
+	header := "\nNODE\tDISK BUDGET\tWAL\tBACKGROUND\tFOR FLOODS AND IMPORTS\tIOPS BUDGET\tIOPS\tSOURCE\n"
+	formatRate := func(rate uint64) string { return humanize.Bytes(rate) + "/s" }
+	for _, node := range status.Nodes {
+		budget := node.Report.GetDisk().GetBudget()
+		if budget.GetGrantBytesPerSecond() == 0 {
+			continue
+		}
+		byteLimit, operationLimit := "-", "-"
+		if budget.BytesPerSecond > 0 {
+			byteLimit = formatRate(budget.BytesPerSecond)
+		}
+		if budget.OperationsPerSecond > 0 {
+			operationLimit = fmt.Sprint(budget.OperationsPerSecond)
+		}
+		fmt.Fprintf(table, "%s%d\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", header, node.Id, byteLimit, formatRate(budget.WalBytesPerSecond),
+			formatRate(budget.BackgroundBytesPerSecond), formatRate(budget.GrantBytesPerSecond), operationLimit, budget.UsedOperationsPerSecond, escapeText(budget.Source))
+		header = ""
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -36,6 +37,7 @@ type Config struct {
 	Insecure     bool
 
 	MemoryLimitBytes uint64
+	DiskLimits       ioscheduler.Limits
 
 	// ArchiveURL bounds the local disk use and gives the cluster a backup. It is empty by default, because it needs a bucket
 	// that all nodes share. Set it for any log that is to last. See journal/archive.md.
@@ -55,6 +57,12 @@ type Config struct {
 
 	Logger *slog.Logger
 }
+
+// A lower limit of a disk would stall the node, and is most likely a number without its unit.
+const (
+	minDiskBandwidth = 1e6
+	minDiskIOPS      = 100
+)
 
 // PlanMemory divides MemoryLimitBytes among the node's components.
 func (c *Config) PlanMemory() memorylimit.Plan {
@@ -82,6 +90,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--memory-limit is %d bytes: expected %d MiB to 8 EiB", c.MemoryLimitBytes, memorylimit.MinBytes>>20)
 	case c.ArchiveURL != "" && (c.ArchiveInterval < minArchiveInterval || c.ArchiveInterval > maxArchiveInterval):
 		return fmt.Errorf("--archive-interval is %v: expected %v to %v", c.ArchiveInterval, minArchiveInterval, maxArchiveInterval)
+	case c.DiskLimits.BytesPerSecond != 0 && c.DiskLimits.BytesPerSecond < minDiskBandwidth:
+		return fmt.Errorf("--disk-bandwidth is %d bytes per second: expected at least 1MB, such as 125MiB", c.DiskLimits.BytesPerSecond)
+	case c.DiskLimits.OperationsPerSecond != 0 && c.DiskLimits.OperationsPerSecond < minDiskIOPS:
+		return fmt.Errorf("--disk-iops is %d: expected at least %d", c.DiskLimits.OperationsPerSecond, minDiskIOPS)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
 	case c.ScrubPeriod < time.Second:

@@ -160,6 +160,7 @@ func (d *daemon) openStore(ctx context.Context) (err error) {
 		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, Interrupt: ctx.Done(), ScrubPeriod: d.config.ScrubPeriod,
 		Keys: keyindex.Options{MemoryBudgetBytes: uint64(d.config.PlanMemory().KeyIndexBytes)},
 	}
+	options.DiskLimits = d.config.DiskLimits
 	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
 	if err := retryWhileLocked(func() (err error) { d.store, err = storage.Open(options); return err }); err != nil {
 		return err

@@ -170,6 +170,17 @@ func (m metricWriter) addDisk(disk *fairlogv1.DiskReport) {
 	m.addGauge("damaged_appends", "Stored appends that fail verification and wait for another replica's copy.", float64(disk.GetDamagedAppendCount()))
 	m.addCounter("repaired_appends_total", "Damaged appends replaced by another replica's copy.", float64(disk.GetRepairedAppendCount()))
 	m.addCounter("scrubbed_bytes_total", "Bytes verified by the background scrub.", float64(disk.GetScrubbedBytes()))
+	m.addDiskBudget(disk.GetBudget())
+}
+
+func (m metricWriter) addDiskBudget(budget *fairlogv1.DiskBudgetReport) {
+	const usageHelp = "Recent disk transfers."
+	m.addGauge("disk_budget_bytes_per_second", "The disk's budget of bytes; 0 is no limit.", float64(budget.GetBytesPerSecond()), "source", budget.GetSource())
+	m.addGauge("disk_budget_operations_per_second", "The disk's budget of operations; 0 is no limit.", float64(budget.GetOperationsPerSecond()), "source", budget.GetSource())
+	m.addGauge("disk_bytes_per_second", usageHelp, float64(budget.GetWalBytesPerSecond()), "work", "wal")
+	m.addGauge("disk_bytes_per_second", usageHelp, float64(budget.GetBackgroundBytesPerSecond()), "work", "background")
+	m.addGauge("disk_operations_per_second", "Recent disk operations.", float64(budget.GetUsedOperationsPerSecond()))
+	m.addGauge("disk_grant_bytes_per_second", "What the budget leaves to floods and imports; 0 is no limit.", float64(budget.GetGrantBytesPerSecond()))
 }
 
 func (m metricWriter) addArchive(archive *fairlogv1.ArchiveReport) {

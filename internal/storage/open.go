@@ -87,6 +87,7 @@ func openContent(options Options, names []string) (*Store, error) {
 		directory:      dataDirectory{timer, options.Directory},
 		hasQuarantined: slices.Contains(names, quarantinedName),
 	}
+	store.ioScheduler.SetLimits(options.DiskLimits)
 	err := store.loadIdentity(names)
 	for _, step := range []func() error{store.loadFiles, store.loadOptionalFiles, store.openWAL, store.openIndexes, store.recordBoot, store.initializeSpace} {
 		if err == nil {

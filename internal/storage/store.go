@@ -51,6 +51,8 @@ type Options struct {
 	CheckpointInterval time.Duration
 	// ScrubPeriod is the time in which the scrub verifies all appends and index blocks. Default 7 days.
 	ScrubPeriod time.Duration
+	// DiskLimits are those of the volume, if they are known.
+	DiskLimits ioscheduler.Limits
 	// Logs and Keys hold the sizes of the indexes. Open sets their other fields.
 	Logs logstore.Options
 	Keys keyindex.Options

@@ -825,7 +825,8 @@ type DiskReport struct {
 	// Logs of deleted or moved tenants whose records or keys may remain in the node's files.
 	UnerasedLogCount uint64 `protobuf:"varint,31,opt,name=unerased_log_count,json=unerasedLogCount,proto3" json:"unerased_log_count,omitempty"`
 	// Time since the oldest of those logs was dropped.
-	OldestUnerasedAgeSeconds float64 `protobuf:"fixed64,32,opt,name=oldest_unerased_age_seconds,json=oldestUnerasedAgeSeconds,proto3" json:"oldest_unerased_age_seconds,omitempty"`
+	OldestUnerasedAgeSeconds float64           `protobuf:"fixed64,32,opt,name=oldest_unerased_age_seconds,json=oldestUnerasedAgeSeconds,proto3" json:"oldest_unerased_age_seconds,omitempty"`
+	Budget                   *DiskBudgetReport `protobuf:"bytes,150,opt,name=budget,proto3" json:"budget,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -986,6 +987,110 @@ func (x *DiskReport) GetOldestUnerasedAgeSeconds() float64 {
 	return 0
 }
 
+func (x *DiskReport) GetBudget() *DiskBudgetReport {
+	if x != nil {
+		return x.Budget
+	}
+	return nil
+}
+
+// DiskBudgetReport is the I/O that a node allows itself, and its use over about the last 500 ms.
+type DiskBudgetReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "declared", or "unknown" without a budget.
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The budget. 0 is no limit.
+	BytesPerSecond      uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	OperationsPerSecond uint64 `protobuf:"varint,3,opt,name=operations_per_second,json=operationsPerSecond,proto3" json:"operations_per_second,omitempty"`
+	WalBytesPerSecond   uint64 `protobuf:"varint,4,opt,name=wal_bytes_per_second,json=walBytesPerSecond,proto3" json:"wal_bytes_per_second,omitempty"`
+	// Reads, catch-up, sorting, checkpoints and maintenance.
+	BackgroundBytesPerSecond uint64 `protobuf:"varint,5,opt,name=background_bytes_per_second,json=backgroundBytesPerSecond,proto3" json:"background_bytes_per_second,omitempty"`
+	UsedOperationsPerSecond  uint64 `protobuf:"varint,6,opt,name=used_operations_per_second,json=usedOperationsPerSecond,proto3" json:"used_operations_per_second,omitempty"`
+	// What the budget leaves to floods and imports, from all leaders together. 0 is no limit.
+	GrantBytesPerSecond uint64 `protobuf:"varint,7,opt,name=grant_bytes_per_second,json=grantBytesPerSecond,proto3" json:"grant_bytes_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *DiskBudgetReport) Reset() {
+	*x = DiskBudgetReport{}
+	mi := &file_fairlog_v1_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskBudgetReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskBudgetReport) ProtoMessage() {}
+
+func (x *DiskBudgetReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskBudgetReport.ProtoReflect.Descriptor instead.
+func (*DiskBudgetReport) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiskBudgetReport) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *DiskBudgetReport) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *DiskBudgetReport) GetOperationsPerSecond() uint64 {
+	if x != nil {
+		return x.OperationsPerSecond
+	}
+	return 0
+}
+
+func (x *DiskBudgetReport) GetWalBytesPerSecond() uint64 {
+	if x != nil {
+		return x.WalBytesPerSecond
+	}
+	return 0
+}
+
+func (x *DiskBudgetReport) GetBackgroundBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BackgroundBytesPerSecond
+	}
+	return 0
+}
+
+func (x *DiskBudgetReport) GetUsedOperationsPerSecond() uint64 {
+	if x != nil {
+		return x.UsedOperationsPerSecond
+	}
+	return 0
+}
+
+func (x *DiskBudgetReport) GetGrantBytesPerSecond() uint64 {
+	if x != nil {
+		return x.GrantBytesPerSecond
+	}
+	return 0
+}
+
 type ProcessReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CpuSeconds     float64                `protobuf:"fixed64,1,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
@@ -1004,7 +1109,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_fairlog_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1121,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[9]
+	mi := &file_fairlog_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1134,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProcessReport) GetCpuSeconds() float64 {
@@ -1118,7 +1223,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_fairlog_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1235,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[10]
+	mi := &file_fairlog_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1248,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetGroupId() uint32 {
@@ -1258,7 +1363,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_fairlog_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1375,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[11]
+	mi := &file_fairlog_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1388,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProgressReport) GetNodeId() uint32 {
@@ -1335,7 +1440,7 @@ type WindowReport struct {
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_fairlog_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1452,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[12]
+	mi := &file_fairlog_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1465,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -1437,7 +1542,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_fairlog_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1554,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_fairlog_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1567,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -1587,7 +1692,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1704,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1717,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1679,7 +1784,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_fairlog_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1796,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_fairlog_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1809,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1757,7 +1862,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_fairlog_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1874,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_fairlog_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1887,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 type GetStatusResponse struct {
@@ -1811,7 +1916,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_fairlog_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1928,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_fairlog_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1941,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -1936,7 +2041,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_fairlog_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2053,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_fairlog_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2066,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Problem) GetKind() string {
@@ -1993,7 +2098,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[19]
+	mi := &file_fairlog_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2110,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[19]
+	mi := &file_fairlog_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2123,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 // NodeLoad is a sum over the node's replicas.
@@ -2037,7 +2142,7 @@ type BalancePlan_NodeLoad struct {
 
 func (x *BalancePlan_NodeLoad) Reset() {
 	*x = BalancePlan_NodeLoad{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[21]
+	mi := &file_fairlog_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2154,7 @@ func (x *BalancePlan_NodeLoad) String() string {
 func (*BalancePlan_NodeLoad) ProtoMessage() {}
 
 func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[21]
+	mi := &file_fairlog_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2287,7 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12;\n" +
 	"\vexpire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"\xd1\x05\n" +
+	"expireTime\"\x88\x06\n" +
 	"\n" +
 	"DiskReport\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\bR\x04slow\x12 \n" +
@@ -2209,7 +2314,16 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0escrubbed_bytes\x18\x0e \x01(\x04R\rscrubbedBytes\x12%\n" +
 	"\x0eunsorted_bytes\x18\x1e \x01(\x04R\runsortedBytes\x12,\n" +
 	"\x12unerased_log_count\x18\x1f \x01(\x04R\x10unerasedLogCount\x12=\n" +
-	"\x1boldest_unerased_age_seconds\x18  \x01(\x01R\x18oldestUnerasedAgeSeconds\"\x81\x03\n" +
+	"\x1boldest_unerased_age_seconds\x18  \x01(\x01R\x18oldestUnerasedAgeSeconds\x125\n" +
+	"\x06budget\x18\x96\x01 \x01(\v2\x1c.fairlog.v1.DiskBudgetReportR\x06budget\"\xea\x02\n" +
+	"\x10DiskBudgetReport\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x122\n" +
+	"\x15operations_per_second\x18\x03 \x01(\x04R\x13operationsPerSecond\x12/\n" +
+	"\x14wal_bytes_per_second\x18\x04 \x01(\x04R\x11walBytesPerSecond\x12=\n" +
+	"\x1bbackground_bytes_per_second\x18\x05 \x01(\x04R\x18backgroundBytesPerSecond\x12;\n" +
+	"\x1aused_operations_per_second\x18\x06 \x01(\x04R\x17usedOperationsPerSecond\x123\n" +
+	"\x16grant_bytes_per_second\x18\a \x01(\x04R\x13grantBytesPerSecond\"\x81\x03\n" +
 	"\rProcessReport\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +
@@ -2325,7 +2439,7 @@ func file_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_status_proto_rawDescData
 }
 
-var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fairlog_v1_status_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
 	(*MetadataChecksum)(nil),      // 1: fairlog.v1.MetadataChecksum
@@ -2336,57 +2450,59 @@ var file_fairlog_v1_status_proto_goTypes = []any{
 	(*LatencyHistogram)(nil),      // 6: fairlog.v1.LatencyHistogram
 	(*ExpiringToken)(nil),         // 7: fairlog.v1.ExpiringToken
 	(*DiskReport)(nil),            // 8: fairlog.v1.DiskReport
-	(*ProcessReport)(nil),         // 9: fairlog.v1.ProcessReport
-	(*ReplicaReport)(nil),         // 10: fairlog.v1.ReplicaReport
-	(*ProgressReport)(nil),        // 11: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),          // 12: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),           // 13: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),            // 14: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),           // 15: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),      // 16: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 17: fairlog.v1.GetStatusResponse
-	(*Problem)(nil),               // 18: fairlog.v1.Problem
-	(*GetNodeReportRequest)(nil),  // 19: fairlog.v1.GetNodeReportRequest
-	nil,                           // 20: fairlog.v1.NodeReport.RefusalCountsEntry
-	(*BalancePlan_NodeLoad)(nil),  // 21: fairlog.v1.BalancePlan.NodeLoad
-	nil,                           // 22: fairlog.v1.TenantUsage.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
-	(*ArchiveReport)(nil),         // 24: fairlog.v1.ArchiveReport
+	(*DiskBudgetReport)(nil),      // 9: fairlog.v1.DiskBudgetReport
+	(*ProcessReport)(nil),         // 10: fairlog.v1.ProcessReport
+	(*ReplicaReport)(nil),         // 11: fairlog.v1.ReplicaReport
+	(*ProgressReport)(nil),        // 12: fairlog.v1.ProgressReport
+	(*WindowReport)(nil),          // 13: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),           // 14: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),            // 15: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),           // 16: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),      // 17: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 18: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),               // 19: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),  // 20: fairlog.v1.GetNodeReportRequest
+	nil,                           // 21: fairlog.v1.NodeReport.RefusalCountsEntry
+	(*BalancePlan_NodeLoad)(nil),  // 22: fairlog.v1.BalancePlan.NodeLoad
+	nil,                           // 23: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*ArchiveReport)(nil),         // 25: fairlog.v1.ArchiveReport
 }
 var file_fairlog_v1_status_proto_depIdxs = []int32{
 	8,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
-	10, // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
-	12, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
-	13, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
-	20, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
-	9,  // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
+	11, // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
+	13, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
+	14, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
+	21, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
+	10, // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
 	4,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
-	18, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
+	19, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
 	5,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
 	6,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
 	6,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	23, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	24, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
 	7,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	24, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
+	25, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
 	2,  // 14: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
 	1,  // 15: fairlog.v1.NodeReport.metadata_checksum:type_name -> fairlog.v1.MetadataChecksum
-	21, // 16: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
+	22, // 16: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
 	3,  // 17: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
-	23, // 18: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	11, // 19: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	22, // 20: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 21: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	14, // 22: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	15, // 23: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	15, // 24: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	18, // 25: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	2,  // 26: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
-	3,  // 27: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 18: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	9,  // 19: fairlog.v1.DiskReport.budget:type_name -> fairlog.v1.DiskBudgetReport
+	12, // 20: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	23, // 21: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 22: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	15, // 23: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	16, // 24: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	16, // 25: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	19, // 26: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	2,  // 27: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
+	3,  // 28: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_status_proto_init() }
@@ -2401,7 +2517,7 @@ func file_fairlog_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_status_proto_rawDesc), len(file_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,6 +103,7 @@ func (s *Scheduler) dequeueInFairOrder() *Item {
 	}
 	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(s.servedGroup.chooseWindow(pointQueue))
 	s.servedQuantumBytes -= item.Cost
+	item.grantBand = OverShare
 	return item
 }
 

@@ -79,6 +79,9 @@ func (g *Group) RecordAdmission(item *Item) {
 	if item.isInShare {
 		g.inShareBytes += item.Cost
 	}
+	if item.grantBand != InShare {
+		g.chargeGrants(item.grantBand, item.Cost)
+	}
 	if item.band == Bulk {
 		g.path.bulkBandRate.Add(g.scheduler.now, item.Cost)
 	}
@@ -244,6 +247,8 @@ func (g *Group) canServe(kind queueKind) bool {
 		return false
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
+	case g.getGrantTime(kind) > g.scheduler.now:
+		return false
 	default:
 		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind, kind.getBand()) || g.canDisplaceChunks(kind)
 	}
@@ -320,7 +325,7 @@ func (g *Group) getReleaseTime(kind queueKind) time.Duration {
 	if kind == inShareQueue {
 		return g.path.inShare.getRefillTime(g.queues[kind][0].tenant.points.GetFirst().Cost)
 	}
-	return g.path.windows[kind.getBand()].pacedUntil
+	return max(g.path.windows[kind.getBand()].pacedUntil, g.getGrantTime(kind))
 }
 
 // schedule puts entry in the queue of kind with tag.

@@ -156,6 +156,9 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 	if period <= 0 {
 		return
 	}
+	for _, g := range s.groups {
+		g.recordBacklog(now, period)
+	}
 	s.measureBulkRate(period)
 	sample := max((s.pointTime-meter.startPointTime)/period.Seconds(), 1)
 	latest := sample

@@ -61,6 +61,7 @@ type Node struct {
 	tickCount int
 
 	receiveWindowBytes uint64
+	grantRate          float64 // Of the disk, for all leaders.
 
 	groupTable
 

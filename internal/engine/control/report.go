@@ -28,7 +28,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			UsedBytes: space.UsedBytes, FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes,
 			KeyCount: keys.KeyCount, KeyMemoryBytes: keys.MemoryBytes,
 			DamagedAppendCount: logs.DamagedAppendCount, RepairedAppendCount: logs.RepairedAppendCount, ScrubbedBytes: n.store.GetScrubbedBytes(),
-			UnsortedBytes: logs.UnsortedBytes,
+			UnsortedBytes: logs.UnsortedBytes, Budget: n.describeBudget(),
 		},
 	}
 	if age := n.store.GetStalledReadAge(); age > 0 {

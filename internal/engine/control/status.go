@@ -55,6 +55,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	for _, s := range n.shards {
 		status.CatchUpStarved = s.DetectStarvedCatchUp(now) || status.CatchUpStarved
 	}
+	n.divideGrant(now)
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {

@@ -95,6 +95,7 @@ type Peer struct {
 	// When a call last asked for its status, and when one last ended by its silence; 0 if never.
 	probedAt, callLostAt time.Duration
 
+	grant      admission.Grant // Of this node's disk.
 	queueProbe queueProbe
 	arrivals   arrivalHistory
 	pages      []outgoingPage // One for each of the peer's running fetches.

@@ -12,6 +12,7 @@ const idleTimeout = 100 * time.Millisecond
 // SetLatencyTarget sets the commit latency of which background jobs may take a part.
 func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) {
 	s.window.delayTarget = latencyTarget / delayTargetDivisor
+	s.budget.burstTime = s.window.delayTarget
 }
 
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A

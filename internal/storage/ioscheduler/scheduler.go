@@ -9,6 +9,7 @@
 package ioscheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -91,6 +92,8 @@ type Scheduler struct {
 	classes [priorityCount]class
 	window  window
 	bucket  tokenBucket
+	limits  Limits
+	budget  budget
 
 	queuedBytes  int           // Of all classes.
 	writeRate    float64       // Of the WAL, in bytes per second over about a second.
@@ -122,6 +125,7 @@ func (s *Scheduler) Submit(priority Priority, job Job) {
 
 // Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
 func (s *Scheduler) Charge(priority Priority, cost Cost) {
+	s.budget.chargeJob(s.loop.Now(), priority, cost, s.countActiveClasses())
 	if s.IsIdle() {
 		return
 	}
@@ -185,17 +189,30 @@ func (s *Scheduler) isBlockedByWindow(class *class) bool {
 
 // selectPriority returns the priority whose job is next, and when that job may start.
 func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start time.Duration, found bool) {
+	s.budget.advance(now)
 	for priority := range priorityCount {
-		class := &s.classes[priority]
+		class, account := &s.classes[priority], &s.budget.accounts[priority]
+		account.isWaiting = false
 		if len(class.queue) == 0 || class.runningCount >= maxJobCount || s.isBlockedByWindow(class) {
 			continue
 		}
 		classStart := max(now, min(class.nextStart, s.busyUntil))
-		if !found || classStart < start || classStart == start && class.queuedBytes < s.classes[selected].queuedBytes {
+		if budgetStart := s.budget.getStartTime(priority); budgetStart > classStart {
+			classStart, account.isWaiting = budgetStart, true
+		}
+		if !found || classStart < start || classStart == start && s.hasUsedLess(priority, selected) {
 			selected, start, found = priority, classStart, true
 		}
 	}
 	return selected, start, found
+}
+
+// hasUsedLess orders two priorities that may start a job, so that they divide the budget, or else the window, equally.
+func (s *Scheduler) hasUsedLess(first, second Priority) bool {
+	return cmp.Or(
+		cmp.Compare(s.budget.weigh(s.budget.accounts[first].usage), s.budget.weigh(s.budget.accounts[second].usage)),
+		cmp.Compare(s.classes[first].queuedBytes, s.classes[second].queuedBytes),
+	) < 0
 }
 
 func (s *Scheduler) startJobs() {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 // ErrBusy means that a lookup of LoadBefore did not start in time.
@@ -216,6 +218,7 @@ func (x *Index) startLoad(owner *logState) {
 	var err error
 	x.loadCount++
 	owner.loadCount++
+	x.ioScheduler.ChargeUrgent(ioscheduler.Cost{Bytes: len(candidates) * searchBlocks * blockBytes, OperationCount: len(candidates)})
 	x.loop.Go(func() {
 		// Newest first, so that an older run wins a tie.
 		for index := len(candidates) - 1; index >= 0 && err == nil; index-- {

@@ -118,13 +118,14 @@ func (s *Store) startBoundaryJob() {
 		}
 	}
 	tables := s.acquireTables(s.tables.current)
+	files := fileCache{directory: s.directory}
 	s.loop.Go(func() {
-		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		for _, request := range batch {
 			request.findBoundary(&files, tables)
 		}
 	}, func() {
+		s.ioScheduler.ChargeUrgent(files.indexCost)
 		s.releaseTables(tables)
 		for _, request := range batch {
 			s.finishBoundary(request)

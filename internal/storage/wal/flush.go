@@ -127,7 +127,7 @@ func (w *WAL) startFlush() {
 		return
 	}
 	started := w.addFlush(w.submittedPosition, totalBytes, false)
-	w.spacing.nextStart = started.start + w.options.IOScheduler.GetFlushInterval()
+	w.chargeFlush()
 	for _, segment := range w.segments.writable {
 		if segment.isDirty {
 			segment.isDirty = false

@@ -165,6 +165,7 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 		done(records, err)
 	}
 	if isUrgent {
+		w.options.IOScheduler.ChargeUrgent(w.getReadCost(coldRanges))
 		w.loop.Go(read, finish)
 	} else {
 		w.options.IOScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})

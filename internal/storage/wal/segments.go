@@ -50,9 +50,10 @@ func (l layout) openSegment(number uint64) (*segmentFile, error) {
 }
 
 type segmentFile struct {
-	number  uint64
-	file    vfs.File
-	isDirty bool // Has writes that no started flush covers.
+	number     uint64
+	file       vfs.File
+	isDirty    bool // Has writes that no started flush covers.
+	isRecycled bool // Its blocks have been written before, so a sync writes no metadata.
 }
 
 func closeSegments(segments []*segmentFile) (err error) {

@@ -1,20 +1,41 @@
 package wal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-// spacingState applies ioscheduler.Scheduler.GetFlushInterval.
+// spacingState holds flushes to the operations that the disk's budget has for them.
 type spacingState struct {
 	nextStart time.Duration
-	hasTimer  bool
+	// nextSmallStart applies to a flush of less than one operation.
+	nextSmallStart  time.Duration
+	chargedPosition uint64
+	hasTimer        bool
+}
+
+// chargeFlush counts the flush that is starting, with what has been written ahead of it.
+func (w *WAL) chargeFlush() {
+	now, sizeBytes := w.loop.Now(), vfs.AlignUp(w.submittedPosition-max(w.spacing.chargedPosition, w.durablePosition))
+	hasNewBlocks := slices.ContainsFunc(w.segments.writable, func(segment *segmentFile) bool { return segment.isDirty && !segment.isRecycled })
+	w.spacing.chargedPosition = w.submittedPosition
+	w.spacing.nextStart = now + w.options.IOScheduler.StartFlush(int(sizeBytes), hasNewBlocks)
+	w.spacing.nextSmallStart = now + w.options.IOScheduler.GetFlushInterval()
+}
+
+func (w *WAL) getNextFlushTime() time.Duration {
+	if w.endPosition-w.submittedPosition < ioscheduler.OperationBytes {
+		return max(w.spacing.nextStart, w.spacing.nextSmallStart)
+	}
+	return w.spacing.nextStart
 }
 
 // isFlushTooEarly reports whether waiting would save operations that the disk lacks.
 func (w *WAL) isFlushTooEarly() bool {
-	return w.endPosition-w.submittedPosition < ioscheduler.OperationBytes && w.loop.Now() < w.spacing.nextStart
+	return w.loop.Now() < w.getNextFlushTime()
 }
 
 func (w *WAL) scheduleSpacedFlush() {
@@ -22,7 +43,7 @@ func (w *WAL) scheduleSpacedFlush() {
 		return
 	}
 	w.spacing.hasTimer = true
-	w.loop.After(w.spacing.nextStart-w.loop.Now(), func() {
+	w.loop.After(w.getNextFlushTime()-w.loop.Now(), func() {
 		w.spacing.hasTimer = false
 		w.startJobs()
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -129,6 +130,7 @@ func (w *WAL) renameSpares(paths []string, firstNumber uint64) {
 	spares, namedCount := &w.spares, w.spares.unsyncedCount
 	spares.renamingCount, spares.unsyncedCount = namedCount+len(paths), 0
 	var prepared []*segmentFile
+	firstIndex, sources := namedCount, paths
 	var renameErr, err error
 	w.loop.Go(func() {
 		for ; len(paths) > 0; paths, namedCount = paths[1:], namedCount+1 {
@@ -142,6 +144,9 @@ func (w *WAL) renameSpares(paths []string, firstNumber uint64) {
 		if err != nil || w.isStopped {
 			_ = closeSegments(prepared) // Nothing was written to them.
 			prepared = nil
+		}
+		for index := firstIndex; index < len(prepared); index++ {
+			prepared[index].isRecycled = strings.HasSuffix(sources[index-firstIndex], segmentSuffix)
 		}
 		spares.renamingCount, spares.unsyncedCount = 0, namedCount-len(prepared)
 		spares.paths = append(spares.paths, paths...)

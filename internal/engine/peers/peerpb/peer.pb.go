@@ -257,6 +257,13 @@ type Status struct {
 	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
 	// The sender's disk is too congested for the reads of a follower's catch-up, so floods and imports give way.
 	CatchUpStarved bool `protobuf:"varint,84,opt,name=catch_up_starved,json=catchUpStarved,proto3" json:"catch_up_starved,omitempty"`
+	// The admission.Demand of the sender's leaders on the receiver's disk.
+	PointWeight float64 `protobuf:"fixed64,150,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
+	BulkWeight  float64 `protobuf:"fixed64,151,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
+	ElasticRate float64 `protobuf:"fixed64,152,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
+	// The admission.Grant of the sender's disk to the receiver's leaders. 0 is no limit.
+	PointGrant float64 `protobuf:"fixed64,153,opt,name=point_grant,json=pointGrant,proto3" json:"point_grant,omitempty"`
+	BulkGrant  float64 `protobuf:"fixed64,154,opt,name=bulk_grant,json=bulkGrant,proto3" json:"bulk_grant,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
 	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
@@ -462,6 +469,41 @@ func (x *Status) GetCatchUpStarved() bool {
 		return x.CatchUpStarved
 	}
 	return false
+}
+
+func (x *Status) GetPointWeight() float64 {
+	if x != nil {
+		return x.PointWeight
+	}
+	return 0
+}
+
+func (x *Status) GetBulkWeight() float64 {
+	if x != nil {
+		return x.BulkWeight
+	}
+	return 0
+}
+
+func (x *Status) GetElasticRate() float64 {
+	if x != nil {
+		return x.ElasticRate
+	}
+	return 0
+}
+
+func (x *Status) GetPointGrant() float64 {
+	if x != nil {
+		return x.PointGrant
+	}
+	return 0
+}
+
+func (x *Status) GetBulkGrant() float64 {
+	if x != nil {
+		return x.BulkGrant
+	}
+	return 0
 }
 
 func (x *Status) GetProbeClockNs() int64 {
@@ -1440,7 +1482,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xb7\b\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xe3\t\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1467,7 +1509,15 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
 	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12(\n" +
-	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12$\n" +
+	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12\"\n" +
+	"\fpoint_weight\x18\x96\x01 \x01(\x01R\vpointWeight\x12 \n" +
+	"\vbulk_weight\x18\x97\x01 \x01(\x01R\n" +
+	"bulkWeight\x12\"\n" +
+	"\felastic_rate\x18\x98\x01 \x01(\x01R\velasticRate\x12 \n" +
+	"\vpoint_grant\x18\x99\x01 \x01(\x01R\n" +
+	"pointGrant\x12\x1e\n" +
+	"\n" +
+	"bulk_grant\x18\x9a\x01 \x01(\x01R\tbulkGrant\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +

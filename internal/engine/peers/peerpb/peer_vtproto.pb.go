@@ -67,6 +67,11 @@ func (m *Status) CloneVT() *Status {
 	r.FairRate = m.FairRate
 	r.BulkRate = m.BulkRate
 	r.CatchUpStarved = m.CatchUpStarved
+	r.PointWeight = m.PointWeight
+	r.BulkWeight = m.BulkWeight
+	r.ElasticRate = m.ElasticRate
+	r.PointGrant = m.PointGrant
+	r.BulkGrant = m.BulkGrant
 	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.MaxTenantCount = m.MaxTenantCount
@@ -505,6 +510,46 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BulkGrant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkGrant))))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xd1
+	}
+	if m.PointGrant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointGrant))))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.ElasticRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ElasticRate))))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc1
+	}
+	if m.BulkWeight != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkWeight))))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb9
+	}
+	if m.PointWeight != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointWeight))))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.SpaceNearlyLow {
 		i--
@@ -1745,6 +1790,21 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.SpaceNearlyLow {
 		n += 3
+	}
+	if m.PointWeight != 0 {
+		n += 10
+	}
+	if m.BulkWeight != 0 {
+		n += 10
+	}
+	if m.ElasticRate != 0 {
+		n += 10
+	}
+	if m.PointGrant != 0 {
+		n += 10
+	}
+	if m.BulkGrant != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3108,6 +3168,61 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpaceNearlyLow = bool(v != 0)
+		case 150:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PointWeight = float64(math.Float64frombits(v))
+		case 151:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkWeight = float64(math.Float64frombits(v))
+		case 152:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ElasticRate = float64(math.Float64frombits(v))
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointGrant", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PointGrant = float64(math.Float64frombits(v))
+		case 154:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkGrant", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkGrant = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6319,6 +6434,61 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpaceNearlyLow = bool(v != 0)
+		case 150:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PointWeight = float64(math.Float64frombits(v))
+		case 151:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkWeight = float64(math.Float64frombits(v))
+		case 152:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ElasticRate = float64(math.Float64frombits(v))
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointGrant", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PointGrant = float64(math.Float64frombits(v))
+		case 154:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkGrant", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkGrant = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
