@@ -136,6 +136,22 @@ func TestStatusNamesProblemsAndEscapesControlCharacters(t *testing.T) {
 `)
 }
 
+func TestStatusShowsTheDiskBudgets(t *testing.T) {
+	budget := &fairlogv1.DiskBudgetReport{
+		Source: "declared", BytesPerSecond: 111e6, WalBytesPerSecond: 18e6, BackgroundBytesPerSecond: 3e6, UsedOperationsPerSecond: 900, GrantBytesPerSecond: 90e6,
+	}
+	startScriptedCluster(t, &fairlogv1.GetStatusResponse{
+		Nodes: []*fairlogv1.NodeStatus{{Id: 1, Zone: "a", State: "up", GrpcAddress: "a:1", Report: &fairlogv1.NodeReport{Disk: &fairlogv1.DiskReport{Budget: budget}}}},
+	}).checkStdout("status", `NODE  ZONE  STATE  ADDRESS  LEADERS  REPLICAS  FSYNC P99  COMMIT P99  USED  FREE  VERSION
+1     a     up     a:1      0        0         0.0 ms     0.0 ms      0 B   0 B   unknown (format 1)
+
+NODE  DISK BUDGET  WAL      BACKGROUND  FOR FLOODS AND IMPORTS  IOPS BUDGET  IOPS  SOURCE
+1     111 MB/s     18 MB/s  3.0 MB/s    90 MB/s                 -            900   declared
+
+0 of 0 groups with a leader, 0 problems
+`)
+}
+
 func TestTokenCreateSignsOfflineWithClusterKey(t *testing.T) {
 	runner := newCommandRunner(t)
 	keyPath := filepath.Join(runner.directory, "cluster.key")

@@ -91,6 +91,8 @@ func TestServeNamesInvalidSettings(t *testing.T) {
 		"--http-address 7401":        "expected HOST:PORT",
 		"--http-address [::1]:99999": "invalid port",
 		"--join localhost:99999":     "invalid port",
+		"--disk-bandwidth 125":       "expected at least 1MB, such as 125MiB",
+		"--disk-iops 3":              "expected at least 100",
 		"--scrub-period 0s":          "expected at least 1s",
 		"--node-id 65536":            "--node-id is 65536",
 		"--admission strict":         `"strict"`,

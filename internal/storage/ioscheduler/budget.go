@@ -10,6 +10,8 @@ const (
 	utilization = 0.85
 	// minShare is the part of the budget that elastic work always has, and that the background priorities have together.
 	minShare = 1.0 / 16
+	// flushShare is the part of the operations that WAL flushes keep while other work needs them.
+	flushShare = 2.0 / 3
 	// averagingTime is the time constant of the usage. It equals that of the rates in admission.Demand.
 	averagingTime = 500 * time.Millisecond
 
@@ -35,6 +37,12 @@ func (l load) add(other load) load {
 
 func (l load) scale(factor float64) load { return load{l.bytes * factor, l.operations * factor} }
 
+const (
+	byteResource = iota
+	operationResource
+	resourceCount
+)
+
 // resource is one limit of the disk, as a token bucket that can go into debt.
 type resource struct {
 	price     load          // The seconds of budget that a byte and an operation take. Zero if the limit is unknown.
@@ -48,9 +56,10 @@ func (r *resource) weigh(l load) float64 {
 
 // account is the recent demand of one priority.
 type account struct {
-	usage        load
-	waitFraction float64 // The part of the time in which its next job has waited for the budget.
-	isWaiting    bool
+	usage     load
+	isWaiting bool // Its next job waits for the budget.
+	// waitFractions are the parts of the time in which it has waited for each resource.
+	waitFractions [resourceCount]float64
 	// minSharePaidUntil is when the priority's part of minShare has paid for its jobs.
 	minSharePaidUntil time.Duration
 }
@@ -58,7 +67,7 @@ type account struct {
 // budget divides a disk's limits. WAL flushes are charged without waiting, jobs start while no resource is in debt,
 // and the grant is what both leave to the leaders' elastic work. It has no I/O and no clock.
 type budget struct {
-	resources [2]resource
+	resources [resourceCount]resource
 	burstTime time.Duration // The unused budget that is kept, which absorbs late timers.
 
 	updatedAt       time.Duration
@@ -75,7 +84,8 @@ func (b *budget) setLimits(limits Limits) {
 		}
 		return 1 / (utilization * float64(limit))
 	}
-	b.resources[0].price, b.resources[1].price = load{bytes: getPrice(limits.BytesPerSecond)}, load{operations: getPrice(limits.OperationsPerSecond)}
+	b.resources[byteResource].price = load{bytes: getPrice(limits.BytesPerSecond)}
+	b.resources[operationResource].price = load{operations: getPrice(limits.OperationsPerSecond)}
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -88,14 +98,18 @@ func (b *budget) advance(now time.Duration) {
 		return
 	}
 	decay := math.Exp(-float64(now-b.updatedAt) / float64(averagingTime))
-	b.updatedAt, b.walBytes, b.flushOperations = now, decay*b.walBytes, decay*b.flushOperations
+	b.walBytes, b.flushOperations = decay*b.walBytes, decay*b.flushOperations
 	b.urgentUsage = b.urgentUsage.scale(decay)
-	for index := range b.accounts {
-		a := &b.accounts[index]
-		if a.usage, a.waitFraction = a.usage.scale(decay), decay*a.waitFraction; a.isWaiting {
-			a.waitFraction += 1 - decay
+	for priority := range b.accounts {
+		a := &b.accounts[priority]
+		a.usage = a.usage.scale(decay)
+		for index, r := range b.resources {
+			if a.waitFractions[index] *= decay; a.isWaiting && r.paidUntil > b.updatedAt {
+				a.waitFractions[index] += 1 - decay
+			}
 		}
 	}
+	b.updatedAt = now
 }
 
 // charge spends amount. A debt is bounded, so that jobs resume soon after an overload of the WAL.
@@ -113,9 +127,9 @@ func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount fl
 	b.walBytes += float64(sizeBytes) / averagingTime.Seconds()
 	b.flushOperations += operationCount / averagingTime.Seconds()
 	// Flushes leave room for the other operations to grow, but never wait for longer than they must on new blocks.
-	price := b.resources[1].price.operations
+	price := b.resources[operationResource].price.operations
 	otherShare := price * (b.getUsage().operations - b.flushOperations)
-	return convertSeconds(price * min(operationCount/max(utilization-otherShare, minShare), newBlockFlushOperationCount/utilization))
+	return convertSeconds(price * min(operationCount/max(utilization-otherShare, minShare), newBlockFlushOperationCount/flushShare))
 }
 
 func (b *budget) chargeUrgent(now time.Duration, cost Cost) {
@@ -164,7 +178,7 @@ func (b *budget) getUsage() load {
 
 // getGrant returns the bytes per second for elastic work, of which the WAL now gets elasticRate, or 0 without a limit.
 //
-// A priority claims what it uses, and the whole budget for the time in which it waits. So the grant falls until jobs
+// A priority claims what it uses, and half of the budget for the time in which it waits. So the grant falls until jobs
 // rarely wait, and a retained byte pays for its sort. Tenants' reads claim at most half, since they are neighbors too.
 func (b *budget) getGrant(elasticRate float64) (grant float64) {
 	for index := range b.resources {
@@ -175,7 +189,7 @@ func (b *budget) getGrant(elasticRate float64) (grant float64) {
 		spare := 1 - max(r.weigh(b.getForegroundUsage())-r.weigh(getTransferLoad(elasticRate)), 0)
 		var readClaim, backgroundClaim float64
 		for priority, a := range b.accounts {
-			if claim := r.weigh(a.usage) + a.waitFraction; Priority(priority) <= Read {
+			if claim := r.weigh(a.usage) + a.waitFractions[index]/2; Priority(priority) <= Read {
 				readClaim += claim
 			} else {
 				backgroundClaim += claim

@@ -515,41 +515,41 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkGrant))))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xd1
+		dAtA[i] = 0xa1
 	}
 	if m.PointGrant != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointGrant))))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xc9
+		dAtA[i] = 0x99
 	}
 	if m.ElasticRate != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ElasticRate))))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xc1
+		dAtA[i] = 0x91
 	}
 	if m.BulkWeight != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkWeight))))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xb9
+		dAtA[i] = 0x89
 	}
 	if m.PointWeight != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointWeight))))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xb1
+		dAtA[i] = 0x81
 	}
 	if m.SpaceNearlyLow {
 		i--
@@ -3168,7 +3168,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpaceNearlyLow = bool(v != 0)
-		case 150:
+		case 160:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
 			}
@@ -3179,7 +3179,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.PointWeight = float64(math.Float64frombits(v))
-		case 151:
+		case 161:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
 			}
@@ -3190,7 +3190,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkWeight = float64(math.Float64frombits(v))
-		case 152:
+		case 162:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
 			}
@@ -3201,7 +3201,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.ElasticRate = float64(math.Float64frombits(v))
-		case 153:
+		case 163:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PointGrant", wireType)
 			}
@@ -3212,7 +3212,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.PointGrant = float64(math.Float64frombits(v))
-		case 154:
+		case 164:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BulkGrant", wireType)
 			}
@@ -6434,7 +6434,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpaceNearlyLow = bool(v != 0)
-		case 150:
+		case 160:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
 			}
@@ -6445,7 +6445,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.PointWeight = float64(math.Float64frombits(v))
-		case 151:
+		case 161:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
 			}
@@ -6456,7 +6456,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkWeight = float64(math.Float64frombits(v))
-		case 152:
+		case 162:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
 			}
@@ -6467,7 +6467,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.ElasticRate = float64(math.Float64frombits(v))
-		case 153:
+		case 163:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PointGrant", wireType)
 			}
@@ -6478,7 +6478,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.PointGrant = float64(math.Float64frombits(v))
-		case 154:
+		case 164:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BulkGrant", wireType)
 			}
