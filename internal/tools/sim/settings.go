@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
@@ -15,7 +16,7 @@ var zones = []string{"a", "b", "c"}
 // settings are the sizes and rates of one run.
 type settings struct {
 	nodeCount, groupCount, tenantCount int
-	storage                            storage.Options  // Only its sizes and intervals are set.
+	storage                            storage.Options  // Only its sizes, intervals and limits are set.
 	archive                            archiver.Options // Without the bucket. The zero value is no archive.
 	assumesNoRollback                  bool
 	replicationBytes, maxTenantCount   int // See node.Config.
@@ -36,7 +37,7 @@ type settings struct {
 // drawSettings makes the storage small, so that a short run recycles segments, merges and compacts.
 func drawSettings(random *rand.Rand) settings {
 	const millisecond = time.Millisecond
-	return settings{
+	drawn := settings{
 		nodeCount:   drawElement(random, 3, 3, 3, 4, 4, 5, 6, 7),
 		groupCount:  1 + random.IntN(3),
 		tenantCount: 1 + random.IntN(4),
@@ -63,4 +64,8 @@ func drawSettings(random *rand.Rand) settings {
 		faultInterval:   drawElement(random, 150*millisecond, 400*millisecond, time.Second),
 		faultTime:       drawElement(random, 5*time.Second, 10*time.Second, 20*time.Second),
 	}
+	if drawn.faultTime == 10*time.Second { // A third of the runs, without a draw that would change the others.
+		drawn.storage.DiskLimits = ioscheduler.Limits{BytesPerSecond: uint64(drawn.diskBandwidth), OperationsPerSecond: 3000}
+	}
+	return drawn
 }
