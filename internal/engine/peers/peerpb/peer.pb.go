@@ -258,12 +258,12 @@ type Status struct {
 	// The sender's disk is too congested for the reads of a follower's catch-up, so floods and imports give way.
 	CatchUpStarved bool `protobuf:"varint,84,opt,name=catch_up_starved,json=catchUpStarved,proto3" json:"catch_up_starved,omitempty"`
 	// The admission.Demand of the sender's leaders on the receiver's disk.
-	PointWeight float64 `protobuf:"fixed64,150,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
-	BulkWeight  float64 `protobuf:"fixed64,151,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
-	ElasticRate float64 `protobuf:"fixed64,152,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
+	PointWeight float64 `protobuf:"fixed64,160,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
+	BulkWeight  float64 `protobuf:"fixed64,161,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
+	ElasticRate float64 `protobuf:"fixed64,162,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
 	// The admission.Grant of the sender's disk to the receiver's leaders. 0 is no limit.
-	PointGrant float64 `protobuf:"fixed64,153,opt,name=point_grant,json=pointGrant,proto3" json:"point_grant,omitempty"`
-	BulkGrant  float64 `protobuf:"fixed64,154,opt,name=bulk_grant,json=bulkGrant,proto3" json:"bulk_grant,omitempty"`
+	PointGrant float64 `protobuf:"fixed64,163,opt,name=point_grant,json=pointGrant,proto3" json:"point_grant,omitempty"`
+	BulkGrant  float64 `protobuf:"fixed64,164,opt,name=bulk_grant,json=bulkGrant,proto3" json:"bulk_grant,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
 	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
@@ -1510,14 +1510,14 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
 	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12(\n" +
 	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12\"\n" +
-	"\fpoint_weight\x18\x96\x01 \x01(\x01R\vpointWeight\x12 \n" +
-	"\vbulk_weight\x18\x97\x01 \x01(\x01R\n" +
+	"\fpoint_weight\x18\xa0\x01 \x01(\x01R\vpointWeight\x12 \n" +
+	"\vbulk_weight\x18\xa1\x01 \x01(\x01R\n" +
 	"bulkWeight\x12\"\n" +
-	"\felastic_rate\x18\x98\x01 \x01(\x01R\velasticRate\x12 \n" +
-	"\vpoint_grant\x18\x99\x01 \x01(\x01R\n" +
+	"\felastic_rate\x18\xa2\x01 \x01(\x01R\velasticRate\x12 \n" +
+	"\vpoint_grant\x18\xa3\x01 \x01(\x01R\n" +
 	"pointGrant\x12\x1e\n" +
 	"\n" +
-	"bulk_grant\x18\x9a\x01 \x01(\x01R\tbulkGrant\x12$\n" +
+	"bulk_grant\x18\xa4\x01 \x01(\x01R\tbulkGrant\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +
