@@ -11,7 +11,7 @@ func TestPaymentsStayFastBesideAFloodAndImportsOnTokenBucketDisksWithDeclaredLim
 	if testing.Short() {
 		t.Skip("simulates saturated disks")
 	}
-	const diskBandwidth, duration = 30e6, 2 * time.Second
+	const diskBandwidth, duration = 30e6, 6 * time.Second
 	sizes := makeScriptSettings()
 	sizes.diskBandwidth, sizes.diskRefillInterval, sizes.storage.SegmentBytes = diskBandwidth, 100*time.Millisecond, 8<<20
 	sizes.storage.DiskLimits.BytesPerSecond = diskBandwidth
