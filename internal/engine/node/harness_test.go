@@ -54,8 +54,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// openHarness starts the node in directory, at startTime after the virtual clock's epoch.
-func openHarness(t *testing.T, directory string, startTime time.Duration) *harness {
+// openStore returns a harness without an engine, and the configuration of that engine.
+func openStore(t *testing.T, directory string, startTime time.Duration) (*harness, node.Config) {
 	t.Helper()
 	key, err := clusterkey.Load(filepath.Join(directory, keyFileName))
 	requireNoError(t, err)
@@ -69,12 +69,19 @@ func openHarness(t *testing.T, directory string, startTime time.Duration) *harne
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = h.store.Close() })
-	engine, err := node.New(node.Config{
+	return h, node.Config{
 		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
 		Continuity:       rollback.ResumeContinuityMark(make([]uint64, rollback.MarkFileWordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
 		AssumeNoRollback: true, // No continuity mark outlives a harness.
-	})
+	}
+}
+
+// openHarness starts the node in directory, at startTime after the virtual clock's epoch.
+func openHarness(t *testing.T, directory string, startTime time.Duration) *harness {
+	t.Helper()
+	h, config := openStore(t, directory, startTime)
+	engine, err := node.New(config)
 	requireNoError(t, err)
 	engine.SetSeeds(nil)
 	h.engine, h.shard = engine, engine.ListShards()[0]

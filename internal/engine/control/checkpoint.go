@@ -1,0 +1,92 @@
+package control
+
+import (
+	"fmt"
+
+	"github.com/hollowmere/fairlog/internal/engine/checkpointpb"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+)
+
+// stateVersion is the format version of the engine state that CaptureState writes. It precedes a checkpointpb.Checkpoint.
+const stateVersion = 2
+
+// CaptureState implements storage.Source. All shards are captured at one WAL position.
+func (n *Node) CaptureState() storage.Capture {
+	position := n.store.WAL.GetEndPosition()
+	capture := storage.Capture{ReplayPosition: position, RetainPosition: position}
+	checkpoint := &checkpointpb.Checkpoint{
+		Position: position, RequiredMetadataVersion: n.membership.requiredVersion, Marks: n.marks.EncodeAll(nil),
+		MaxDeletedReplicaId: n.membership.maxDeletedReplicaID, SingleVoterIdLimit: n.membership.singleVoterIDLimit,
+	}
+	for _, g := range n.groups {
+		checkpoint.Groups = append(checkpoint.Groups, &checkpointpb.Group{
+			Id: g.ID, ShardIndex: uint32(n.GetShardIndex(g.ID)), MayBeRecreated: g.mayBeRecreated, RecoveryProgress: g.findRecoveryProgress().Encode(nil),
+		})
+	}
+	for _, s := range n.shards {
+		section, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
+		checkpoint.Shards = append(checkpoint.Shards, section)
+		capture.ReplayPosition, capture.RetainPosition = min(capture.ReplayPosition, replayPosition), min(capture.RetainPosition, retainPosition)
+	}
+	capture.State, n.persistence.checkpointPosition = append(codec.AppendUvarints(nil, stateVersion), codec.MustMarshal(checkpoint)...), position
+	if n.isMetadataUnsaved() {
+		n.persistence.metadataVersion = n.metadata.GetVersion()
+		cluster := n.metadata.Snapshot()
+		capture.Metadata = func() []byte { return codec.MustMarshal(cluster) }
+	}
+	return capture
+}
+
+// restoreCheckpoint returns an error that wraps vfs.ErrCorrupt only if state is malformed. Another program can open the others.
+func (n *Node) restoreCheckpoint(state []byte) (err error) {
+	reader, checkpoint := codec.NewReader(state), &checkpointpb.Checkpoint{}
+	switch version := reader.ReadUvarint(); version {
+	case 1:
+		err = n.restoreVersion1(&reader)
+	case stateVersion:
+		if err = checkpoint.UnmarshalVT(reader.PeekRest()); err != nil {
+			break
+		}
+		if len(checkpoint.Shards) > len(n.shards) {
+			return fmt.Errorf("the checkpoint has %d shards, and this node runs %d", len(checkpoint.Shards), len(n.shards))
+		}
+		err = n.restoreSections(checkpoint)
+	default:
+		return fmt.Errorf("checkpoint state has format version %d, expected at most %d", version, stateVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: decode checkpoint state: %w", vfs.ErrCorrupt, err)
+	}
+	return nil
+}
+
+func (n *Node) restoreSections(checkpoint *checkpointpb.Checkpoint) error {
+	n.persistence.checkpointPosition, n.membership.requiredVersion = checkpoint.Position, checkpoint.RequiredMetadataVersion
+	n.membership.maxDeletedReplicaID, n.membership.singleVoterIDLimit = checkpoint.MaxDeletedReplicaId, checkpoint.SingleVoterIdLimit
+	marks := codec.NewReader(checkpoint.Marks)
+	if n.marks.Merge(&marks); marks.Err() != nil {
+		return fmt.Errorf("marks: %w", marks.Err())
+	}
+	for _, row := range checkpoint.Groups {
+		if row.Id > metadata.MaxGroupCount || n.groupsByID[row.Id] != nil || int(row.ShardIndex) >= len(checkpoint.Shards) {
+			return fmt.Errorf("the group table has an invalid row for group %d in shard %d", row.Id, row.ShardIndex)
+		}
+		g, progress := n.addGroupToShard(row.Id, int(row.ShardIndex)), codec.NewReader(row.RecoveryProgress)
+		if g.mayBeRecreated, g.recoveryProgress = row.MayBeRecreated, recovery.DecodeProgress(&progress); progress.Err() != nil {
+			return fmt.Errorf("group %d: recovery progress: %w", g.ID, progress.Err())
+		}
+	}
+	for index, section := range checkpoint.Shards {
+		if err := n.shards[index].RestoreSection(section); err != nil {
+			return fmt.Errorf("shard %d: %w", index, err)
+		}
+	}
+	for _, g := range n.groups {
+		n.clearance.AddReplica(g.ID, g.Replica)
+	}
+	return nil
+}

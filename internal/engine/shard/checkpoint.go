@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"cmp"
+
+	"github.com/hollowmere/fairlog/internal/engine/checkpointpb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
+)
+
+// CaptureSection returns the shard's part of the checkpoint at the WAL's endPosition, from where a restart must replay
+// the WAL, and from where the WAL must be kept. It writes unapplied entries below previousPosition, that of the last
+// checkpoint, again.
+func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (section *checkpointpb.Shard, replayPosition, retainPosition uint64) {
+	retained := s.Indexes.Retained
+	section = &checkpointpb.Shard{RetainedLogs: retained.EncodeMetadataVersions(retained.EncodeTimes(retained.Encode(nil)))}
+	replayPosition, retainPosition = endPosition, endPosition
+	for _, g := range s.groups {
+		raftState, position := g.Replica.EncodeCheckpoint(nil, previousPosition, endPosition)
+		section.Replicas = append(section.Replicas, &checkpointpb.Replica{
+			GroupId: g.ID, RaftState: raftState, GroupState: g.State.Encode(), DeferredFences: g.State.EncodeDeferredFences(nil),
+			CopiedLogIds: g.Copies.ListCopiedLogs(), FreedLogIds: g.Copies.ListFreedLogs(),
+			OfferedTerm: g.OfferedTerm, NeedsSecondVoter: g.NeedsSecondVoter,
+		})
+		replayPosition = min(replayPosition, position)
+		retainPosition = min(g.State.LimitToStaged(min(retainPosition, position)), g.Copies.GetPinnedPosition())
+	}
+	return section, replayPosition, retainPosition
+}
+
+// RestoreSection is the inverse of CaptureSection. The caller has added the groups that the checkpoint's table assigns to s.
+func (s *Shard) RestoreSection(section *checkpointpb.Shard) error {
+	if !slices.EqualFunc(s.groups, section.Replicas, func(g *Group, stored *checkpointpb.Replica) bool { return g.ID == stored.GroupId }) {
+		return fmt.Errorf("its %d replicas are not those of its %d groups in the group table", len(section.Replicas), len(s.groups))
+	}
+	for index, g := range s.groups {
+		if err := g.restoreReplica(section.Replicas[index]); err != nil {
+			return fmt.Errorf("group %d: %w", g.ID, err)
+		}
+	}
+	retained, reader := s.Indexes.Retained, codec.NewReader(section.RetainedLogs)
+	retained.Decode(&reader)
+	retained.DecodeTimes(&reader)
+	retained.DecodeMetadataVersions(&reader)
+	return reader.Err()
+}
+
+func (g *Group) restoreReplica(stored *checkpointpb.Replica) (err error) {
+	if g.State, err = groupstate.Decode(stored.GroupState); err != nil {
+		return err
+	}
+	raftState, fences := codec.NewReader(stored.RaftState), codec.NewReader(stored.DeferredFences)
+	g.Replica = replica.DecodeCheckpoint(g.GetReplicaOptions(), &raftState)
+	g.State.DecodeDeferredFences(&fences)
+	g.Copies.SetCopiedLogs(stored.CopiedLogIds)
+	g.Copies.SetFreedLogs(stored.FreedLogIds)
+	g.OfferedTerm, g.NeedsSecondVoter = stored.OfferedTerm, stored.NeedsSecondVoter
+	g.RestoreHorizons()
+	return cmp.Or(raftState.Err(), fences.Err())
+}
