@@ -94,6 +94,8 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
 	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")
+	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", daemon.DefaultShutdownDelay,
+		"time for which a stopping node fails /readyz and still serves; at most half of --shutdown-timeout")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", storage.DefaultScrubPeriod, "time in which the background scrub verifies all stored data")
 	flags.StringVar(&logLevel, "log-level", "info", "'debug', 'info', 'warn' or 'error'")
 	flags.StringVar(&logFormat, "log-format", "text", "'text' or 'json'")

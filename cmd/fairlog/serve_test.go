@@ -64,7 +64,7 @@ func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
 	token := runner.checkCommand("token create --all-tenants --scopes admin --cluster-key-file cluster.key", "", 0, "")
 	connection := fmt.Sprintf(" --endpoints %s --ca-file tls/ca.crt --token %s", addresses[0], token)
 
-	node := runner.startNode("serve --node-id 1")
+	node := runner.startNode("serve --node-id 1 --shutdown-delay 0s")
 	runner.checkCommand("serve --node-id 1", "", exitFailure, "is in use")
 	runner.checkCommand("tenant create payments"+connection, "", 0, "payments")
 	runner.checkCommand("append payments"+connection, "first payment\n", 0, "")
@@ -93,6 +93,7 @@ func TestServeNamesInvalidSettings(t *testing.T) {
 		"--join localhost:99999":     "invalid port",
 		"--disk-bandwidth 125":       "expected at least 1MB, such as 125MiB",
 		"--disk-iops 3":              "expected at least 100",
+		"--shutdown-delay -1s":       "expected 0 or more",
 		"--scrub-period 0s":          "expected at least 1s",
 		"--node-id 65536":            "--node-id is 65536",
 		"--admission strict":         `"strict"`,

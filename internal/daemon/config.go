@@ -48,6 +48,7 @@ type Config struct {
 	MaxConnections  int
 	MaxCalls        int
 	ShutdownTimeout time.Duration
+	ShutdownDelay   time.Duration // For which a stopping node serves while it is not ready. At most half of ShutdownTimeout applies.
 	ScrubPeriod     time.Duration
 
 	EnableFaultInjection bool
@@ -96,6 +97,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--disk-iops is %d: expected at least %d", c.DiskLimits.OperationsPerSecond, minDiskIOPS)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout is %v: expected a positive duration", c.ShutdownTimeout)
+	case c.ShutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay is %v: expected 0 or more", c.ShutdownDelay)
 	case c.ScrubPeriod < time.Second:
 		return fmt.Errorf("--scrub-period is %v: expected at least 1s", c.ScrubPeriod)
 	case c.DiskModel.FsyncLatency < 0 || c.ZoneRoundTrip < 0:

@@ -30,6 +30,8 @@ import (
 const (
 	// DefaultShutdownTimeout is the default of Config.ShutdownTimeout.
 	DefaultShutdownTimeout = 10 * time.Second
+	// DefaultShutdownDelay is the default of Config.ShutdownDelay.
+	DefaultShutdownDelay = 5 * time.Second
 	// redirectPeriod follows the handoff, so that active clients learn the new leaders from
 	// NOT_LEADER instead of from a closed connection.
 	redirectPeriod = 200 * time.Millisecond
@@ -277,11 +279,17 @@ func (d *daemon) finishShutdown(handedOff <-chan struct{}, stopServing func(cont
 	logger, stepTimeout := d.config.Logger, d.config.ShutdownTimeout/2
 	ctx, cancel := context.WithTimeout(context.Background(), d.config.ShutdownTimeout-min(stepTimeout/2, exitTime))
 	defer cancel()
+	delayEnd := time.After(min(d.config.ShutdownDelay, stepTimeout))
 	select {
 	case <-handedOff:
 		time.Sleep(min(redirectPeriod, stepTimeout/4))
 	case <-time.After(stepTimeout):
 		logger.Warn("the leadership handoff did not finish", "timeout", stepTimeout)
+	case err := <-d.fatalErrors:
+		return err
+	}
+	select {
+	case <-delayEnd: // A load balancer has seen /readyz fail. The node has forwarded its requests meanwhile.
 	case err := <-d.fatalErrors:
 		return err
 	}

@@ -100,3 +100,13 @@ func TestChangeOfATenantThatIsThenDeletedIsNotReportedAsRefused(t *testing.T) {
 	_, err := f.leader.describeTenant(ctx, "deleted")
 	f.expectFailure("the answer", client.GetFailure(err), fairlogv1.Outcome_UNKNOWN, fairlogv1.Reason_TENANT_NOT_FOUND)
 }
+
+func TestStoppingNodeDoesNotCountTowardAQuorum(t *testing.T) {
+	f := startFixture(t)
+	f.nodes[2].StartDraining()
+	for nodeID, expected := range map[uint32]bool{2: false, 3: true} {
+		if actual := must(f.follower.cluster.CheckSafeToStop(f.admin, &fairlogv1.NodeRequest{NodeId: nodeID})); actual.Safe != expected {
+			t.Errorf("CheckSafeToStop of node %d while node 3 stops = %v, expected safe = %t", nodeID, actual, expected)
+		}
+	}
+}

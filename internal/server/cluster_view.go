@@ -134,7 +134,7 @@ func hasMember(group *metadatapb.Group, nodeID uint32) bool {
 }
 
 // findQuorumRisks returns a sentence for each group of the node that has no healthy majority without it.
-// A voter is healthy if it reports itself as one, its disk is not stalled, and its leader finds it reachable and current.
+// A voter is healthy if it reports itself as one, its node is not stopping, its disk is not stalled, and its leader finds it reachable and current.
 func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 	var reasons []string
 	for _, group := range v.groups {
@@ -147,7 +147,8 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 			continue
 		}
 		healthyCount, voterCount := countHealthyVoters(leader.ReplicaReport, func(voterID uint32) bool {
-			return voterID != nodeID && !hasStalledDisk(v.reports[voterID]) && v.hasSettledVoter(group, leader, voterID)
+			report := v.reports[voterID]
+			return voterID != nodeID && !report.GetStopping() && !hasStalledDisk(report) && v.hasSettledVoter(group, leader, voterID)
 		})
 		if quorum := voterCount/2 + 1; healthyCount < quorum {
 			reasons = append(reasons,

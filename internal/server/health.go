@@ -56,7 +56,8 @@ func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeR
 		return nil, newUnavailable("the event loop of node %d did not answer in time", s.options.NodeID)
 	}
 	report.Build = GetBuild()
-	report.Ready = report.Ready && !s.draining.Load()
+	report.Stopping = s.draining.Load()
+	report.Ready = report.Ready && !report.Stopping
 	s.addPools(report)
 	report.Problems = append(report.Problems, s.listSuspensionProblems()...)
 	if s.options.GetProcessReport != nil {

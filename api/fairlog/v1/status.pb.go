@@ -27,7 +27,9 @@ type NodeReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The node has caught up and may vote in each of its groups.
-	Ready           bool             `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The node has received SIGTERM, and is about to exit.
+	Stopping        bool             `protobuf:"varint,73,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	MetadataVersion uint64           `protobuf:"varint,3,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
 	Disk            *DiskReport      `protobuf:"bytes,4,opt,name=disk,proto3" json:"disk,omitempty"`
 	Replicas        []*ReplicaReport `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -120,6 +122,13 @@ func (x *NodeReport) GetNodeId() uint32 {
 func (x *NodeReport) GetReady() bool {
 	if x != nil {
 		return x.Ready
+	}
+	return false
+}
+
+func (x *NodeReport) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -2203,11 +2212,12 @@ var File_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x17fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\f\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf6\f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05ready\x18\x02 \x01(\bR\x05ready\x12)\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
+	"\bstopping\x18I \x01(\bR\bstopping\x12)\n" +
 	"\x10metadata_version\x18\x03 \x01(\x04R\x0fmetadataVersion\x12*\n" +
 	"\x04disk\x18\x04 \x01(\v2\x16.fairlog.v1.DiskReportR\x04disk\x125\n" +
 	"\breplicas\x18\x05 \x03(\v2\x19.fairlog.v1.ReplicaReportR\breplicas\x122\n" +

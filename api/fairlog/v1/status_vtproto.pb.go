@@ -31,6 +31,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r := new(NodeReport)
 	r.NodeId = m.NodeId
 	r.Ready = m.Ready
+	r.Stopping = m.Stopping
 	r.MetadataVersion = m.MetadataVersion
 	r.Disk = m.Disk.CloneVT()
 	r.QueuedBytes = m.QueuedBytes
@@ -728,6 +729,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.MaxLogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLogId))
@@ -2816,6 +2829,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.MaxLogId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxLogId))
 	}
+	if m.Stopping {
+		n += 3
+	}
 	if len(m.Pools) > 0 {
 		for _, e := range m.Pools {
 			l = e.SizeVT()
@@ -4422,6 +4438,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pools", wireType)
@@ -9751,6 +9787,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pools", wireType)

@@ -150,9 +150,11 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	command := exec.Command(n.description.Command[0], n.description.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// No load balancer checks these nodes. Unlike a flag, the variable is ignored by releases without the setting.
+	command.Env = append(os.Environ(), "FAIRLOG_SHUTDOWN_DELAY=0s")
 	if os.Getenv("GOMAXPROCS") == "" && c.options.NodeCoreCount == 0 {
 		processorCount := getNodeProcessorCount(hostCoreCount, len(c.nodes))
-		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(processorCount))
+		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(processorCount))
 	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %d: %w", nodeID, err)
