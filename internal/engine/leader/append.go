@@ -34,6 +34,7 @@ func (s *Set) PrepareAppend(request *nodeapi.Append) {
 
 // SubmitAppends implements nodeapi.Shard.
 func (s *Set) SubmitAppends(requests ...*nodeapi.Append) {
+	s.loop.AssertOwner()
 	now := s.loop.Now()
 	for batch := range slices.Chunk(requests, cpucache.BatchSize) {
 		s.prefetchSubmissions(batch)

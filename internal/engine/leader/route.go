@@ -42,6 +42,7 @@ type deferredRequest struct {
 // routeRequest calls serve with the tenant if this node leads it, and otherwise with a refusal. While
 // the node is becoming the leader, the call waits.
 func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failure)) {
+	s.loop.AssertOwner()
 	if t := s.findRoutedTenant(tenantID); t != nil {
 		serve(t, nil)
 		return

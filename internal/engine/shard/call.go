@@ -11,6 +11,7 @@ import (
 
 // HandleRequest serves a peer's call that concerns one group, which the shard need not have.
 func (s *Shard) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
+	s.loop.AssertOwner()
 	if isLeaderCopy(request) {
 		respond = s.limitWaitAtFormerLeader(request, respond)
 	}

@@ -16,6 +16,7 @@ import (
 // the WAL, and from where the WAL must be kept. It writes unapplied entries below previousPosition, that of the last
 // checkpoint, again.
 func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (section *checkpointpb.Shard, replayPosition, retainPosition uint64) {
+	s.loop.AssertOwner()
 	retained := s.Indexes.Retained
 	section = &checkpointpb.Shard{RetainedLogs: retained.EncodeMetadataVersions(retained.EncodeTimes(retained.Encode(nil)))}
 	replayPosition, retainPosition = endPosition, endPosition

@@ -43,6 +43,7 @@ type Group struct {
 
 // AddGroup adds a group with an empty state. The caller sets its Replica.
 func (s *Shard) AddGroup(groupID uint32) *Group {
+	s.loop.AssertOwner()
 	g := &Group{Shard: s, ID: groupID, State: groupstate.New()}
 	g.Copies = s.Copies.AddGroup(groupID, g)
 	index, _ := slices.BinarySearchFunc(s.groups, groupID, func(other *Group, id uint32) int { return cmp.Compare(other.ID, id) })

@@ -151,6 +151,7 @@ func (s *Shard) IsBecomingLeader(groupID uint32) bool {
 
 // FindLeadership returns the shard's leadership of a group, or nil.
 func (s *Shard) FindLeadership(groupID uint32) *Leadership {
+	s.loop.AssertOwner()
 	if g := s.groupsByID[groupID]; g != nil {
 		return g.leadership
 	}

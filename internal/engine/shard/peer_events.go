@@ -12,6 +12,7 @@ import (
 
 // HandleMessage steps a Raft message, which it may modify. It drops one for an earlier replica of the group on this node.
 func (s *Shard) HandleMessage(message *replica.Message) {
+	s.loop.AssertOwner()
 	if g := s.groupsByID[message.GroupID]; g != nil && !s.isStopped && g.Replica.GetID() == message.To && g.Replica.IsStarted() {
 		g.stepMessage(message)
 	}
@@ -19,6 +20,7 @@ func (s *Shard) HandleMessage(message *replica.Message) {
 
 // HandleDisconnect follows the closing of a connection by nodeID.
 func (s *Shard) HandleDisconnect(nodeID uint32) {
+	s.loop.AssertOwner()
 	for _, g := range s.groups {
 		if g.Replica.IsStarted() {
 			g.handleNodeLoss(nodeID)
@@ -28,6 +30,7 @@ func (s *Shard) HandleDisconnect(nodeID uint32) {
 
 // HandleAdmittedBoot discards what the earlier boots of nodeID have acknowledged. It must precede the new boot's messages.
 func (s *Shard) HandleAdmittedBoot(nodeID uint32) {
+	s.loop.AssertOwner()
 	for _, g := range s.groups {
 		for _, follower := range g.Replica.GetFollowers() {
 			if metadata.GetNodeID(follower.ID) == nodeID {

@@ -132,6 +132,7 @@ func (s *Shard) Stop() {
 
 // RunBatch does the work that a batch of events has queued. SendFrames must follow it.
 func (s *Shard) RunBatch(now time.Duration) {
+	s.loop.AssertOwner()
 	s.releaseDurable()
 	s.RunRound(now)
 	for _, g := range s.groups {
@@ -152,6 +153,7 @@ func (s *Shard) SendFrames() {
 
 // Tick does the shard's periodic work.
 func (s *Shard) Tick(now time.Duration) {
+	s.loop.AssertOwner()
 	s.tickCount++
 	for _, g := range s.groups {
 		g.tick(now)

@@ -15,6 +15,7 @@ func (s *Shard) tickScheduler(now time.Duration) {
 
 // HandlePeerStatus passes the scheduler its part of another node's status.
 func (s *Shard) HandlePeerStatus(status *peerpb.Status) {
+	s.loop.AssertOwner()
 	s.Scheduler.RecordProbeClock(s.loop.Now(), time.Duration(status.ProbeClockNs))
 	s.recordShares(status)
 }

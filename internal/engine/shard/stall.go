@@ -51,6 +51,7 @@ func (g *Group) hasCurrentFollowerQuorum() bool {
 
 // TickStalls returns the stalled groups that the shard leads, and campaigns in those of other leaders. It follows Tick.
 func (s *Shard) TickStalls() (stalledGroupIDs []uint32) {
+	s.loop.AssertOwner()
 	for _, g := range s.groups {
 		if g.tickStall() {
 			stalledGroupIDs = append(stalledGroupIDs, g.ID)

@@ -22,6 +22,7 @@ func (s *Shard) appendRecord(payload []byte, fields ...uint64) wal.Location {
 
 // encodePrefix returns fields followed by header, in memory that the next call reuses.
 func (s *Shard) encodePrefix(header []byte, fields ...uint64) []byte {
+	s.loop.AssertOwner()
 	s.prefix = append(codec.AppendUvarints(s.prefix[:0], fields...), header...)
 	return s.prefix
 }

@@ -6,7 +6,8 @@ package eventloop
 
 import "time"
 
-// Loop is the clock and scheduler of one node. Only Post, PostAndRun and Now are safe for concurrent use.
+// Loop is a clock and a scheduler. Only Post, PostAndRun, Go and Now are safe for concurrent use.
+// The loops of one node must have the same Now.
 type Loop interface {
 	// Now returns the monotonic time since the loop started.
 	Now() time.Duration
@@ -25,4 +26,6 @@ type Loop interface {
 	Go(work, done func())
 	// SetBatchHook sets the function that runs on the loop after each batch of events.
 	SetBatchHook(hook func())
+	// AssertOwner states that the caller runs on this loop. Only the simulator can check that.
+	AssertOwner()
 }

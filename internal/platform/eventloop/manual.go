@@ -54,6 +54,9 @@ func (m *Manual) Go(work, done func()) {
 // SetBatchHook implements Loop.
 func (m *Manual) SetBatchHook(hook func()) { m.batchHook = hook }
 
+// AssertOwner implements Loop.
+func (m *Manual) AssertOwner() {}
+
 // RunUntilIdle runs batches until no event, job or expired timer remains. It first runs the batch
 // hook, since the caller's own calls into the code under test count as a batch.
 func (m *Manual) RunUntilIdle() {

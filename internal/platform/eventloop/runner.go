@@ -17,7 +17,7 @@ const maxIdleWorkerCount = 64
 const maxInlineBatches = 2
 
 // Runner is the Loop of a real process. Its methods may be called before Run by the goroutine that
-// sets the node up. Post, Now and UnixNano are safe for concurrent use.
+// sets the node up. Post, Go, Now and UnixNano are safe for concurrent use.
 //
 // One goroutine at a time owns the loop and runs its events: that of Run, or a caller of PostAndRun.
 // Post never blocks, so each source of events bounds how many it has in the queue.
@@ -63,6 +63,9 @@ func (r *Runner) After(delay time.Duration, event func()) {
 
 // SetBatchHook implements Loop.
 func (r *Runner) SetBatchHook(hook func()) { r.batchHook = hook }
+
+// AssertOwner implements Loop.
+func (r *Runner) AssertOwner() {}
 
 // Post implements Loop. It discards event once the context of Run has ended.
 func (r *Runner) Post(event func()) {

@@ -9,6 +9,7 @@ import (
 // so jobs interleave with each other and with the event loop as threads do, but reproducibly.
 type worker struct {
 	process    *process // Nil while the worker is idle.
+	loop       *loop    // Runs done.
 	work, done func()
 	jobNumber  uint64
 
@@ -43,10 +44,10 @@ func (j *jobPool) takeWorker() *worker {
 	return w
 }
 
-func (j *jobPool) startJob(p *process, work, done func()) {
-	w := j.takeWorker()
+func (j *jobPool) startJob(l *loop, work, done func()) {
+	p, w := l.owner, j.takeWorker()
 	j.jobCount++
-	w.process, w.work, w.done, w.jobNumber = p, work, done, j.jobCount
+	w.process, w.loop, w.work, w.done, w.jobNumber = p, l, work, done, j.jobCount
 	p.workers = append(p.workers, w)
 	j.runWorker(w)
 }
@@ -59,8 +60,8 @@ func (j *jobPool) runWorker(w *worker) {
 	if w.work == nil {
 		p := w.process
 		p.workers = slices.DeleteFunc(p.workers, func(other *worker) bool { return other == w })
-		p.Post(w.done)
-		w.process, w.done, w.jobNumber = nil, nil, 0
+		w.loop.Post(w.done)
+		w.process, w.loop, w.done, w.jobNumber = nil, nil, nil, 0
 		j.idle = append(j.idle, w)
 	}
 }

@@ -81,9 +81,10 @@ func (m *machine) startProcess() {
 	s := m.simulation
 	s.recordEvent("boot", m.id)
 	p := &process{simulation: s, machine: m, startedAt: s.now, metadata: metadata.NewState()}
+	p.loop = p.addLoop()
 	m.process, p.mayLackSpace = p, m.disk.isFull && (m.isDamaged || !m.disk.hasReserve())
 	options := s.settings.storage
-	options.Loop, options.FS, options.Directory, options.NodeID = p, diskFS{m.disk.memory, &m.disk}, dataDirectory, m.id
+	options.Loop, options.FS, options.Directory, options.NodeID = p.loop, diskFS{m.disk.memory, &m.disk}, dataDirectory, m.id
 	options.Random, options.Logger, options.OnFatal = newRandom(s.random.Uint64()), slog.New(logHandler{m}), p.handleFatalError
 	var err error
 	if p.store, err = m.openStore(options); err == nil {
@@ -95,7 +96,7 @@ func (m *machine) startProcess() {
 			ReplicationBytes: s.settings.replicationBytes,
 			Continuity:       rollback.ResumeContinuityMark(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			MarkLocation:     m.findMarkLocation(p.store.GetMarkLocation()),
-			NodeID:           m.id, Loop: p, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
+			NodeID:           m.id, Loop: p.loop, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})
 	}

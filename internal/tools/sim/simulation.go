@@ -53,6 +53,7 @@ const (
 	checkReplicas    Check = "equal-replicas"
 	checkProgress    Check = "progress"
 	checkRecovery    Check = "recovery"
+	checkOwnership   Check = "ownership"
 	checkPanic       Check = "panic"
 )
 
