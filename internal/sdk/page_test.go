@@ -2,9 +2,12 @@ package sdk
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -29,18 +32,48 @@ func TestPageKeepsNoFieldOfThePreviousRecord(t *testing.T) {
 		},
 		{Offset: 6, Key: "\xff", CommitTime: time.Unix(1001, 0).UTC()},
 	}
-	var page tailPage
-	err = page.UnmarshalVTUnsafe(encoded)
-	if err != nil || page.Tenant != "alpha" || page.NextOffset != 7 || !reflect.DeepEqual(page.records, expected) {
-		t.Errorf("page = %v with records %+v and error %v, expected %+v", &page.TailResponse, page.records, err, expected)
-	}
-	for sizeBytes := range encoded {
-		actualError := new(tailPage).UnmarshalVTUnsafe(encoded[:sizeBytes])
-		expectedError := new(fairlogv1.TailResponse).UnmarshalVT(encoded[:sizeBytes])
-		if (actualError == nil) != (expectedError == nil) {
-			t.Errorf("error of the first %d bytes = %v, expected %v", sizeBytes, actualError, expectedError)
+	batch := protowire.AppendBytes(protowire.AppendTag(nil, tailBatchField, protowire.BytesType), encoded)
+	expectedPage := tailPage{tenant: "alpha", nextOffset: 7, records: expected}
+	for pageCount, encoded := range map[int][]byte{1: encoded, 2: slices.Repeat(batch, 2)} {
+		var pages tailPages
+		if err := pages.UnmarshalVTUnsafe(encoded); err != nil || !reflect.DeepEqual(pages, slices.Repeat(tailPages{expectedPage}, pageCount)) {
+			t.Errorf("pages = %+v with error %v, expected %d times %+v", pages, err, pageCount, expectedPage)
+		}
+		for sizeBytes := range encoded {
+			actualError := new(tailPages).UnmarshalVTUnsafe(encoded[:sizeBytes])
+			expectedError := new(fairlogv1.TailResponse).UnmarshalVT(encoded[:sizeBytes])
+			if (actualError == nil) != (expectedError == nil) {
+				t.Errorf("error of the first %d bytes = %v, expected %v", sizeBytes, actualError, expectedError)
+			}
 		}
 	}
+}
+
+// FuzzTailPages compares the pages with those of the protobuf library.
+func FuzzTailPages(f *testing.F) {
+	page := &fairlogv1.TailResponse{Tenant: "alpha", Records: []*fairlogv1.Record{{Offset: 1, Data: []byte("data")}}}
+	for _, seed := range []*fairlogv1.TailResponse{page, {Batch: []*fairlogv1.TailResponse{page, page}}} {
+		encoded, _ := seed.MarshalVT()
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var (
+			actual   tailPages
+			response fairlogv1.TailResponse
+		)
+		if actual.UnmarshalVTUnsafe(encoded) != nil || proto.Unmarshal(encoded, &response) != nil {
+			return
+		}
+		expected := response.Batch
+		if len(expected) == 0 {
+			expected = []*fairlogv1.TailResponse{&response}
+		}
+		if !slices.EqualFunc(actual, expected, func(page tailPage, response *fairlogv1.TailResponse) bool {
+			return page.tenant == response.Tenant && page.nextOffset == response.NextOffset && len(page.records) == len(response.Records)
+		}) {
+			t.Errorf("pages = %+v, expected %v", actual, expected)
+		}
+	})
 }
 
 func TestPageRestoresOmittedHeaders(t *testing.T) {
@@ -48,7 +81,7 @@ func TestPageRestoresOmittedHeaders(t *testing.T) {
 	encoded, err := (&fairlogv1.ReadResponse{Records: []*fairlogv1.Record{
 		{Offset: 1, Headers: headers}, {Offset: 2}, {Offset: 3}, {Offset: 4, AppendFirstOffset: 4},
 	}}).MarshalVT()
-	records, decodeErr := decodePage(encoded, readRecordsField, ignoreField)
+	records, decodeErr := new(pageDecoder).decodePage(encoded, readRecordsField, ignoreField)
 	if err != nil || decodeErr != nil {
 		t.Fatal(err, decodeErr)
 	}

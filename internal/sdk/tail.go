@@ -112,9 +112,9 @@ type tailStream struct {
 
 // tailEvent is a response of a stream, or the error that ended it.
 type tailEvent struct {
-	stream   *tailStream
-	response *tailPage
-	err      error
+	stream *tailStream
+	pages  tailPages
+	err    error
 }
 
 func (t *tail) runLoop() error {
@@ -136,8 +136,9 @@ func (t *tail) runLoop() error {
 				t.resumeStream(event.stream)
 			} else if event.err != nil {
 				t.endStream(event.stream, event.err)
-			} else {
-				err = t.handleResponse(event.stream, event.response)
+			}
+			for index := 0; index < len(event.pages) && err == nil && t.ctx.Err() == nil; index++ {
+				err = t.handlePage(event.stream, &event.pages[index])
 			}
 		case <-ticker.C:
 			t.checkNodes()
@@ -236,7 +237,7 @@ func (t *tail) startStream(node *node, cursors []*tailCursor, isResumed bool) {
 	}
 	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors, startTime: time.Since(processStartTime)}
 	stream.delayedReads = getDelayedReads(node.address, stream.token)
-	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes}
+	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes, AcceptsBatches: true}
 	for _, cursor := range cursors {
 		cursor.stream = stream
 		cursor.confirmedTenantID.CompareAndSwap(0, cursor.position.TenantID)
@@ -297,8 +298,8 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 	defer cancelRPC()
 	rpc, err := fairlogv1.NewLogServiceClient(connection).Tail(rpcContext, request)
 	for err == nil {
-		event := tailEvent{stream: stream, response: new(tailPage)}
-		if err = rpc.RecvMsg(event.response); err == nil && !t.postUnlessReadWaits(ctx, event) {
+		event := tailEvent{stream: stream}
+		if err = rpc.RecvMsg(&event.pages); err == nil && !t.postUnlessReadWaits(ctx, event) {
 			cancelRPC()
 			t.postEvent(ctx, event)
 			return errStreamSuspended
@@ -334,28 +335,28 @@ func (t *tail) postEvent(ctx context.Context, event tailEvent) {
 	}
 }
 
-func (t *tail) handleResponse(stream *tailStream, response *tailPage) error {
-	cursor := t.cursors[response.Tenant]
+func (t *tail) handlePage(stream *tailStream, page *tailPage) error {
+	cursor := t.cursors[page.tenant]
 	if cursor == nil || cursor.stream != stream {
 		return nil
 	}
 	// The node names the ID in a failure if it had accepted the position, so the deletion followed the call's start.
-	if len(response.records) > 0 || response.Failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND && response.TenantId != 0 {
+	if len(page.records) > 0 || page.failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND && page.tenantID != 0 {
 		cursor.position.TenantID = cursor.routedTenantID
 		cursor.confirmedTenantID.Store(cursor.routedTenantID)
 	}
-	if response.Failure != nil {
-		t.relocateCursor(cursor, response.Failure)
+	if page.failure != nil {
+		t.relocateCursor(cursor, page.failure)
 		return nil
 	}
-	if len(response.records) == 0 {
+	if len(page.records) == 0 {
 		return nil
 	}
-	if actual, expected := response.records[0].Offset, cursor.position.Offset; actual != expected {
-		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", response.Tenant, actual, expected))
+	if actual, expected := page.records[0].Offset, cursor.position.Offset; actual != expected {
+		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", page.tenant, actual, expected))
 	}
-	cursor.position.LogEpoch, cursor.position.Offset = response.LogEpoch, response.NextOffset
-	return t.handleBatch(cursor.newBatch(response.records, nil))
+	cursor.position.LogEpoch, cursor.position.Offset = page.logEpoch, page.nextOffset
+	return t.handleBatch(cursor.newBatch(page.records, nil))
 }
 
 // endStream relocates the tenants of a stream that has failed with err.

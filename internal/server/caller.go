@@ -136,6 +136,11 @@ func (s *Server) checkStream(c *caller) *fairlogv1.Failure {
 	return s.checkToken(c)
 }
 
+// describeEndedToken returns the failure of a call whose tokenEnded is closed. A suspension can have ended since then.
+func (s *Server) describeEndedToken(c *caller) *fairlogv1.Failure {
+	return cmp.Or(s.checkToken(c), newUnavailable("the token was invalid during the call"))
+}
+
 // requireScope refuses a caller that has none of scopes.
 func (c *caller) requireScope(scopes auth.Scopes) *fairlogv1.Failure {
 	if c.HasScope(scopes) {

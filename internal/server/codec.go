@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 )
@@ -17,6 +19,16 @@ func (m *trackedMessage) Get(sizeBytes int) *[]byte { return new(make([]byte, si
 
 // Put implements mem.BufferPool.
 func (m *trackedMessage) Put(*[]byte) { signalWakeup(m.written) }
+
+// awaitWritten returns nil once gRPC has written m, and so all earlier messages of its stream.
+func (m *trackedMessage) awaitWritten(ctx context.Context) error {
+	select {
+	case <-m.written:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // serverCodec adds trackedMessage to a codec.
 type serverCodec struct{ encoding.CodecV2 }

@@ -63,7 +63,7 @@ func must[T any](value T, err error) T {
 func startFixture(t testing.TB, changeOptions ...func(*Options)) *fixture {
 	f := &fixture{
 		TB: t, key: clusterkey.New(), loop: eventloop.NewRunner(),
-		cluster: &mockCluster{leaderNodeID: 1, logs: map[uint64][]record.Append{}, watches: map[*func()]uint64{}},
+		cluster: &mockCluster{leaderNodeID: 1, logs: map[uint64][]record.Append{}, subscriptions: map[nodeapi.Subscriber]nodeapi.SubscribeRequest{}},
 	}
 	loopContext, stopLoop := context.WithCancel(context.Background())
 	t.Cleanup(stopLoop)

@@ -24,7 +24,7 @@ type mockCluster struct {
 	engines         []*mockEngine
 	commands        []*metadatapb.Command
 	logs            map[uint64][]record.Append
-	watches         map[*func()]uint64
+	subscriptions   map[nodeapi.Subscriber]nodeapi.SubscribeRequest
 	// intercept may take over an append that a node receives.
 	intercept func(nodeID uint32, request *nodeapi.Append) bool
 }
@@ -119,16 +119,25 @@ func (c *mockCluster) storeAppend(request *nodeapi.Append, body []byte) {
 		panic(err)
 	}
 	c.logs[request.TenantID] = append(c.logs[request.TenantID], stored)
-	defer c.notifyWatches(request.TenantID)
+	defer c.publishAppend(request.TenantID, stored, request.Records == nil)
 	request.Sink.CompleteAppend(request, nodeapi.AppendResult{FirstOffset: stored.FirstOffset, RecordCount: stored.RecordCount})
 }
 
-// notifyWatches notifies every watch if tenantID is 0.
-func (c *mockCluster) notifyWatches(tenantID uint64) {
-	for notify, watchedID := range c.watches {
-		if tenantID == 0 || watchedID == tenantID {
-			delete(c.watches, notify)
-			(*notify)()
+// mockLogEpoch is that of every log.
+const mockLogEpoch = metadata.FirstLogEpoch
+
+func (c *mockCluster) publishAppend(tenantID uint64, stored record.Append, isBulk bool) {
+	encoded := append(stored.EncodeEnvelope(nil), stored.Body...)
+	c.endSubscriptions(func(subscriber nodeapi.Subscriber, request nodeapi.SubscribeRequest) bool {
+		return request.TenantID == tenantID && (isBulk || request.LogEpoch != mockLogEpoch || !subscriber.AcceptAppends(encoded, nil))
+	})
+}
+
+func (c *mockCluster) endSubscriptions(isEnded func(nodeapi.Subscriber, nodeapi.SubscribeRequest) bool) {
+	for subscriber, request := range c.subscriptions {
+		if isEnded(subscriber, request) {
+			delete(c.subscriptions, subscriber)
+			subscriber.EndSubscription()
 		}
 	}
 }
@@ -175,7 +184,7 @@ func (e *mockEngine) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyRe
 }
 
 func (e *mockEngine) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	result, failure := nodeapi.ReadResult{EndOffset: e.getEndOffset(request.TenantID)}, e.checkLeader()
+	result, failure := nodeapi.ReadResult{EndOffset: e.getEndOffset(request.TenantID), LogEpoch: mockLogEpoch}, e.checkLeader()
 	if failure == nil && request.Offset > result.EndOffset {
 		failure = fairlogv1.NewRefusal(fairlogv1.Reason_OFFSET_OUT_OF_RANGE, "above the end")
 	}
@@ -195,13 +204,13 @@ func (e *mockEngine) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadRes
 	done(result, failure)
 }
 
-func (e *mockEngine) Watch(tenantID, offset uint64, notify func()) func() {
-	if e.checkLeader() != nil || offset != e.getEndOffset(tenantID) {
-		notify()
+func (e *mockEngine) Subscribe(request nodeapi.SubscribeRequest, subscriber nodeapi.Subscriber) func() {
+	if e.checkLeader() != nil || request.Offset != e.getEndOffset(request.TenantID) {
+		subscriber.EndSubscription()
 	} else {
-		e.watches[&notify] = tenantID
+		e.subscriptions[subscriber] = request
 	}
-	return func() { delete(e.watches, &notify) }
+	return func() { delete(e.subscriptions, subscriber) }
 }
 
 func (e *mockEngine) Trim(request nodeapi.TrimRequest, done func(uint64, *fairlogv1.Failure)) {
@@ -271,7 +280,7 @@ func (e *mockEngine) TransferLeader(_, nodeID uint32, done func(*fairlogv1.Failu
 	}
 	if failure.GetOutcome() != fairlogv1.Outcome_NOT_STORED {
 		e.leaderNodeID = nodeID
-		e.notifyWatches(0)
+		e.endSubscriptions(func(nodeapi.Subscriber, nodeapi.SubscribeRequest) bool { return true })
 	}
 	done(failure)
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/auth"
@@ -248,14 +249,18 @@ func startRead(ctx context.Context, account *tenantlimit.Account, resource tenan
 	return failure
 }
 
+// estimateEncodedBytes returns an upper bound of the encoding of an append's records.
+func estimateEncodedBytes(stored *record.Append) int {
+	// A header's encoding has at most 3 times its stored size.
+	return int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
+}
+
 // limitResponse ends result before the append that would take the encoded response above maxBytes,
 // unless that append is the first. It returns an upper bound of the response's size.
 func limitResponse(result *nodeapi.ReadResult, maxBytes int) int {
 	sizeBytes := recordOverheadBytes
 	for index := range result.Appends {
-		stored := &result.Appends[index]
-		// A header's encoding has at most 3 times its stored size.
-		appendBytes := int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
+		appendBytes := estimateEncodedBytes(&result.Appends[index])
 		if sizeBytes+appendBytes > maxBytes && index > 0 {
 			result.Appends = result.Appends[:index]
 			break
@@ -263,6 +268,32 @@ func limitResponse(result *nodeapi.ReadResult, maxBytes int) int {
 		sizeBytes += appendBytes
 	}
 	return sizeBytes
+}
+
+// appendFields has what the records of one append share.
+type appendFields struct {
+	stored     *record.Append
+	commitTime *timestamppb.Timestamp
+	textKey    string
+	binaryKey  []byte
+	headers    map[string]string
+}
+
+// decodeAppendFields overwrites commitTime, to which its result refers.
+func decodeAppendFields(stored *record.Append, timeCuts groupstate.TimeCuts, commitTime *timestamppb.Timestamp) appendFields {
+	date := timeCuts.FindDate(stored.CommitTime)
+	commitTime.Seconds, commitTime.Nanos = date/int64(time.Second), int32(date%int64(time.Second))
+	fields := appendFields{stored: stored, commitTime: commitTime, binaryKey: stored.Key, headers: record.DecodeHeaders(stored.Headers)}
+	if utf8.Valid(stored.Key) {
+		fields.textKey, fields.binaryKey = string(stored.Key), nil
+	}
+	return fields
+}
+
+func (f *appendFields) fillRecord(target *fairlogv1.Record, offset uint64, data []byte) {
+	target.Offset, target.Data, target.CommitTime, target.Headers = offset, data, f.commitTime, f.headers
+	target.IdempotencyKey, target.BinaryIdempotencyKey = f.textKey, f.binaryKey
+	target.AppendFirstOffset, target.AppendRecordCount = f.stored.FirstOffset, f.stored.RecordCount
 }
 
 // buildReadResponse converts the records from offset on.
@@ -278,25 +309,17 @@ func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.Read
 	records := make([]fairlogv1.Record, recordCount)
 	commitTimes := make([]timestamppb.Timestamp, len(appends))
 	for index := range appends {
-		stored, commitTime := &appends[index], &commitTimes[index]
-		date := result.TimeCuts.FindDate(stored.CommitTime)
-		commitTime.Seconds, commitTime.Nanos = date/int64(time.Second), int32(date%int64(time.Second))
-		textKey, binaryKey := "", stored.Key
-		if utf8.Valid(stored.Key) {
-			textKey, binaryKey = string(stored.Key), nil
-		}
-		headers := record.DecodeHeaders(stored.Headers)
+		stored := &appends[index]
+		fields := decodeAppendFields(stored, result.TimeCuts, &commitTimes[index])
 		for recordOffset, data := range stored.IterateRecords() {
 			if recordOffset < offset {
 				continue
 			}
 			converted := &records[len(response.Records)]
-			converted.Offset, converted.Data, converted.CommitTime, converted.Headers = recordOffset, data, commitTime, headers
-			converted.IdempotencyKey, converted.BinaryIdempotencyKey = textKey, binaryKey
-			converted.AppendFirstOffset, converted.AppendRecordCount = stored.FirstOffset, stored.RecordCount
+			fields.fillRecord(converted, recordOffset, data)
 			response.Records, response.NextOffset = append(response.Records, converted), recordOffset+1
 			if int(stored.RecordCount)*len(stored.Headers) > maxRepeatedHeaderBytes {
-				headers = nil
+				fields.headers = nil
 			}
 		}
 	}
@@ -308,17 +331,12 @@ func sendPage(call grpc.ServerStream, result *page, recordsField protowire.Numbe
 	defer result.release()
 	records := result.Records
 	result.Records = nil
-	ctx, tracked := call.Context(), encodePage(records, recordsField, envelope, result.omitsRepeats)
-	defer result.watchForEviction(getCaller(ctx).connection, tracked.prefix.Len()+len(tracked.data))()
+	tracked := encodePage(records, recordsField, envelope, result.omitsRepeats)
+	defer result.watchForEviction(getCaller(call.Context()).connection, tracked.prefix.Len()+len(tracked.data))()
 	if err := call.SendMsg(tracked); err != nil {
 		return err
 	}
-	select {
-	case <-tracked.written:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return tracked.awaitWritten(call.Context())
 }
 
 // watchForEviction closes the connection of a client that receives p at under 1 MB/s while other

@@ -58,7 +58,7 @@ func TestTailFollowsTenantsAcrossLeaderChanges(t *testing.T) {
 	cancel()
 	f.waitUntilReleased()
 	f.waitUntil("every watch is canceled", func() (isEmpty bool) {
-		f.runOnLoop(func() { isEmpty = len(f.cluster.watches) == 0 })
+		f.runOnLoop(func() { isEmpty = len(f.cluster.subscriptions) == 0 })
 		return isEmpty
 	})
 }

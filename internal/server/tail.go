@@ -32,33 +32,36 @@ const (
 )
 
 // tailStream is one Tail call. Its workers each have at most one response in memory, and serve its tenants in
-// turn. Each position is either in the ready queue, being served, or waiting to be queued again.
+// turn. Each position is either in the ready queue, being served, subscribed, or waiting to be queued again.
 type tailStream struct {
-	server       *Server
-	call         grpc.ServerStream
-	ctx          context.Context // Ends when the handler returns.
-	caller       *caller
-	maxBytes     uint32
-	isResumed    bool // See sdk.ResumedTailHeader.
-	wakeup       chan struct{}
-	activeCount  atomic.Int64
-	watches      map[*tenantlimit.Inbox]watchTable // Has every inbox, and is not modified.
-	archiveQueue archiveQueue
-	groupQueues  groupQueues
-	retryQueue   archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
+	server         *Server
+	call           *lockedStream
+	ctx            context.Context // Ends when the handler returns.
+	caller         *caller
+	maxBytes       uint32
+	acceptsBatches bool
+	isResumed      bool // See sdk.ResumedTailHeader.
+	wakeup         chan struct{}
+	activeCount    atomic.Int64
+	deliveries     *deliveryQueue
+	subscriptions  *subscriptionSet
+	archiveQueue   archiveQueue
+	groupQueues    groupQueues
+	retryQueue     archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
 
 	mutex sync.Mutex
 	ready []*tailPosition
 }
 
 type tailPosition struct {
-	name       string
-	tenantID   uint64
-	logEpoch   uint64
-	offset     uint64
-	isRemote   bool // Another node leads the tenant.
-	isArchived bool // The next read goes through the archiveQueue.
-	isRetried  bool // The leader has not answered the last read.
+	name         string
+	tenantID     uint64
+	logEpoch     uint64
+	offset       uint64
+	isRemote     bool // Another node leads the tenant.
+	isArchived   bool // The next read goes through the archiveQueue.
+	hasReadToEnd bool // The last read has reached the end of the log, and no subscription has followed it yet.
+	isRetried    bool // The leader has not answered the last read.
 	// mayForward is set if the next read goes through the groupQueues. Any other read is only local.
 	mayForward bool
 	// nextWatchTime is the time until which the position polls, after its leader has refused a watch.
@@ -71,6 +74,11 @@ type tailPosition struct {
 	// readBytes starts small and doubles while the client keeps up, so that a client that never
 	// reads holds little memory.
 	readBytes uint32
+
+	// The sender of deliveries uses these.
+	payer          *tenantlimit.Account
+	isNameReused   bool
+	lastPageNumber int // The 1-based index in batchBuilder.pages, or 0.
 }
 
 func (p *tailPosition) newResponse(failure *fairlogv1.Failure) *fairlogv1.TailResponse {
@@ -112,13 +120,9 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	}
 	stream := &tailStream{
 		server: s, call: &lockedStream{ServerStream: call}, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
-		wakeup: make(chan struct{}, 1), watches: map[*tenantlimit.Inbox]watchTable{},
+		wakeup: make(chan struct{}, 1), acceptsBatches: request.AcceptsBatches,
+		deliveries: newDeliveryQueue(c.account), subscriptions: s.newSubscriptionSet(ctx, c.account),
 		isResumed: slices.Contains(grpcmetadata.ValueFromIncomingContext(ctx, sdk.ResumedTailHeader), "1"),
-	}
-	for _, inbox := range s.limiter.ListInboxes() {
-		watches := watchTable{}
-		stream.watches[inbox] = watches
-		context.AfterFunc(ctx, func() { inbox.Post(c.account, watches.cancelWatches) })
 	}
 	stream.addPositions(request.Positions)
 	// The first worker that ends decides the result, and stops the others.
@@ -145,6 +149,7 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 		sharedWorkerCount: workerCount, calls: c.account.GetHolder(tenantlimit.Calls), startWorker: startWorker, servePosition: stream.servePosition,
 		queues: map[groupQueueKey]*groupQueue{},
 	}
+	startWorker(stream.sendDeliveries)
 	for range workerCount - 1 {
 		workers.Go(runWorker)
 	}
@@ -163,15 +168,6 @@ func (s *lockedStream) SendMsg(message any) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.ServerStream.SendMsg(message)
-}
-
-// watchTable has, by tenant name, the functions that cancel a stream's watches in one shard. Only that shard's loop uses it.
-type watchTable map[string]func()
-
-func (w watchTable) cancelWatches() {
-	for _, cancelWatch := range w {
-		cancelWatch()
-	}
 }
 
 func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
@@ -239,12 +235,11 @@ func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID u
 }
 
 func (t *tailStream) servePositions() error {
-	ticker := time.NewTicker(tokenCheckInterval)
-	defer ticker.Stop()
 	for t.activeCount.Load() > 0 {
 		select {
 		case <-t.wakeup:
-		case <-ticker.C:
+		case <-t.caller.tokenEnded:
+			return newStatusError(t.server.describeEndedToken(t.caller))
 		case <-t.server.stopping.Done():
 		case <-t.ctx.Done():
 			return t.ctx.Err()
@@ -363,6 +358,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		// A tail that catches up would otherwise keep its tenant in debt, which delays the tenant's appends.
 		time.AfterFunc(payer.GetRefillTime(pageWork), func() { t.markReady(position) })
 	} else {
+		position.hasReadToEnd = true
 		t.watchPosition(position)
 	}
 	return nil
@@ -437,21 +433,7 @@ func (t *tailStream) watchPosition(position *tailPosition) {
 	s, account := t.server, t.caller.account
 	switch {
 	case !position.isRemote:
-		inbox := s.limiter.FindTenantInbox(position.tenantID)
-		inbox.Post(account, func() {
-			if t.ctx.Err() != nil {
-				return
-			}
-			isNotified := false
-			cancelWatch := inbox.Shard.Watch(position.tenantID, position.offset, func() {
-				isNotified = true
-				delete(t.watches[inbox], position.name)
-				t.markReady(position)
-			})
-			if !isNotified {
-				t.watches[inbox][position.name] = cancelWatch
-			}
-		})
+		t.subscribePosition(position)
 	case time.Now().After(position.nextWatchTime) && account.GetHolder(tenantlimit.RemoteWatches).TryAcquire(1):
 		go func() {
 			watched := &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset}

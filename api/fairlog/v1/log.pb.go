@@ -1079,11 +1079,13 @@ func (x *TailPosition) GetLogEpoch() uint64 {
 }
 
 type TailRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Positions     []*TailPosition        `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Positions []*TailPosition        `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	MaxBytes  uint32                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Lets the node send a TailResponse with batch, which saves processor time on both sides.
+	AcceptsBatches bool `protobuf:"varint,3,opt,name=accepts_batches,json=acceptsBatches,proto3" json:"accepts_batches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TailRequest) Reset() {
@@ -1130,6 +1132,13 @@ func (x *TailRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *TailRequest) GetAcceptsBatches() bool {
+	if x != nil {
+		return x.AcceptsBatches
+	}
+	return false
+}
+
 // TailResponse has whole appends of one tenant, or the failure that ends that tenant's part of the stream.
 type TailResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1138,8 +1147,11 @@ type TailResponse struct {
 	NextOffset uint64                 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// With next_offset, the position at which to resume.
-	TenantId      uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	LogEpoch      uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	TenantId uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// Set instead of every other field, and only with accepts_batches: responses in order, of at most 1 MiB together.
+	// max_bytes applies to each, and none has a batch itself.
+	Batch         []*TailResponse `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1226,13 @@ func (x *TailResponse) GetLogEpoch() uint64 {
 		return x.LogEpoch
 	}
 	return 0
+}
+
+func (x *TailResponse) GetBatch() []*TailResponse {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
 }
 
 type TrimRequest struct {
@@ -1584,10 +1603,11 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
-	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpoch\"b\n" +
+	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpoch\"\x8b\x01\n" +
 	"\vTailRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.fairlog.v1.TailPositionR\tpositions\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\"\xde\x01\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12'\n" +
+	"\x0faccepts_batches\x18\x03 \x01(\bR\x0eacceptsBatches\"\x8e\x02\n" +
 	"\fTailResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
@@ -1595,7 +1615,8 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"nextOffset\x12-\n" +
 	"\afailure\x18\x04 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
-	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\"w\n" +
+	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12.\n" +
+	"\x05batch\x18\a \x03(\v2\x18.fairlog.v1.TailResponseR\x05batch\"w\n" +
 	"\vTrimRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
@@ -1694,29 +1715,30 @@ var file_fairlog_v1_log_proto_depIdxs = []int32{
 	12, // 12: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
 	9,  // 13: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
 	22, // 14: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
-	21, // 15: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
-	0,  // 16: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
-	1,  // 17: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
-	3,  // 18: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
-	7,  // 19: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
-	10, // 20: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
-	13, // 21: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
-	15, // 22: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
-	17, // 23: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
-	17, // 24: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
-	2,  // 25: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
-	5,  // 26: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
-	8,  // 27: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
-	11, // 28: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
-	14, // 29: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
-	16, // 30: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
-	18, // 31: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
-	18, // 32: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 15: fairlog.v1.TailResponse.batch:type_name -> fairlog.v1.TailResponse
+	21, // 16: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
+	0,  // 17: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
+	1,  // 18: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
+	3,  // 19: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
+	7,  // 20: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
+	10, // 21: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
+	13, // 22: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
+	15, // 23: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
+	17, // 24: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
+	17, // 25: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
+	2,  // 26: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
+	5,  // 27: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
+	8,  // 28: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
+	11, // 29: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
+	14, // 30: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
+	16, // 31: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
+	18, // 32: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
+	18, // 33: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_log_proto_init() }

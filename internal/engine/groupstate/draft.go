@@ -39,7 +39,8 @@ func (d *Draft) Reset() {
 }
 
 // AppendRecords is Batch.AppendRecords. key is the hash of envelope.Key for tenantID.
-func (d *Draft) AppendRecords(logID, tenantID uint64, key keyindex.Key, envelope *record.Append, records [][]byte) {
+// It returns the offsets of the stored append in the payload.
+func (d *Draft) AppendRecords(logID, tenantID uint64, key keyindex.Key, envelope *record.Append, records [][]byte) (start, end uint32) {
 	commandStart := d.GetSizeBytes()
 	d.Commands = d.Commands.addFields(commandAppend, logID)
 	envelopeStart := d.GetSizeBytes()
@@ -48,6 +49,7 @@ func (d *Draft) AppendRecords(logID, tenantID uint64, key keyindex.Key, envelope
 		commandsOffset: uint32(len(d.Commands)), bodyBytes: envelope.BodyBytes, key: envelope.Key, headers: envelope.Headers, records: records,
 	})
 	d.Scan.addAppend(logID, tenantID, keyindex.Key{Hash: key.Hash, Prefix: key.Prefix}, envelope, commandStart, envelopeStart, d.GetSizeBytes())
+	return uint32(envelopeStart), uint32(d.GetSizeBytes())
 }
 
 // StageChunk is Batch.StageChunk.

@@ -152,7 +152,7 @@ func (op *operation) addToBatch() bool {
 	}
 	t, leadership := op.tenant, op.tenant.leadership
 	envelope := op.assignOffsets()
-	leadership.next.draft.AppendRecords(t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
+	op.storedStart, op.storedEnd = leadership.next.draft.AppendRecords(t.logID, op.request.TenantID, op.key, &envelope, op.request.Records)
 	op.finishProposal()
 	return true
 }

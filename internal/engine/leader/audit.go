@@ -23,7 +23,7 @@ func (s *Set) Audit() Audit {
 		audit.RequestCount += leadership.countBarriers() + len(leadership.proposals) + leadership.locks.count + len(leadership.pending.list())
 		for _, t := range leadership.tenants {
 			audit.RequestCount += t.queryCount + t.share.CountUploads()
-			audit.WatcherCount += t.watchers.Len()
+			audit.WatcherCount += len(t.subscriptions)
 		}
 	}
 	return audit

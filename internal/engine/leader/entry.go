@@ -58,7 +58,6 @@ func (s *Set) allocateProposal() proposal {
 }
 
 func (s *Set) recycleProposal(applied proposal) {
-	applied.buffer.Fill()
 	applied.buffer.Release()
 	bufferpool.ReleaseAll(applied.chunkBuffers)
 	if len(s.idleProposals) < 8*len(s.leaderships) && cap(applied.draft.Commands) <= maxIdleCommandBytes {
@@ -115,12 +114,13 @@ func (leadership *Leadership) HandleApplied(index uint64) {
 		return
 	}
 	applied := fifo.PopFirst(&leadership.proposals)
+	applied.buffer.Fill()
 	leadership.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
 	leadership.set.rounds.recordCommit(applied.round)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		for _, op := range batch {
-			op.completeApplied(now)
+			op.completeApplied(now, applied.buffer.Data)
 			leadership.set.recycleOperation(op)
 		}
 	}

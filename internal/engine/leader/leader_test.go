@@ -3,7 +3,6 @@ package leader_test
 import (
 	"bytes"
 	"maps"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -183,21 +182,6 @@ func TestReadWaitsForConfirmedRound(t *testing.T) {
 	f.Commit()
 	if len(failures) != 2 || failures[0].GetReason() != fairlogv1.Reason_UNAVAILABLE || failures[1] != nil {
 		t.Fatalf("failures = %v, expected UNAVAILABLE and then none", failures)
-	}
-	expectIdle(t, f)
-}
-
-func TestCanceledWatchIsNotNotified(t *testing.T) {
-	f := leadertest.New(t, "a")
-	var notified []string
-	tenantID := f.Metadata.GetTenantByName("a").Id
-	f.Set.Watch(tenantID, 0, func() { notified = append(notified, "canceled") })()
-	cancel := f.Set.Watch(tenantID, 0, func() { notified = append(notified, "active") })
-	submitAppend(f, "a", "key")
-	f.Commit()
-	cancel()
-	if expected := []string{"active"}; !slices.Equal(notified, expected) {
-		t.Fatalf("notified = %v, expected %v", notified, expected)
 	}
 	expectIdle(t, f)
 }

@@ -59,9 +59,10 @@ type operation struct {
 	answered      bool
 	replacesFence bool
 
-	arrivedAt, deadline time.Duration
-	queueTime           time.Duration // From arrivedAt to the proposal.
-	firstOffset         uint64
+	arrivedAt, deadline    time.Duration
+	queueTime              time.Duration // From arrivedAt to the proposal.
+	firstOffset            uint64
+	storedStart, storedEnd uint32 // The offsets of a point append in the payload of its entry.
 
 	nextLock   *operation // In its bucket of the lockTable.
 	link       pendingLink
@@ -301,13 +302,13 @@ func (op *operation) markProposed() {
 	next.operations = append(next.operations, op)
 }
 
-// completeApplied answers op, whose entry has been applied.
-func (op *operation) completeApplied(now time.Duration) {
+// completeApplied answers op, whose entry has been applied and has payload.
+func (op *operation) completeApplied(now time.Duration, payload []byte) {
 	op.stage = stageEnded
 	switch {
 	case op.request != nil:
 		op.tenant.recordStored(op, now)
-		op.tenant.notifyWatchers()
+		op.publishAppend(now, payload)
 		if !op.answered {
 			op.reportResult(nodeapi.AppendResult{FirstOffset: op.firstOffset, RecordCount: op.request.RecordCount})
 		}

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"cmp"
-	"container/list"
 	"errors"
 	"time"
 
@@ -151,35 +150,4 @@ func (t *tenant) readLog(log *groupstate.Log, request nodeapi.ReadRequest, done 
 			s.logs.PauseReads(t.logID, request.ReadAccount.GetDelay())
 		}
 	})
-}
-
-// Watch implements nodeapi.Shard.
-func (s *Set) Watch(tenantID, offset uint64, notify func()) (cancel func()) {
-	var (
-		watched    *tenant
-		watcher    *list.Element
-		isCanceled bool
-	)
-	s.routeRequest(tenantID, func(t *tenant, failure *fairlogv1.Failure) {
-		switch {
-		case isCanceled:
-		case failure != nil || offset != t.getApplied().EndOffset:
-			notify()
-		default:
-			watched, watcher = t, t.watchers.PushBack(notify)
-		}
-	})
-	return func() {
-		isCanceled = true
-		if watched != nil {
-			watched.watchers.Remove(watcher)
-		}
-	}
-}
-
-// notifyWatchers wakes the watchers, all of which wait at what was the end offset.
-func (t *tenant) notifyWatchers() {
-	for t.watchers.Len() > 0 {
-		t.watchers.Remove(t.watchers.Front()).(func())()
-	}
 }

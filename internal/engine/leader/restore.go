@@ -43,21 +43,15 @@ func (s *Set) RestoreLog(step nodeapi.RestoreStep, done func(nodeapi.RestoreResu
 	t, isAnswered := target.target, false
 	answer := func(failure *fairlogv1.Failure) {
 		if !isAnswered {
-			isAnswered, t.isRestoring = true, false
+			isAnswered, t.answerRestoreStep = true, nil
 			log := t.getApplied()
 			done(nodeapi.RestoreResult{
 				StartOffset: log.Start.Offset, EndOffset: t.endOffset, LastTime: log.LastTime, IsFilled: target.IsActivated(),
 			}, cmp.Or(t.closed, failure))
 		}
 	}
-	// An Import does not report the end of its Leadership.
-	watcher := t.watchers.PushBack(func() { answer(nil) })
-	finish := func(failure *fairlogv1.Failure) {
-		t.watchers.Remove(watcher)
-		answer(failure)
-	}
-	t.isRestoring = true
-	target.runRestoreStep(step, finish)
+	t.answerRestoreStep = answer
+	target.runRestoreStep(step, answer)
 }
 
 func (s *Set) openRestore(tenantID uint64) (Import, *fairlogv1.Failure) {
@@ -68,7 +62,7 @@ func (s *Set) openRestore(tenantID uint64) (Import, *fairlogv1.Failure) {
 	switch leadership := s.findLeadership(record.GroupId); {
 	case leadership == nil:
 		return Import{}, s.RefuseAsNotLeader(record.GroupId)
-	case !metadata.IsRestoring(record) || leadership.getTenant(record, record.LogId).isRestoring:
+	case !metadata.IsRestoring(record) || leadership.getTenant(record, record.LogId).answerRestoreStep != nil:
 		return Import{}, newRestoreConflict("another call is restoring tenant %q", record.Name)
 	case leadership.group.IsReadOnly():
 		return Import{}, leadership.CheckWritable()

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"container/list"
 	"slices"
 	"time"
 
@@ -40,16 +39,16 @@ type tenant struct {
 	// append: those that wait for a key or its lookup would otherwise refuse each other.
 	acceptedBytes int
 
-	fenceLimit admission.Bucket
-	queryCount int       // Unanswered reads, lookups and trims.
-	watchers   list.List // Of func(), each of which waits for the log to grow.
-	isLargest  bool      // Among the first to be refused when space is low.
-	usage      tenantUsage
+	fenceLimit    admission.Bucket
+	queryCount    int            // Unanswered reads, lookups and trims.
+	subscriptions []subscription // Each has received the applied log up to its end.
+	isLargest     bool           // Among the first to be refused when space is low.
+	usage         tenantUsage
 
-	isRestoring bool // A step of a restore is in progress.
-	retention   retentionState
-	deferred    deferredRetention
-	trimmedKeys trimmedKeyState
+	answerRestoreStep func(*fairlogv1.Failure) // Nil unless a step of a restore is in progress.
+	retention         retentionState
+	deferred          deferredRetention
+	trimmedKeys       trimmedKeyState
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.
@@ -140,7 +139,10 @@ func (t *tenant) markClosed(failure *fairlogv1.Failure) {
 	if routed := &t.set.routes.tenants; routed.Get(t.record.Id) == t {
 		routed.Delete(t.record.Id)
 	}
-	t.notifyWatchers()
+	t.endSubscriptions()
+	if t.answerRestoreStep != nil { // An Import does not report the end of its Leadership.
+		t.answerRestoreStep(failure)
+	}
 }
 
 func (leadership *Leadership) removeTenant(t *tenant, failure *fairlogv1.Failure) {

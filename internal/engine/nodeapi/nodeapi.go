@@ -48,9 +48,9 @@ type Shard interface {
 	QueryKey(query KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure))
 	// Read returns committed appends.
 	Read(request ReadRequest, done func(ReadResult, *fairlogv1.Failure))
-	// Watch calls notify once the log's end offset exceeds offset or a Read there would fail,
-	// unless cancel is called first. It can wait indefinitely.
-	Watch(tenantID, offset uint64, notify func()) (cancel func())
+	// Subscribe passes subscriber the appends from request.Offset on as they commit, until one needs a Read, a Read would
+	// fail, or cancel is called. It can wait indefinitely.
+	Subscribe(request SubscribeRequest, subscriber Subscriber) (cancel func())
 	// Trim drops the whole appends below request.Offset.
 	Trim(request TrimRequest, done func(startOffset uint64, failure *fairlogv1.Failure))
 	// CheckDeletion counts the records that the limits of request select.
@@ -222,6 +222,26 @@ type ReadResult struct {
 	LogEpoch    uint64
 	TimeCuts    groupstate.TimeCuts // Gives the dates of Appends.
 	IsArchived  bool                // Appends come from the archive.
+}
+
+// SubscribeRequest asks for the appends after the end of a log.
+type SubscribeRequest struct {
+	TenantID uint64
+	// LogEpoch is that of an earlier ReadResult. With any but the current one, such as 0, the first append ends the subscription.
+	LogEpoch uint64
+	Offset   uint64
+	// MaxBacklogBytes is how far Offset may be behind the log's end, if those appends are in memory. Without it, a
+	// log that grows during each round trip from a Read to Subscribe could never be subscribed to.
+	MaxBacklogBytes int
+}
+
+// Subscriber receives the calls of one subscription, as callbacks of its Shard. Its type must be comparable.
+type Subscriber interface {
+	// AcceptAppends takes the next committed appends in the format of package record, and must copy stored.
+	// timeCuts gives their dates. If it returns false, EndSubscription follows.
+	AcceptAppends(stored []byte, timeCuts groupstate.TimeCuts) bool
+	// EndSubscription is the last call. A Read after the accepted appends returns more or fails.
+	EndSubscription()
 }
 
 // TrimRequest asks to drop the whole appends below Offset.

@@ -74,6 +74,17 @@ func (s *Store) Read(logID, offset, endOffset uint64, maxBytes int, weight uint3
 	s.reads.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes, weight: weight, done: done})
 }
 
+// ReadCached returns the appends from the one that contains offset to endOffset, or nil unless they are all in
+// memory and have at most maxBytes.
+func (s *Store) ReadCached(logID, offset, endOffset uint64, maxBytes int) []byte {
+	request := readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes}
+	isStored := request.log != nil && request.log.startOffset <= offset && offset < endOffset && endOffset <= request.log.end.Offset
+	if isStored && s.readCached(&request) && request.plan.end.Offset == endOffset && len(request.data) <= maxBytes {
+		return request.data
+	}
+	return nil
+}
+
 // ReadForCopy is Read for another replica or a move. It does not queue behind the reads of tenants.
 func (s *Store) ReadForCopy(logID, offset, endOffset uint64, maxBytes int, done func(data []byte, err error)) {
 	s.copies.startRead(&readRequest{log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: maxBytes, done: done})

@@ -110,8 +110,10 @@ func Decode(data []byte) (Append, int, error) {
 }
 
 // SplitVerified decodes consecutive stored appends whose bodies have already been verified.
-func SplitVerified(data []byte) ([]Append, error) {
-	var appends []Append
+func SplitVerified(data []byte) ([]Append, error) { return AppendVerified(nil, data) }
+
+// AppendVerified appends the result of SplitVerified to appends.
+func AppendVerified(appends []Append, data []byte) ([]Append, error) {
 	for len(data) > 0 {
 		decoded, size, err := DecodeEnvelope(data)
 		if err != nil {

@@ -118,31 +118,3 @@ func (s *simulation) sendTrim(r route, t *tenant, offset uint64, done func(*fair
 		})
 	}, done)
 }
-
-// watch is a Watch call, which may stay open.
-type watch struct {
-	tenant  *tenant
-	offset  uint64
-	cancel  func()
-	isEnded bool // Notified or canceled.
-}
-
-// startWatch must run on the loop of p. notify runs outside of it.
-func (p *process) startWatch(t *tenant, offset uint64, notify func()) *watch {
-	s, w := p.simulation, &watch{tenant: t, offset: offset}
-	p.watches = append(p.watches, w)
-	w.cancel = p.getShard().Watch(t.id, offset, func() {
-		if w.isEnded {
-			s.fail(checkCallback, "node %d notified an ended watch of tenant %d at offset %d", p.machine.id, t.id, offset)
-		}
-		w.isEnded = true
-		s.counts["watch: notified"]++
-		s.after(s.drawNetworkDelay(), notify)
-	})
-	return w
-}
-
-func (w *watch) cancelWatch() {
-	w.cancel()
-	w.isEnded = true
-}

@@ -150,9 +150,9 @@ func (s *simulation) findUnansweredCall() string {
 		if index := slices.IndexFunc(p.calls, func(c *call) bool { return !c.isAnswered }); index >= 0 {
 			return fmt.Sprintf("node %d has not answered the %s of %v", m.id, p.calls[index].name, p.calls[index].startedAt)
 		}
-		for _, w := range p.watches {
+		for _, w := range p.subscriptions {
 			if !w.isEnded && (w.offset < w.tenant.endOffset || w.tenant.isDeleted) {
-				return fmt.Sprintf("node %d has not notified a watch of tenant %d at offset %d", m.id, w.tenant.id, w.offset)
+				return fmt.Sprintf("node %d has not served or ended a subscription of tenant %d at offset %d", m.id, w.tenant.id, w.offset)
 			}
 		}
 	}
@@ -165,9 +165,9 @@ func (s *simulation) findHeldResource() string {
 		if !p.isServing() {
 			return fmt.Sprintf("node %d is down", m.id)
 		}
-		p.watches = slices.DeleteFunc(p.watches, func(w *watch) bool { return w.isEnded })
-		if audit := p.engine.Audit(); audit != (shard.Audit{WatcherCount: len(p.watches)}) {
-			return fmt.Sprintf("node %d has %d open watches and holds %+v", m.id, len(p.watches), audit)
+		p.subscriptions = slices.DeleteFunc(p.subscriptions, func(w *subscription) bool { return w.isEnded })
+		if audit := p.engine.Audit(); audit != (shard.Audit{WatcherCount: len(p.subscriptions)}) {
+			return fmt.Sprintf("node %d has %d open subscriptions and holds %+v", m.id, len(p.subscriptions), audit)
 		}
 		report := p.engine.GetReport()
 		for _, replica := range report.Replicas {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -120,8 +121,11 @@ func (s *simulation) followLog(t *tenant, offset uint64, stepCount int, done fun
 	request := nodeapi.ReadRequest{Offset: offset, MaxBytes: drawElement(s.random, 1, 2000, 1<<20), Tailing: true}
 	s.sendRead(r, t, request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 		s.updateRoute(t, r, failure)
-		isResumed := false
+		isResumed, live := false, (*subscription)(nil)
 		resume := func() {
+			if live != nil {
+				offset = live.offset
+			}
 			if !isResumed {
 				isResumed = true
 				s.followLog(t, offset, stepCount-1, done)
@@ -132,15 +136,18 @@ func (s *simulation) followLog(t *tenant, offset uint64, stepCount int, done fun
 		case failure != nil || p == nil:
 			offset = max(offset, failure.GetStartOffset())
 			resume()
-		case len(result.Appends) > 0:
+		case len(result.Appends) > 0 && result.Appends[len(result.Appends)-1].GetEndOffset() < result.EndOffset:
 			offset = result.Appends[len(result.Appends)-1].GetEndOffset()
 			resume()
 		default:
+			offset = result.EndOffset
 			s.after(r.timeout, resume)
 			p.Post(func() {
-				// A watch that is never canceled would reveal a lost notification at the end.
-				if w := p.startWatch(t, offset, resume); s.drawChance(0.5) {
-					p.After(r.timeout, w.cancelWatch)
+				subscribed := nodeapi.SubscribeRequest{LogEpoch: result.LogEpoch, Offset: offset, MaxBacklogBytes: request.MaxBytes}
+				live = p.startSubscription(t, subscribed, drawElement(s.random, 0, 3, math.MaxInt), resume)
+				// A subscription that is never canceled would reveal a lost append at the end.
+				if s.drawChance(0.5) {
+					p.After(r.timeout, live.cancelSubscription)
 				}
 			})
 		}

@@ -157,7 +157,7 @@ func TestTailsThatNeverReadHoldNoMemory(t *testing.T) {
 		p, notifiedCount := s.a.process, 0
 		p.Post(func() {
 			for range 1000 {
-				p.startWatch(s.tenant, s.tenant.endOffset, func() { notifiedCount++ })
+				p.startSubscription(s.tenant, nodeapi.SubscribeRequest{LogEpoch: p.getLogEpoch(s.tenant), Offset: s.tenant.endOffset}, 1, func() { notifiedCount++ })
 			}
 		})
 		s.advance(time.Millisecond)

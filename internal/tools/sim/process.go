@@ -34,12 +34,12 @@ type process struct {
 	runningLoop *loop     // Nil between two batches.
 	workers     []*worker // Of all loops.
 
-	handler     transport.Handler
-	gate        transport.Gate
-	admitted    map[uint32][]byte // The last introduction of each node that the gate accepted.
-	connections []*process
-	calls       []*call // Unanswered, and some answered ones.
-	watches     []*watch
+	handler       transport.Handler
+	gate          transport.Gate
+	admitted      map[uint32][]byte // The last introduction of each node that the gate accepted.
+	connections   []*process
+	calls         []*call // Unanswered, and some answered ones.
+	subscriptions []*subscription
 }
 
 // isServing reports whether the process, which may be nil, has booted and is not about to end.

@@ -1,0 +1,225 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
+)
+
+// A position at the end of its log is subscribed: its shard passes each append to the stream's deliveryQueue, and one goroutine
+// sends those of all tenants. Whatever is not that simple ends the subscription, and a worker reads it. See journal/live-tail.md.
+const (
+	// maxBacklogBytes is nodeapi.SubscribeRequest.MaxBacklogBytes after a read.
+	maxBacklogBytes = 256 << 10
+	// maxEncodedBatchBytes is the limit of TailResponse.batch.
+	maxEncodedBatchBytes = 1 << 20
+)
+
+// subscribePosition queues position once its subscription has ended.
+func (t *tailStream) subscribePosition(position *tailPosition) {
+	request := nodeapi.SubscribeRequest{TenantID: position.tenantID, LogEpoch: position.logEpoch, Offset: position.offset}
+	if position.hasReadToEnd {
+		request.MaxBacklogBytes, position.hasReadToEnd = maxBacklogBytes, false
+	}
+	position.payer = t.server.limiter.GetAccount(position.tenantID)
+	position.isNameReused = t.server.metadata.GetTenant(position.tenantID).GetAmbiguousEndOffset() > 0
+	t.subscriptions.addSubscription(request, &subscription{queue: t.deliveries, position: position, onEnd: t.markReady})
+}
+
+// sendDeliveries returns when the stream ends.
+func (t *tailStream) sendDeliveries() error {
+	defer t.deliveries.close()
+	for t.deliveries.awaitBatch(t.ctx.Done()) {
+		if err := t.sendBatch(); err != nil {
+			return err
+		}
+		t.deliveries.finishBatch()
+	}
+	return nil
+}
+
+// sendBatch returns once gRPC has written the next batch. Meanwhile it holds only the encoding.
+func (t *tailStream) sendBatch() error {
+	reservation := &page{account: t.caller.account}
+	defer reservation.release()
+	t.call.mutex.Lock() // A worker can get a position as soon as its appends are encoded.
+	unlock := sync.OnceFunc(t.call.mutex.Unlock)
+	defer unlock()
+	buffer, messages := t.encodeBatch(reservation)
+	// The batch can have records that were appended after the token had ended.
+	if failure := t.server.checkStream(t.caller); failure != nil || len(messages) == 0 {
+		return newStatusError(failure)
+	}
+	defer reservation.watchForEviction(t.caller.connection, len(buffer.Data))()
+	last := &trackedMessage{data: messages[len(messages)-1], written: make(chan struct{}, 1)}
+	for _, message := range messages[:len(messages)-1] {
+		if err := t.call.ServerStream.SendMsg(grpccodec.Encoded{mem.SliceBuffer(message)}); err != nil {
+			return err
+		}
+	}
+	err := t.call.ServerStream.SendMsg(last)
+	if unlock(); err == nil {
+		err = last.awaitWritten(t.call.Context())
+	}
+	if err == nil { // Otherwise gRPC can still read the buffer.
+		buffer.Release()
+	}
+	return err
+}
+
+// encodeBatch takes the next batch, and returns its messages in buffer, for which it grows reservation.
+func (t *tailStream) encodeBatch(reservation *page) (buffer *bufferpool.Buffer, messages [][]byte) {
+	builder := batchBuilderPool.Get().(*batchBuilder)
+	defer t.deliveries.releaseBatch()
+	defer builder.release()
+	builder.addChunks(t.deliveries.takeBatch(), int(t.maxBytes))
+	if len(builder.pages) == 0 || !reservation.tryReserve(builder.sizeBytes) {
+		for _, unsent := range builder.pages {
+			unsent.subscription.EndSubscription()
+		}
+		return nil, nil
+	}
+	t.advancePositions(builder)
+	return builder.encodeMessages(t.acceptsBatches)
+}
+
+// advancePositions moves the positions past their pages, and charges their tenants. A tenant in debt continues with
+// reads, which wait for its processor time.
+func (t *tailStream) advancePositions(builder *batchBuilder) {
+	batchWork := tenantlimit.SocketReadWork + tenantlimit.MessageWork
+	t.caller.account.ChargeWork(batchWork)
+	for index := range builder.pages {
+		sent := &builder.pages[index]
+		position, response := sent.subscription.position, sent.response
+		if position.isNameReused {
+			t.server.recordPage(t.ctx, position.tenantID, pageBounds{position.offset, response.NextOffset})
+		}
+		position.offset, position.byName, position.mayForward = response.NextOffset, nil, position.isRemote
+		pageWork := tenantlimit.ReadAppendWork + time.Duration(len(response.Records))*tenantlimit.FieldWork + time.Duration(sent.sizeBytes)*tenantlimit.ByteWork
+		if !t.acceptsBatches {
+			pageWork += tenantlimit.FrameWork
+		}
+		if position.payer.ChargeWork(pageWork); position.payer.GetDelay() > 0 {
+			sent.subscription.EndSubscription()
+		}
+		batchWork += pageWork
+	}
+	t.caller.addPageAllowance(tenantlimit.CallWork + batchWork)
+}
+
+// batchBuilder converts deliveries to responses, each with consecutive appends of one tenant. It reuses its messages.
+type batchBuilder struct {
+	pages     []livePage
+	sizeBytes int // An upper bound of their encoding.
+
+	appends     []record.Append
+	responses   messageArena[fairlogv1.TailResponse]
+	records     messageArena[fairlogv1.Record]
+	commitTimes messageArena[timestamppb.Timestamp]
+}
+
+var batchBuilderPool = sync.Pool{New: func() any { return new(batchBuilder) }}
+
+type livePage struct {
+	subscription *subscription
+	response     *fairlogv1.TailResponse
+	sizeBytes    int // An upper bound of the encoding of response.
+}
+
+// messageArena has messages whose addresses are stable. A reused one keeps its content.
+type messageArena[Message any] struct {
+	messages  []*Message
+	usedCount int
+}
+
+func (a *messageArena[Message]) allocateMessage() *Message {
+	if a.usedCount++; a.usedCount > len(a.messages) {
+		a.messages = append(a.messages, new(Message))
+	}
+	return a.messages[a.usedCount-1]
+}
+
+// addChunks ends each subscription of which it cannot add every append.
+func (b *batchBuilder) addChunks(chunks []*deliveryChunk, maxPageBytes int) {
+	for _, chunk := range chunks {
+		for index := range chunk.deliveries {
+			delivered := &chunk.deliveries[index]
+			var err error
+			b.appends, err = record.AppendVerified(b.appends[:0], delivered.stored)
+			isAdded := err == nil
+			for next := 0; next < len(b.appends) && isAdded; next++ {
+				isAdded = b.addAppend(delivered.subscription, &b.appends[next], delivered.timeCuts, maxPageBytes)
+			}
+			if clear(b.appends); !isAdded {
+				delivered.subscription.EndSubscription()
+			}
+		}
+	}
+}
+
+// addAppend returns false if stored does not fit, or follows an append that was not added.
+func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, timeCuts groupstate.TimeCuts, maxPageBytes int) bool {
+	position, appendBytes := source.position, estimateEncodedBytes(stored)
+	nextOffset, envelopeBytes := position.offset, recordOverheadBytes+len(position.name)
+	var target *livePage
+	if position.lastPageNumber > 0 {
+		target = &b.pages[position.lastPageNumber-1]
+		nextOffset = target.response.NextOffset
+	}
+	if stored.FirstOffset != nextOffset || b.sizeBytes+envelopeBytes+appendBytes > maxEncodedBatchBytes {
+		return false
+	}
+	if target == nil || target.sizeBytes+appendBytes > maxPageBytes {
+		response := b.responses.allocateMessage()
+		response.Tenant, response.TenantId, response.LogEpoch, response.Records = position.name, position.tenantID, position.logEpoch, response.Records[:0]
+		b.pages, b.sizeBytes = append(b.pages, livePage{source, response, envelopeBytes}), b.sizeBytes+envelopeBytes
+		target, position.lastPageNumber = &b.pages[len(b.pages)-1], len(b.pages)
+	}
+	fields := decodeAppendFields(stored, timeCuts, b.commitTimes.allocateMessage())
+	for offset, data := range stored.IterateRecords() {
+		converted := b.records.allocateMessage()
+		fields.fillRecord(converted, offset, data)
+		target.response.Records = append(target.response.Records, converted)
+	}
+	target.response.NextOffset = stored.GetEndOffset()
+	target.sizeBytes += appendBytes
+	b.sizeBytes += appendBytes
+	return true
+}
+
+// encodeMessages returns the pages as one message or as one each, in buffer. Each has the capacity for a trackedMessage.
+func (b *batchBuilder) encodeMessages(isBatched bool) (buffer *bufferpool.Buffer, messages [][]byte) {
+	responses := b.responses.messages[:len(b.pages)]
+	if isBatched {
+		responses = []*fairlogv1.TailResponse{{Batch: responses}}
+	}
+	buffer = bufferpool.Allocate(b.sizeBytes + minTrackedBytes)
+	messages = make([][]byte, len(responses))
+	end := b.sizeBytes
+	for index, response := range slices.Backward(responses) {
+		sizeBytes, _ := response.MarshalToSizedBufferVT(buffer.Data[:end]) // No field of the API can fail.
+		messages[index], end = buffer.Data[end-sizeBytes:end], end-sizeBytes
+	}
+	return buffer, messages
+}
+
+func (b *batchBuilder) release() {
+	for _, built := range b.pages {
+		built.subscription.position.lastPageNumber = 0
+	}
+	clear(b.pages)
+	b.pages, b.sizeBytes = b.pages[:0], 0
+	b.responses.usedCount, b.records.usedCount, b.commitTimes.usedCount = 0, 0, 0
+	batchBuilderPool.Put(b)
+}

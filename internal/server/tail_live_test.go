@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/storage/record"
+)
+
+// liveTail is a Tail that starts at the end of empty logs, and checks that its pages have no gap or repeat.
+type liveTail struct {
+	*fixture
+	t         *testing.T
+	request   *fairlogv1.TailRequest
+	stream    fairlogv1.LogService_TailClient
+	cancel    context.CancelFunc
+	readCount atomic.Int32
+	records   map[string][]*fairlogv1.Record
+}
+
+func startLiveTail(t *testing.T, selectNode func(*fixture) *testNode, request *fairlogv1.TailRequest, names ...string) *liveTail {
+	l := &liveTail{t: t, request: request, records: map[string][]*fairlogv1.Record{}}
+	l.fixture = startFixtureWithReadHook(t, func(*fixture, nodeapi.ReadRequest, func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		l.readCount.Add(1)
+		return false
+	})
+	for _, name := range names {
+		request.Positions = append(request.Positions, &fairlogv1.TailPosition{Tenant: name, LogEpoch: mockLogEpoch})
+	}
+	ctx, cancel := context.WithCancel(l.admin)
+	t.Cleanup(cancel)
+	l.stream, l.cancel = must(selectNode(l.fixture).log.Tail(ctx, request)), cancel
+	l.waitForSubscriptions(len(names))
+	return l
+}
+
+func selectLeader(f *fixture) *testNode { return f.leader }
+
+func (l *liveTail) waitForSubscriptions(expectedCount int) {
+	l.waitUntil(fmt.Sprint(expectedCount, " subscriptions are open"), func() (isEqual bool) {
+		l.runOnLoop(func() { isEqual = len(l.cluster.subscriptions) == expectedCount })
+		return isEqual
+	})
+}
+
+// commitAppends stores appendCount appends of records for each of names in one event, as an entry does.
+func (l *liveTail) commitAppends(names []string, appendCount int, records ...[]byte) {
+	digest, bodyBytes := record.DigestRecords(records)
+	l.runOnLoop(func() {
+		for index := range appendCount * len(names) {
+			tenantID := l.leader.metadata.GetTenantByName(names[index%len(names)]).Id
+			l.cluster.storeAppend(&nodeapi.Append{
+				TenantID: tenantID, Key: fmt.Append(nil, "key-", l.cluster.getEndOffset(tenantID), strings.Repeat("\xff", index%2)),
+				Headers: record.EncodeHeaders(map[string]string{"index": fmt.Sprint(index)}), Records: records,
+				RecordCount: uint32(len(records)), BodyBytes: uint32(bodyBytes), Digest: digest, Sink: ignoringSink{},
+			}, record.EncodeBody(nil, records))
+		}
+	})
+}
+
+type ignoringSink struct{ nodeapi.AppendSink }
+
+func (ignoringSink) CompleteAppend(*nodeapi.Append, nodeapi.AppendResult) {}
+
+// receiveRecords returns the largest number of pages in one message.
+func (l *liveTail) receiveRecords(recordCount int) (maxPageCount int) {
+	for recordCount > 0 {
+		response := must(l.stream.Recv())
+		pages := []*fairlogv1.TailResponse{response}
+		if len(response.Batch) > 0 {
+			if pages = response.Batch; !l.request.AcceptsBatches || response.SizeVT() > maxEncodedBatchBytes {
+				l.t.Fatalf("a batch has %d bytes, and accepts_batches is %t", response.SizeVT(), l.request.AcceptsBatches)
+			}
+		}
+		for _, page := range pages {
+			first, last := page.Records[0], page.Records[len(page.Records)-1]
+			if expected := uint64(len(l.records[page.Tenant])); first.Offset != expected || page.NextOffset != last.Offset+1 || page.LogEpoch != mockLogEpoch {
+				l.t.Fatalf("a page of %s has offsets %d to %d and next_offset %d, expected a start at %d", page.Tenant, first.Offset, last.Offset, page.NextOffset, expected)
+			}
+			if maxBytes := int(limitReadBytes(l.request.MaxBytes)); page.SizeVT() > maxBytes && last.AppendFirstOffset != first.Offset {
+				l.t.Fatalf("a page of several appends has %d bytes, expected at most %d", page.SizeVT(), maxBytes)
+			}
+			l.records[page.Tenant], recordCount = append(l.records[page.Tenant], page.Records...), recordCount-len(page.Records)
+		}
+		maxPageCount = max(maxPageCount, len(pages))
+	}
+	return maxPageCount
+}
+
+func (l *liveTail) expectRecordsOfRead(name string) {
+	for offset := uint64(0); offset < uint64(len(l.records[name])); {
+		for _, expected := range must(l.leader.log.Read(l.admin, &fairlogv1.ReadRequest{Tenant: name, Offset: offset})).Records {
+			if actual := l.records[name][offset]; !proto.Equal(actual, expected) {
+				l.t.Fatalf("record %d of %s = %.200v, expected %.200v", offset, name, actual, expected)
+			}
+			offset++
+		}
+	}
+}
+
+func TestLiveTailSendsTheRecordsOfAReadWithoutReading(t *testing.T) {
+	for _, acceptsBatches := range []bool{false, true} {
+		t.Run(fmt.Sprint("acceptsBatches=", acceptsBatches), func(t *testing.T) {
+			names := []string{"alpha", "beta"}
+			l := startLiveTail(t, selectLeader, &fairlogv1.TailRequest{AcceptsBatches: acceptsBatches, MaxBytes: 2000}, names...)
+			l.readCount.Store(0)
+			l.commitAppends(names, 200, []byte("first"), nil, make([]byte, 200))
+			if pageCount := l.receiveRecords(2 * 200 * 3); (pageCount > 1) != acceptsBatches || l.readCount.Load() != 0 {
+				t.Errorf("pages in one message = %d and readCount = %d, expected a batch only if accepted, and no read", pageCount, l.readCount.Load())
+			}
+			l.expectRecordsOfRead("alpha")
+			l.expectRecordsOfRead("beta")
+		})
+	}
+}
+
+func TestLiveTailContinuesAfterAnAppendThatExceedsABatch(t *testing.T) {
+	names := []string{"alpha", "beta"}
+	l := startLiveTail(t, selectLeader, &fairlogv1.TailRequest{AcceptsBatches: true}, names...)
+	const recordCount = maxEncodedBatchBytes / recordOverheadBytes
+	l.commitAppends(names[:1], 1, make([][]byte, recordCount)...)
+	l.commitAppends(names, 3, []byte("x"))
+	l.receiveRecords(recordCount + 6)
+	l.expectRecordsOfRead("alpha")
+}
+
+func TestStalledLiveTailFreesItsQueueAndRejoins(t *testing.T) {
+	t.Parallel()
+	names := []string{"alpha", "beta"}
+	l := startLiveTail(t, selectLeader, &fairlogv1.TailRequest{AcceptsBatches: true}, names...)
+	const roundCount = 200 // 24 MB exceed the client's window and the queue.
+	for range roundCount {
+		l.commitAppends(names, 1, make([]byte, 60_000))
+	}
+	l.waitUntil("the node holds at most a batch and a page", func() bool {
+		return l.leader.getUsed(tenantlimit.ResponseBytes) <= maxEncodedBatchBytes+defaultReadBytes
+	})
+	l.receiveRecords(2 * roundCount)
+	l.waitUntil("an append arrives without a read", func() bool {
+		readCount := l.readCount.Load()
+		l.commitAppends(names, 1, []byte("x"))
+		l.receiveRecords(2)
+		return l.readCount.Load() == readCount
+	})
+	l.cancel()
+	l.waitForSubscriptions(0)
+	l.waitUntilReleased()
+}
