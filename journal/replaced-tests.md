@@ -391,3 +391,10 @@ No second model has checked these yet.
 | `TestGroupElectsALeaderAfterADiskLossAtTheEndOfAJointConfiguration` | An allowed failure that ran one random seed, whose schedule changes with each new fault. It passed with [the fix](bugs/outgoing-voter-blocks-election.md) | `TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit` builds that state, and requires an election and a commit |
 | `TestHoldWaitsForALeaderOfAnEarlierRelease` | An expected failure | `TestHoldIsNotConfirmedByTheLeadersRefusal`: the same steps, and the hold must end as `TIMEOUT` |
 | `fairlog check` | It accepts `FAILED_PRECONDITION` for a write only with the message of a group that has one voter. `lose-quorum` names the lost zones, and requires each rebuilt data group to report `read_only` |
+
+## Subscriptions instead of watches
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `TestCanceledWatchIsNotNotified` | `Subscribe` has [replaced](live-tail.md) `Watch` | `TestSubscriberReceivesItsTenantsAppendsOnceTheyCommit`: a canceled subscription gets no call, and one without an epoch ends once, as a watch did |
+| The simulator's watches | The same | Its subscriptions have the same checks, and each delivered append is compared with the model |
