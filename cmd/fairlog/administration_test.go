@@ -159,7 +159,7 @@ func TestTokenCreateSignsOfflineWithClusterKey(t *testing.T) {
 	key, err := clusterkey.Load(keyPath)
 	runner.requireNoError(err)
 	token := runner.checkCommand("token create --all-tenants --scopes admin --cluster-key-file cluster.key", "", 0, "token ID")
-	claims, err := auth.NewVerifier(key, time.Now).Verify(strings.TrimSpace(token))
+	claims, err := auth.NewVerifier(key, time.Now, 1).Verify(strings.TrimSpace(token))
 	if err != nil || !claims.IsClusterAdmin() {
 		t.Errorf("claims = %+v, %v, expected those of a cluster admin", claims, err)
 	}

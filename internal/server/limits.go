@@ -27,6 +27,8 @@ const (
 	// The sockets beyond the pool tenantlimit.Connections are 1/spareSocketDivisor of it, and at least minSpareSockets.
 	spareSocketDivisor = 4
 	minSpareSockets    = 32
+	// cachedTokensPerSocket leaves room for a proxy's tokens. connectionBytes covers their memory.
+	cachedTokensPerSocket = 8
 )
 
 // createLimits sizes the limiter and the connection table. Clients get at most half of the process's file

@@ -129,13 +129,13 @@ func New(options Options) (*Server, error) {
 		options:  options,
 		engine:   options.Engine,
 		metadata: options.Metadata,
-		verifier: auth.NewVerifier(options.Key, options.GetClusterTime),
 		counters: newCounters(),
 	}
 	err := s.createLimits()
 	if err != nil {
 		return nil, err
 	}
+	s.verifier = auth.NewVerifier(options.Key, options.GetClusterTime, cachedTokensPerSocket*s.connections.maxCount)
 	if s.peers, err = newPeerClient(options); err != nil {
 		return nil, err
 	}

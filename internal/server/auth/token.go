@@ -129,25 +129,43 @@ func signClaims(key clusterkey.Key, claims *Claims, now time.Time, lifetime time
 }
 
 // Verifier checks tokens. It is safe for concurrent use.
+//
+// Its cache is valid only for its secret, so a change of the accepted keys must replace the Verifier.
 type Verifier struct {
-	secret []byte
-	parser *jwt.Parser
+	secret  []byte
+	parser  *jwt.Parser
+	getTime func() time.Time
+	cache   claimsCache
 }
 
 // NewVerifier returns a Verifier for the tokens of key's cluster. getTime decides their expiry.
-func NewVerifier(key clusterkey.Key, getTime func() time.Time) *Verifier {
+// It keeps the claims of up to cachedTokenCount tokens, which must be positive, in about 250 bytes each.
+func NewVerifier(key clusterkey.Key, getTime func() time.Time, cachedTokenCount int) *Verifier {
 	return &Verifier{
-		secret: key.GetTokenSecret(),
+		secret: key.GetTokenSecret(), getTime: getTime,
+		cache: claimsCache{capacity: cachedTokenCount, claims: map[tokenDigest]*Claims{}},
 		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
 			jwt.WithIssuer(issuer), jwt.WithExpirationRequired(), jwt.WithTimeFunc(getTime)),
 	}
 }
 
-// Verify checks the signature and expiry of token. The caller checks revocation.
+// Verify checks the signature and expiry of token. The caller checks revocation, and must not modify the claims.
 func (v *Verifier) Verify(token string) (*Claims, error) {
 	if len(token) > maxTokenBytes {
 		return nil, fmt.Errorf("token has %d bytes, above the limit of %d", len(token), maxTokenBytes)
 	}
+	digest := computeDigest(token)
+	if claims := v.cache.findClaims(digest); claims != nil && v.getTime().Before(claims.ExpireTime) {
+		return claims, nil
+	}
+	claims, err := v.parseToken(token)
+	if err == nil {
+		v.cache.addClaims(digest, claims)
+	}
+	return claims, err
+}
+
+func (v *Verifier) parseToken(token string) (*Claims, error) {
 	var parsed jwtClaims
 	_, err := v.parser.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return v.secret, nil })
 	switch {
