@@ -48,7 +48,7 @@ type workMeter struct {
 	fullTime      atomic.Int64 // When the bucket was last full.
 	totalWork     atomic.Int64
 	waiterCount   atomic.Int32
-	isSaturated   atomic.Bool   // The node had no idle processor at the last turn.
+	isSaturated   atomic.Bool   // The result of sampleSaturation at the last turn.
 	delayedWeight atomic.Int64  // The account's part of Limiter.delayedWeight.
 	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
 	firstDecoder  chan struct{} // The same for AwaitDecoding.
@@ -147,7 +147,7 @@ func (a *Account) chargeInTurn(lock chan struct{}, maxDelay time.Duration, cance
 			return
 		}
 	}
-	m.isSaturated.Store(a.limiter.isSaturated())
+	m.isSaturated.Store(a.limiter.sampleSaturation(ReadClock()))
 	a.ChargeWork(work)
 }
 
