@@ -150,7 +150,7 @@ func (c *Client) ForwardAppend(ctx context.Context, request *fairlogv1.AppendReq
 		FenceToken:     request.FenceToken,
 		Bulk:           request.Bulk,
 	}}
-	call.forwardedTokenID = request.ForwardedTokenId
+	call.forwardedTokenID, call.isForwarded = request.ForwardedTokenId, c.isForwarder
 	if request.FirstSentTime != nil {
 		call.request.FirstSentTime = request.FirstSentTime.AsTime()
 	}

@@ -62,6 +62,7 @@ type call struct {
 	hasDefaultFirstSent bool // request.FirstSentTime is the time of issue.
 
 	forwardedTokenID string // Set by ForwardAppend.
+	isForwarded      bool   // The call is repeated within its attempt if its node goes silent. See NewForwarder.
 	skipsSearch      bool   // The call fails with LeaderUnknown instead of waiting for a leader.
 
 	costBytes      int
@@ -87,7 +88,7 @@ type call struct {
 	stream      *appendStream
 	requestID   uint64
 	cancelRun   context.CancelFunc
-	isAbandoned bool // cancelRun was called because the node is silent.
+	isAbandoned bool // The last send was given up because the node is silent.
 	// ambiguousEpoch is that of the route at the last send, unless the caller has supplied the tenant ID.
 	ambiguousEpoch uint64
 	// The running RPC sets these without the mutex.

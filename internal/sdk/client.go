@@ -26,6 +26,8 @@ type Client struct {
 	cancel    context.CancelFunc
 	tenants   tenantCache
 
+	isForwarder bool // See NewForwarder.
+
 	_           cpu.CacheLinePad // Every append reads the fields above, and every batch writes those below.
 	undelivered sync.WaitGroup   // Calls whose results have not been delivered.
 

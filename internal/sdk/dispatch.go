@@ -147,7 +147,7 @@ func waitInList(list *callList, call *call) {
 // caller's buffers are not read after its callback.
 func (c *Client) startRun(call *call) {
 	ctx, cancel := context.WithDeadline(call.ctx, c.startTime.Add(call.getRunDeadline()))
-	call.state, call.cancelRun, call.isAbandoned = stateRunning, cancel, false
+	call.state, call.cancelRun = stateRunning, cancel
 	call.hasResponseBegun.Store(false)
 	call.hasSentLastChunk.Store(false)
 	node, tenantID, lane := call.node, call.tenantID, call.getLane()

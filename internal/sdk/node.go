@@ -259,18 +259,19 @@ func (c *Client) requestRoutes(node *node, lane lane, timeout time.Duration, ten
 }
 
 // abandonCalls ends the attempts at a silent node, so that they can be retried at a new leader.
-// A call's last attempt keeps waiting if it may have had an effect, because the node may still answer it.
+// A call's last attempt keeps waiting if it may have had an effect, because the node may still answer it, unless it is forwarded.
 func (c *Client) abandonCalls(node *node) {
 	failure := newSilenceFailure(node)
 	c.forEachActiveCall(func(call *call) {
 		hasNoEffect := call.isReadOnly || call.class == classBulk && !call.hasSentLastChunk.Load()
-		if call.node != node || (!call.hasAttemptsLeft() && !hasNoEffect) {
+		if call.node != node || (!call.hasAttemptsLeft() && !hasNoEffect && !call.isForwarded) {
 			return
 		}
 		if call.state == stateRunning {
 			call.isAbandoned = true
 			call.cancelRun()
 		} else if call.state == stateInFlight && !call.isEncoding() {
+			call.isAbandoned = true
 			call.detach()
 			c.handleFailure(call, failure)
 		}

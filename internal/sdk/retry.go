@@ -20,7 +20,8 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 	call.isUnknown = call.isUnknown || !hasNoEffect
 	call.lastFailure = failure
 	isRefusedProbe := call.isHoldProbe && failure.Reason == fairlogv1.Reason_THROTTLED
-	call.isHoldProbe = false
+	keepsAttempt := hasNoEffect || call.isAbandoned && call.isForwarded
+	call.isHoldProbe, call.isAbandoned = false, false
 
 	isRedirect := false
 	switch failure.Reason {
@@ -58,7 +59,7 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		c.finishEndedCall(call, cause)
 	} else if isRefusedProbe {
 		c.returnProbeToHold(call)
-	} else if isRedirect && hasNoEffect {
+	} else if isRedirect && keepsAttempt {
 		if call.redirectCount++; call.redirectCount == 1 {
 			call.redirectTime = c.now
 		}

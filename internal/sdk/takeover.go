@@ -30,7 +30,9 @@ type takeoverWatch struct {
 func (c *Client) watchIfSilent(call *call) {
 	node, delay := call.node, c.getSuspicionDelay()
 	silence := c.now - max(node.responseTime, call.dispatchTime)
-	if node.isWatched || node.isDown || silence < delay || call.class != classPoint || c.now < c.nextWatchTime {
+	// Only the nodes forward, so their lookups are too few to need nextWatchTime.
+	mayWatch := call.isForwarded || call.class == classPoint && c.now >= c.nextWatchTime
+	if node.isWatched || node.isDown || silence < delay || !mayWatch {
 		return
 	}
 	node.isWatched = true

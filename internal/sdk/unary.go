@@ -123,6 +123,8 @@ func invokeLeader[Response any](ctx context.Context, c *Client, method string, r
 	if method != fairlogv1.LogService_Read_FullMethodName {
 		call.class, call.isReadOnly = classControl, method == fairlogv1.LogService_LookupKey_FullMethodName
 	}
+	// The response of a repeated trim would omit the records that the first has deleted, which the audit log needs.
+	call.isForwarded = c.isForwarder && method != fairlogv1.LogService_Trim_FullMethodName
 	c.submitCall(call)
 	if _, err := c.awaitCall(call); err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ const maxResponseMargin = 500 * time.Millisecond
 type peerClient struct {
 	config   sdk.Config
 	metadata *metadata.State
+	nodeID   uint32
 
 	mutex  sync.Mutex
 	client *sdk.Client // Created on first use, because an added node starts without metadata.
@@ -43,7 +44,7 @@ type peerClient struct {
 
 func newPeerClient(options Options) (*peerClient, error) {
 	token, err := auth.MintNodeToken(options.Key, options.NodeID)
-	return &peerClient{metadata: options.Metadata, config: sdk.Config{
+	return &peerClient{metadata: options.Metadata, nodeID: options.NodeID, config: sdk.Config{
 		Token: token, TLS: options.ClientTLS,
 		Retry: sdk.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
 	}}, err
@@ -58,9 +59,13 @@ func (p *peerClient) getClient() (*sdk.Client, *fairlogv1.Failure) {
 	if p.client == nil {
 		config := p.config
 		for _, node := range getMemberNodes(p.metadata) {
-			config.Endpoints = append(config.Endpoints, node.GrpcAddress)
+			index := len(config.Endpoints)
+			if node.Id == p.nodeID {
+				index = 0
+			}
+			config.Endpoints = slices.Insert(config.Endpoints, index, node.GrpcAddress)
 		}
-		created, err := sdk.New(context.Background(), config)
+		created, err := sdk.NewForwarder(config)
 		if err != nil {
 			return nil, newUnavailable("the node cannot reach the cluster yet: %v", err)
 		}

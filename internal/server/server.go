@@ -139,7 +139,7 @@ func New(options Options) (*Server, error) {
 	if s.peers, err = newPeerClient(options); err != nil {
 		return nil, err
 	}
-	s.largePagePeers = &peerClient{config: s.peers.config, metadata: s.metadata}
+	s.largePagePeers = &peerClient{config: s.peers.config, metadata: s.metadata, nodeID: options.NodeID}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.grpcServer = s.newGRPCServer()
