@@ -133,6 +133,9 @@ func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 func (n *mockNode) Upload(stream fairlogv1.LogService_UploadServer) error {
 	m, ctx := n.cluster, stream.Context()
 	first, err := stream.Recv()
+	if err == nil {
+		err = n.awaitResume(ctx)
+	}
 	if err != nil {
 		return err
 	}
