@@ -25,23 +25,60 @@ var (
 
 // Error is a failed call. Every error of a call is an *Error or wraps one. Its Failure has the outcome
 // of the whole call and the reason of the last attempt, and must not be modified.
+//
+//	type Error struct {
+//		// Failure has the outcome of the whole call, and the reason of its last attempt. It must not be modified.
+//		Failure *fairlogv1.Failure
+//	}
+//
+//	func (e *Error) Error() string
+//
+//	// Unwrap returns the context's error or ErrClosed, if one of them ended the call.
+//	func (e *Error) Unwrap() error
+//
+//	// Is matches the sentinel errors of this package.
+//	func (e *Error) Is(target error) bool
 type Error = sdk.Error
 
 // ThrottledError means that the tenant is over its share until RetryAfter has passed. It matches ErrNotStored.
+//
+//	type ThrottledError struct {
+//		RetryAfter time.Duration
+//	}
 type ThrottledError = sdk.ThrottledError
 
 // KeyConflictError has the FirstOffset and RecordCount of the append that is stored under the key.
 // It matches ErrKeyConflict.
+//
+//	type KeyConflictError struct {
+//		FirstOffset uint64
+//		RecordCount uint32
+//	}
 type KeyConflictError = sdk.KeyConflictError
 
 // OffsetMismatchError means that ExpectedOffset differs from its EndOffset. It matches ErrNotStored.
+//
+//	type OffsetMismatchError struct {
+//		EndOffset uint64
+//		LogEpoch  uint64 // Of EndOffset.
+//	}
 type OffsetMismatchError = sdk.OffsetMismatchError
 
 // OffsetTrimmedError means that a read began below its StartOffset.
+//
+//	type OffsetTrimmedError struct {
+//		StartOffset uint64
+//		LogEpoch    uint64 // Of StartOffset.
+//	}
 type OffsetTrimmedError = sdk.OffsetTrimmedError
 
 // PositionDiscardedError means that a recovery or a restore discarded records before a Position.
 // Of the records that were read, those below its EndOffset are still in the log.
+//
+//	type PositionDiscardedError struct {
+//		EndOffset uint64
+//		LogEpoch  uint64 // The log's current epoch.
+//	}
 type PositionDiscardedError = sdk.PositionDiscardedError
 
 // NewError returns the typed error for failure.

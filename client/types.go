@@ -2,33 +2,152 @@ package client
 
 import "github.com/hollowmere/fairlog/internal/sdk"
 
-// Config configures a Client. Only Endpoints is required. [sdk.Config] documents the fields.
+// Config configures a Client. Only Endpoints is required.
+//
+//	type Config struct {
+//		// Endpoints are the gRPC addresses (host:port) of one or more nodes. The client discovers the others.
+//		Endpoints []string
+//		// Token is sent as a bearer token.
+//		Token string
+//		// GetToken, if set, replaces Token. It is called for each RPC, concurrently, and must not block.
+//		GetToken func() string
+//		// TLS enables TLS. The default is plaintext.
+//		TLS *tls.Config
+//		// Retry is the policy of calls that do not have their own.
+//		Retry RetryPolicy
+//
+//		// MaxBufferedBytes limits the cost of unfinished point appends. One tenant may use a quarter of it, and
+//		// n tenants 1/(n+3) each. At its limit, a tenant's appends block. The default is 256 MiB.
+//		MaxBufferedBytes int
+//		// MaxUploadBytes is the same limit for bulk appends, each of which counts as at least 1 MiB.
+//		// The default is 1 GiB.
+//		MaxUploadBytes int
+//		// BatchInterval limits how long appends wait for the next results of a node that has many in flight,
+//		// so that they share a message. It never delays a lightly loaded client. The default is 125 µs for
+//		// each node that the client appends to, from 1 ms to 4 ms. A negative value disables the wait.
+//		BatchInterval time.Duration
+//		// SilenceTimeout is the time after which a node that answers neither requests nor a probe is
+//		// avoided. It is extended for a distant node, up to a round-trip time of 1 s. The default is 500 ms.
+//		SilenceTimeout time.Duration
+//
+//		// DialOptions are applied after the client's own. With any, point appends use gRPC too, which costs more processor time.
+//		DialOptions []grpc.DialOption
+//	}
 type Config = sdk.Config
 
 // RetryPolicy decides how often a call is sent. The zero value retries for 30 s (a bulk append for
-// 10 minutes) and honors retry hints. [sdk.RetryPolicy] documents the fields.
+// 10 minutes) and honors retry hints.
+//
+//	type RetryPolicy struct {
+//		// Timeout limits one attempt. The default is 5 s, and 2 minutes for a bulk append.
+//		Timeout time.Duration
+//		// Attempts limits the number of attempts. With 0, only TotalTimeout does.
+//		Attempts int
+//		// TotalTimeout limits the call. If Attempts is 0, the default is 30 s, and 10 minutes for a bulk
+//		// append; otherwise there is no default limit.
+//		TotalTimeout time.Duration
+//		// IgnoreRetryAfter resends a throttled call at once, and exempts it from its tenant's hold-back.
+//		// It is off by default because it only adds refusals. It is for load tests and for forwarding.
+//		IgnoreRetryAfter bool
+//	}
 type RetryPolicy = sdk.RetryPolicy
 
-// WriterOptions configures a Writer. [sdk.WriterOptions] documents the fields.
+// WriterOptions configures a Writer.
+//
+//	type WriterOptions struct {
+//		// MaxPendingAppends limits the unfinished appends. At the limit, appends block. The default is 1,024.
+//		MaxPendingAppends int
+//		// Retry, if set, replaces the client's policy. Its TotalTimeout starts when an append's predecessor is stored.
+//		Retry *RetryPolicy
+//	}
 type WriterOptions = sdk.WriterOptions
 
 // AppendRequest is one atomic append. Only Tenant and Records are required. Records, Headers and the
 // values behind pointers are not copied, and must not be modified until the call has finished.
-// [sdk.AppendRequest] documents the fields.
+//
+//	type AppendRequest struct {
+//		Tenant string
+//		// Key is the idempotency key: 1 to 255 bytes of any content. The default is NewKey().
+//		Key string
+//		// Records has 1 to 65,536 records, of at most 16 MiB in total.
+//		Records [][]byte
+//		// Headers has at most 16 entries, of at most 4 KiB in total.
+//		Headers map[string]string
+//		// ExpectedOffset, if set, must equal the log's end offset.
+//		ExpectedOffset *uint64
+//		// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
+//		AfterKey string
+//		// After, if set, is the NextPosition of an earlier append. If a recovery or a restore has discarded a record
+//		// before it, this append fails with a *PositionDiscardedError. A Writer sets it itself after its first append.
+//		After Position
+//		// FenceToken is the token from ResolveKey, if that fenced Key.
+//		FenceToken uint64
+//		// FirstSentTime is when Key was first sent. The default is the time in a Key that is a UUIDv7, and otherwise now.
+//		// Set it when repeating an old append.
+//		FirstSentTime time.Time
+//		// Bulk asks for the bulk class whatever the size.
+//		Bulk bool
+//		// TenantID, if not 0, must be the ID of Tenant.
+//		TenantID uint64
+//		// LogEpoch is that of the Position or error from which ExpectedOffset was taken. 0 counts as the first epoch.
+//		LogEpoch uint64
+//		// Retry, if set, replaces the client's policy.
+//		Retry *RetryPolicy
+//		// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
+//		OnProgress func(sentBytes, totalBytes int)
+//	}
 type AppendRequest = sdk.AppendRequest
 
 // AppendResult has the FirstOffset and RecordCount of a stored append, and whether it was a Duplicate.
 // TenantID, Key, FirstSentTime and AttemptCount are also set with an error.
+//
+//	type AppendResult struct {
+//		FirstOffset uint64
+//		RecordCount uint32
+//		// Duplicate reports that an earlier attempt or call stored the append.
+//		Duplicate bool
+//		LogEpoch  uint64 // Of FirstOffset.
+//
+//		TenantID      uint64 // 0 if the append was never sent.
+//		Key           string
+//		FirstSentTime time.Time
+//		AttemptCount  int
+//	}
+//
+//	// NextPosition returns the position after a stored append, or the zero value if its LogEpoch is unknown.
+//	func (r AppendResult) NextPosition() Position
 type AppendResult = sdk.AppendResult
 
-// KeyRequest names an idempotency key by Tenant and Key. [sdk.KeyRequest] documents the other fields.
+// KeyRequest names an idempotency key by Tenant and Key.
+//
+//	type KeyRequest struct {
+//		Tenant string
+//		Key    string
+//		// TenantID, if not 0, must be the ID of Tenant. Take it from the append's result.
+//		TenantID uint64
+//		// FirstSentTime is when Key was first sent. The default is the time in a Key that is a UUIDv7. Without
+//		// either, a missing key is KeyExpired once the tenant has forgotten any key.
+//		FirstSentTime time.Time
+//		// Retry, if set, replaces the client's policy.
+//		Retry *RetryPolicy
+//	}
 type KeyRequest = sdk.KeyRequest
 
 // KeyResult has the State of a key, with the FirstOffset and RecordCount of one that is KeyStored, or
 // the FenceToken of one that is KeyNotStored.
+//
+//	type KeyResult struct {
+//		State       KeyState
+//		FirstOffset uint64
+//		RecordCount uint32
+//		FenceToken  uint64
+//		TenantID    uint64 // Of the tenant that answered.
+//	}
 type KeyResult = sdk.KeyResult
 
 // KeyState is the answer to a key query.
+//
+//	type KeyState = fairlogv1.KeyResponse_State
 type KeyState = sdk.KeyState
 
 // The states of a key.
@@ -42,23 +161,91 @@ const (
 // Position is an offset together with the log that it belongs to. Save it, not the offset: a call with a Position
 // fails if the tenant was deleted and created again, or if records before it were discarded. The zero value is
 // offset 0 of the tenant's current log. It marshals to text and JSON as a short string.
+//
+//	type Position struct {
+//		TenantID uint64
+//		LogEpoch uint64
+//		Offset   uint64
+//	}
+//
+//	// WithOffset returns the position of offset in the same log.
+//	func (p Position) WithOffset(offset uint64) Position
+//
+//	func (p Position) String() string
+//
+//	// MarshalText implements encoding.TextMarshaler.
+//	func (p Position) MarshalText() ([]byte, error)
+//
+//	// UnmarshalText implements encoding.TextUnmarshaler.
+//	func (p *Position) UnmarshalText(text []byte) error
 type Position = sdk.Position
 
-// ReadRequest asks for the records of Tenant from Position on. [sdk.ReadRequest] documents the other fields.
+// ReadRequest asks for the records of Tenant from Position on.
+//
+//	type ReadRequest struct {
+//		Tenant string
+//		// Position is the zero value, or the NextPosition of an earlier result.
+//		Position Position
+//		// Offset replaces Position for random access to the log that has the name now. It is refused above the offset
+//		// from which a recovery or a restore discarded records.
+//		Offset uint64
+//		// Since replaces both by the first retained record that was committed at this time or later.
+//		Since time.Time
+//		// MaxBytes is exceeded only by a single append. The default is 1 MiB, and the maximum 16 MiB.
+//		MaxBytes int
+//		// Retry, if set, replaces the client's policy.
+//		Retry *RetryPolicy
+//	}
 type ReadRequest = sdk.ReadRequest
 
 // ReadResult is a page of Records that ends on an append boundary, with the NextPosition to read and the
 // log's StartOffset and EndOffset.
+//
+//	type ReadResult struct {
+//		Records      []Record
+//		NextPosition Position
+//		NextOffset   uint64
+//		StartOffset  uint64
+//		EndOffset    uint64
+//	}
 type ReadResult = sdk.ReadResult
 
 // Record is one committed record. Data and Key share memory with the other records of their response.
-// [sdk.Record] documents the fields.
+//
+//	type Record struct {
+//		Offset     uint64
+//		Data       []byte
+//		CommitTime time.Time
+//
+//		// The append that the record belongs to.
+//		Key               string
+//		Headers           map[string]string
+//		AppendFirstOffset uint64
+//		AppendRecordCount uint32
+//	}
 type Record = sdk.Record
 
-// TailRequest names the tenants to follow. [sdk.TailRequest] documents the fields.
+// TailRequest names the tenants to follow.
+//
+//	type TailRequest struct {
+//		// Positions has the position of the first record to deliver, by tenant.
+//		Positions map[string]Position
+//		// Offsets replaces Positions for random access to the logs that have the names now.
+//		Offsets map[string]uint64
+//		// MaxBytes limits a batch, as in ReadRequest.
+//		MaxBytes int
+//	}
 type TailRequest = sdk.TailRequest
 
 // TailBatch has whole appends of one Tenant in Records, or the Err that ends that tenant's part of the tail.
+//
+//	type TailBatch struct {
+//		Tenant       string
+//		Records      []Record
+//		NextPosition Position
+//		NextOffset   uint64
+//		Err          error
+//	}
 type TailBatch = sdk.TailBatch
 
 // NoForwardHeader is the gRPC metadata key or HTTP header that, with the value "1", asks a node to
