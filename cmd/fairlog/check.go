@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mattn/go-shellwords"
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/internal/tools/checker"
@@ -23,7 +24,7 @@ func init() { rootCommand.AddCommand(newCheckCommand()) }
 
 func newCheckCommand() *cobra.Command {
 	var options checker.Options
-	var historyPath string
+	var historyPath, clientCommand string
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Record concurrent clients under faults and check the history against the guarantees",
@@ -56,6 +57,9 @@ Faults: ` + strings.Join(checker.ListFaults(), ", "),
 					return checker.IsArchiveFault(name) && options.Local.ArchiveURL == ""
 				})
 			}
+			if options.ClientCommand, err = shellwords.Parse(clientCommand); err != nil {
+				return newUsageError("--client-command is %q: %w", clientCommand, err)
+			}
 			if err := options.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
@@ -80,6 +84,7 @@ Faults: ` + strings.Join(checker.ListFaults(), ", "),
 	flags.DurationVar(&options.ThinkTime, "think-time", 20*time.Millisecond, "mean pause of a client between scenarios")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "limit of each wait for the cluster to recover")
 	flags.StringVar(&historyPath, "history", "history.jsonl", "write the history to `FILE`")
+	flags.StringVar(&clientCommand, "client-command", "", "`COMMAND` of a driver through which the load calls an SDK of another language (default: the Go SDK, gRPC and HTTP)")
 	flags.IntVar(&options.Local.NodeCount, "nodes", 3, "number of nodes, in three zones")
 	flags.IntVar(&options.Local.GroupCount, "groups", 4, "number of groups")
 	flags.StringVar(&options.Local.Directory, "data-dir", "", "directory under which the nodes' data is created and then deleted (default: the temporary directory)")

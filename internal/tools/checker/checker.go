@@ -33,6 +33,8 @@ type Options struct {
 	Local    localcluster.Options
 	// Faults are the names of the faults to inject into a local cluster.
 	Faults []string
+	// ClientCommand, if set, is the argument list of a driver, through which the load calls an SDK of another language.
+	ClientCommand []string
 
 	// Seed determines the faults and each client's choices, but not their interleaving.
 	Seed        uint64
@@ -55,6 +57,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("client count is %d, expected 1 to 10000", o.ClientCount)
 	case o.TenantCount < 2 || o.TenantCount > 1000:
 		return fmt.Errorf("tenant count is %d, expected 2 to 1000", o.TenantCount)
+	case len(o.ClientCommand) > 0 && (o.External != nil || o.Local.TLS):
+		return errors.New("a client command needs a local cluster without TLS")
 	case o.External == nil && (o.Local.NodeCount < 3 || o.Local.GroupCount < 1):
 		return fmt.Errorf("node and group counts are %d and %d, expected at least 3 and 1", o.Local.NodeCount, o.Local.GroupCount)
 	}
@@ -77,6 +81,7 @@ type session struct {
 	admin      *client.Client
 	httpClient *http.Client
 	tenants    []*tenant
+	driver     *driver                                 // Nil without a ClientCommand.
 	nodes      atomic.Pointer[[]*fairlogv1.NodeStatus] // From the latest status.
 }
 
@@ -121,12 +126,18 @@ func RecordHistory(ctx context.Context, options Options) (operations []*history.
 	return s.operations, nil
 }
 
-func (s *session) runPhases(ctx context.Context, sdks []*client.Client, faults *injector) error {
+func (s *session) runPhases(ctx context.Context, sdks []*client.Client, faults *injector) (err error) {
+	if len(s.options.ClientCommand) > 0 {
+		if s.driver, err = s.startDriver(ctx); err != nil {
+			return err
+		}
+		defer s.driver.stopProcess()
+	}
 	tailContext, stopTails := context.WithCancel(ctx)
 	var tails sync.WaitGroup
 	defer tails.Wait()
 	defer stopTails()
-	tails.Go(func() { s.followWithSDK(tailContext, sdks[0]) })
+	tails.Go(func() { s.followWithSDK(tailContext, s.chooseSDK(sdks[0])) })
 	tails.Go(func() { s.followThroughNodes(tailContext, sdks[1], s.newRandom(0)) })
 	if err := s.runLoad(ctx, sdks, faults); err != nil {
 		return err
@@ -165,7 +176,8 @@ func (s *session) runLoad(ctx context.Context, sdks []*client.Client, faults *in
 	defer stopLoad()
 	s.printProgress("running %d clients on %d tenants for %v with seed %d", s.options.ClientCount, len(s.tenants), s.options.Duration, s.options.Seed)
 	for index := range s.options.ClientCount {
-		w := &worker{session: s, sdk: sdks[index%len(sdks)], random: s.newRandom(uint64(100 + index))}
+		sdk := sdks[index%len(sdks)]
+		w := &worker{session: s, sdk: sdk, tested: s.chooseSDK(sdk), random: s.newRandom(uint64(100 + index))}
 		workers.Go(func() { w.runScenarios(ctx, loadContext) })
 	}
 	workers.Go(func() {
@@ -178,6 +190,14 @@ func (s *session) runLoad(ctx context.Context, sdks []*client.Client, faults *in
 	}
 	sleepFor(ctx, s.options.Duration)
 	return ctx.Err()
+}
+
+// chooseSDK returns the driver if there is one, and otherwise sdk.
+func (s *session) chooseSDK(sdk *client.Client) testedSDK {
+	if s.driver != nil {
+		return s.driver
+	}
+	return goSDK{sdk}
 }
 
 func (s *session) newRandom(stream uint64) *rand.Rand {

@@ -54,11 +54,11 @@ func (c *tailCursor) recordBatch(tenant string, records []*fairlogv1.Record, nex
 }
 
 // followWithSDK tails every tenant until ctx ends. The SDK must resume by itself after every fault.
-func (s *session) followWithSDK(ctx context.Context, sdk *client.Client) {
+func (s *session) followWithSDK(ctx context.Context, sdk testedSDK) {
 	cursor := s.newTailCursor("sdk")
 	for sleepFor(ctx, pollInterval) {
-		err := sdk.Tail(ctx, client.TailRequest{Positions: cursor.positions}, func(batch client.TailBatch) error {
-			err := cursor.recordBatch(batch.Tenant, convertRecords(batch.Records), batch.NextPosition, batch.Err)
+		err := sdk.followTenants(ctx, cursor.positions, func(tenant string, records []*fairlogv1.Record, next client.Position, err error) error {
+			err = cursor.recordBatch(tenant, records, next, err)
 			for _, t := range s.tenants {
 				t.tailOffset.Store(cursor.positions[t.name].Offset)
 			}
@@ -88,21 +88,31 @@ func (c *tailCursor) receiveStream(ctx context.Context, sdk *client.Client) erro
 	if err != nil {
 		return err
 	}
-	request := &fairlogv1.TailRequest{MaxBytes: 64 << 10}
-	for tenant, position := range c.positions {
-		request.Positions = append(request.Positions,
-			&fairlogv1.TailPosition{Tenant: tenant, LogEpoch: position.LogEpoch, Offset: position.Offset})
-	}
+	request := newTailRequest(c.positions)
+	request.MaxBytes = 64 << 10
 	stream, err := fairlogv1.NewLogServiceClient(connection).Tail(ctx, request)
 	for err == nil {
 		var response *fairlogv1.TailResponse
 		if response, err = stream.Recv(); err == nil {
-			if response.Failure != nil {
-				err = client.NewError(response.Failure)
-			}
-			next := client.Position{LogEpoch: response.LogEpoch, Offset: response.NextOffset}
-			err = c.recordBatch(response.Tenant, response.Records, next, err)
+			err = handleTailResponse(response, c.recordBatch)
 		}
 	}
 	return err
+}
+
+func newTailRequest(positions map[string]client.Position) *fairlogv1.TailRequest {
+	request := new(fairlogv1.TailRequest)
+	for tenant, position := range positions {
+		request.Positions = append(request.Positions,
+			&fairlogv1.TailPosition{Tenant: tenant, LogEpoch: position.LogEpoch, Offset: position.Offset})
+	}
+	return request
+}
+
+func handleTailResponse(response *fairlogv1.TailResponse, handle tailHandler) error {
+	var err error
+	if response.Failure != nil {
+		err = client.NewError(response.Failure)
+	}
+	return handle(response.Tenant, response.Records, client.Position{LogEpoch: response.LogEpoch, Offset: response.NextOffset}, err)
 }

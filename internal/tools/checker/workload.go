@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/tools/checker/history"
 )
@@ -38,6 +39,7 @@ var scenarios = []scenario{
 type worker struct {
 	*session
 	sdk    *client.Client
+	tested testedSDK
 	random *rand.Rand
 }
 
@@ -52,7 +54,11 @@ func (w *worker) runScenarios(ctx, loadContext context.Context) {
 
 func (w *worker) drawRoute() route {
 	node := drawElement(w.random, *w.nodes.Load())
-	switch w.random.IntN(10) {
+	choice := w.random.IntN(10)
+	if len(w.options.ClientCommand) > 0 {
+		choice = 5 + choice/2 // Every call goes through the driver.
+	}
+	switch choice {
 	case 0, 1:
 		return w.newHTTPRoute(node)
 	case 2:
@@ -60,9 +66,9 @@ func (w *worker) drawRoute() route {
 	case 3, 4:
 		return newGRPCRoute(w.sdk, node.Id, false)
 	case 5, 6, 7:
-		return newSDKRoute(w.sdk, client.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true})
+		return w.tested.newRoute(client.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true})
 	default:
-		return newSDKRoute(w.sdk, client.RetryPolicy{Timeout: drawDuration(w.random, time.Millisecond, 200*time.Millisecond)})
+		return w.tested.newRoute(client.RetryPolicy{Timeout: drawDuration(w.random, time.Millisecond, 200*time.Millisecond)})
 	}
 }
 
@@ -193,24 +199,23 @@ func (w *worker) runPipeline(ctx context.Context, t *tenant) {
 	}
 	for attempt := 0; attempt < 3 && len(requests) > 0; attempt++ {
 		policy := client.RetryPolicy{Timeout: drawElement(w.random, timeouts), Attempts: w.random.IntN(3), TotalTimeout: time.Second}
-		writer := w.sdk.NewWriter(t.name, client.WriterOptions{MaxPendingAppends: 1 + w.random.IntN(32), Retry: &policy})
-		writerContext, cancel := context.WithTimeout(ctx, 2*time.Second)
-		var callbacks sync.WaitGroup
+		options := client.WriterOptions{MaxPendingAppends: 1 + w.random.IntN(32), Retry: &policy}
 		storedCount := 0
-		for index, operation := range requests {
-			operation.Start = w.getElapsedTime()
-			callbacks.Add(1)
-			writer.AppendAsync(writerContext, convertAppendRequest(makeAppendRequest(&operation), nil), func(result client.AppendResult, err error) {
-				defer callbacks.Done()
-				operation.Response = describeAppend(convertAppendResult(result), err)
-				w.addOperation(&operation)
-				if err == nil && index == storedCount {
-					storedCount++
+		w.tested.writeInOrder(ctx, t.name, options, func(yield func(orderedAppend) bool) {
+			for index, operation := range requests {
+				operation.Start = w.getElapsedTime()
+				recordOutcome := func(response *fairlogv1.AppendResponse, err error) {
+					operation.Response = describeAppend(response, err)
+					w.addOperation(&operation)
+					if err == nil && index == storedCount {
+						storedCount++
+					}
 				}
-			})
-		}
-		callbacks.Wait()
-		cancel()
+				if !yield(orderedAppend{makeAppendRequest(&operation), recordOutcome}) {
+					return
+				}
+			}
+		})
 		requests = requests[storedCount:]
 	}
 }
