@@ -1,0 +1,202 @@
+"""The client for asyncio."""
+
+import math
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from datetime import datetime
+from typing import Self, Unpack
+
+import grpc
+
+from fairlog._append import Append
+from fairlog._call import Call
+from fairlog._dispatcher import Dispatcher, send_unary
+from fairlog._errors import FairlogError
+from fairlog._keys import set_timestamp, split_key
+from fairlog._node import Node, Session
+from fairlog._tail import Tail, report_error
+from fairlog._types import (
+    AppendOptions,
+    AppendResult,
+    Key,
+    KeyOptions,
+    KeyResult,
+    KeyState,
+    Page,
+    Position,
+    RetryPolicy,
+    TailBatch,
+    convert_position,
+    convert_records,
+)
+from fairlog._writer import AsyncWriter
+from fairlog.v1 import log_pb2
+
+DEFAULT_MAX_PENDING_APPENDS = 1024
+
+
+class AsyncClient:
+    """A connection to a cluster, for any number of tenants and of tasks on one event loop.
+
+    Creating it does no I/O, so a wrong address or token fails the first call. A failed call raises `FairlogError`.
+
+    Args:
+        endpoints: The gRPC addresses (host:port) of some nodes. The client discovers the others.
+        token: The bearer token, or a function that returns the current one and does not block.
+        credentials: Enables TLS, as in `grpc.ssl_channel_credentials(authority_pem)`. The default is plaintext.
+        retry: The policy of calls that do not have their own.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        token: str | Callable[[], str],
+        credentials: grpc.ChannelCredentials | None = None,
+        retry: RetryPolicy | None = None,
+    ) -> None:
+        if isinstance(endpoints, str) or not endpoints:
+            raise ValueError(f"endpoints is {endpoints!r}, expected a list with at least one host:port")
+        for endpoint in endpoints:
+            host, _, port = endpoint.rpartition(":")
+            if not (host and port.isdecimal() and set(host).isdisjoint("/, ")):
+                raise ValueError(f"endpoints has {endpoint!r}, expected host:port")
+        if not (isinstance(token, str) or callable(token)):
+            raise TypeError(f"token is of type {type(token).__name__}, expected str or a function")
+        session = Session((lambda: token) if isinstance(token, str) else token, credentials)
+        self._dispatcher = Dispatcher(session, endpoints)
+        self._retry = retry or RetryPolicy()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Fail every unfinished call with its true outcome, and close the connections."""
+        await self._dispatcher.close()
+
+    async def append(self, tenant: str, records: Sequence[bytes], **options: Unpack[AppendOptions]) -> AppendResult:
+        """Store 1 to 65,536 `records` of at most 16 MiB atomically. Concurrent appends are batched, and have no order.
+
+        If the task is canceled, the outcome is unknown.
+
+        Raises:
+            NotStoredError: No attempt of this call was stored, or ever will be.
+            OutcomeUnknownError: The append may be stored. Repeat it with the error's key, or call `resolve_key`.
+            KeyConflictError: The key is stored with other records.
+        """
+        append = Append(tenant, records, options, self._retry)
+        return await self._dispatcher.run_call(append, self._dispatcher.send_append)
+
+    def create_writer(
+        self, tenant: str, *, max_pending_appends: int = DEFAULT_MAX_PENDING_APPENDS, retry: RetryPolicy | None = None
+    ) -> AsyncWriter:
+        """Return a writer that keeps appends in order. An append's `retry` starts once its predecessor is stored."""
+        return AsyncWriter(self._dispatcher, tenant, max_pending_appends, retry or self._retry)
+
+    async def resolve_key(self, tenant: str, key: Key, **options: Unpack[KeyOptions]) -> KeyResult:
+        """Return the final outcome of `key`. After `NOT_STORED`, a new attempt must have the result's `fence_token`.
+
+        An exception says nothing about the key: even `NotStoredError` only means that this query was refused.
+        """
+        return await self._query_key("ResolveKey", tenant, key, **options)
+
+    async def lookup_key(self, tenant: str, key: Key, **options: Unpack[KeyOptions]) -> KeyResult:
+        """Report whether `key` is stored now, without fencing it."""
+        return await self._query_key("LookupKey", tenant, key, **options)
+
+    async def _query_key(
+        self,
+        method: str,
+        tenant: str,
+        key: Key,
+        *,
+        tenant_id: int = 0,
+        first_sent_time: datetime | None = None,
+        retry: RetryPolicy | None = None,
+    ) -> KeyResult:
+        request = log_pb2.KeyRequest(tenant=tenant)
+        request.idempotency_key, request.binary_idempotency_key = split_key(key)
+        if first_sent_time:
+            set_timestamp(request.first_sent_time, first_sent_time, "first_sent_time")
+
+        async def send_request(call: Call, node: Node) -> KeyResult:
+            request.tenant_id = call.tenant_id
+            answer = await send_unary(
+                call, node, method, request, log_pb2.KeyResponse, has_effect=method != "LookupKey"
+            )
+            state = KeyState(answer.state)
+            return KeyResult(state, answer.first_offset, answer.record_count, answer.fence_token, call.tenant_id)
+
+        return await self._dispatcher.run_call(Call(tenant, tenant_id, retry or self._retry), send_request)
+
+    async def read(
+        self,
+        tenant: str,
+        position: Position | int | datetime = 0,
+        *,
+        max_bytes: int = 1 << 20,
+        retry: RetryPolicy | None = None,
+    ) -> Page:
+        """Return a page of committed records. The log includes every append that was acknowledged before the call.
+
+        Args:
+            position: An earlier result's `next_position`; an offset in whichever log has the name now; or the
+                earliest commit time to return.
+            max_bytes: At most 16 MiB. A page exceeds it only if its first append does.
+        """
+        request = log_pb2.ReadRequest(tenant=tenant, max_bytes=max_bytes)
+        if isinstance(position, datetime):
+            set_timestamp(request.since, position, "position")
+            position = 0
+        start = convert_position(position)
+        request.offset = start.offset
+
+        async def send_request(call: Call, node: Node) -> Page:
+            request.tenant_id, request.log_epoch = call.tenant_id, call.omit_ambiguous_epoch(start.log_epoch)
+            page = await send_unary(call, node, "Read", request, log_pb2.ReadResponse, has_effect=False)
+            next_position = Position(tenant_id=call.tenant_id, log_epoch=page.log_epoch, offset=page.next_offset)
+            return Page(convert_records(page.records), next_position, page.start_offset, page.end_offset)
+
+        call = Call(tenant, start.tenant_id, retry or self._retry, default_attempt_timeout=math.inf)
+        return await self._dispatcher.run_call(call, send_request)
+
+    async def trim(self, tenant: str, position: Position | int, *, retry: RetryPolicy | None = None) -> int:
+        """Drop the whole appends before `position`, and return the log's new start offset."""
+        end = convert_position(position)
+        request = log_pb2.TrimRequest(tenant=tenant, offset=end.offset)
+
+        async def send_request(call: Call, node: Node) -> int:
+            request.tenant_id, request.log_epoch = call.tenant_id, call.omit_ambiguous_epoch(end.log_epoch)
+            return (await send_unary(call, node, "Trim", request, log_pb2.TrimResponse, has_effect=True)).start_offset
+
+        return await self._dispatcher.run_call(Call(tenant, end.tenant_id, retry or self._retry), send_request)
+
+    async def tail(
+        self,
+        positions: Mapping[str, Position | int],
+        *,
+        max_bytes: int = 1 << 20,
+        on_error: Callable[[FairlogError], object] | None = None,
+    ) -> AsyncGenerator[TailBatch, None]:
+        """Follow tenants from their `positions`, with no gap or repeat.
+
+        Once it has reached a leader, it resumes after any node failure, leader change or move, with no time limit.
+
+        Args:
+            on_error: Receives an error that ends one `tenant`, such as `OffsetTrimmedError`, while the others go on.
+                Without it, the iterator raises that error. The iterator ends once no tenant is left.
+        """
+        tail = self._create_tail(positions, max_bytes)
+        try:
+            while event := await tail.receive_event():
+                if isinstance(event, TailBatch):
+                    yield event
+                else:
+                    report_error(event, on_error)
+        finally:
+            tail.stop_followers()
+
+    def _create_tail(self, positions: Mapping[str, Position | int], max_bytes: int) -> Tail:
+        return Tail(self._dispatcher, positions, max_bytes, self._retry)

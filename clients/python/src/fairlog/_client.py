@@ -1,0 +1,177 @@
+"""The blocking client, which runs an `AsyncClient` on a background thread."""
+
+import asyncio
+import concurrent.futures
+import functools
+import os
+import threading
+from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
+from datetime import datetime
+from typing import Self, TypeVar, Unpack
+
+import grpc
+
+from fairlog._async_client import DEFAULT_MAX_PENDING_APPENDS, AsyncClient
+from fairlog._errors import FairlogError
+from fairlog._tail import report_error
+from fairlog._types import (
+    AppendOptions,
+    AppendResult,
+    Key,
+    KeyOptions,
+    KeyResult,
+    Page,
+    Position,
+    RetryPolicy,
+    TailBatch,
+)
+from fairlog._writer import AsyncWriter
+
+Result = TypeVar("Result")
+
+
+class _LoopThread:
+    """The event loop of all blocking clients of a process."""
+
+    def __init__(self, process_id: int) -> None:
+        self._process_id = process_id
+        self.loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self.loop.run_forever, name="fairlog", daemon=True)
+        self._thread.start()
+
+    def wait_for_result(self, awaitable: Awaitable[Result]) -> Result:
+        if os.getpid() != self._process_id:
+            raise RuntimeError(f"the client belongs to process {self._process_id}: create it after the fork")
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a callback has called a blocking method, which would deadlock")
+
+        async def await_result() -> Result:
+            return await awaitable
+
+        future = asyncio.run_coroutine_threadsafe(await_result(), self.loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # After KeyboardInterrupt.
+
+
+_get_loop_thread = functools.cache(_LoopThread)
+
+
+class Writer:
+    """The blocking form of `AsyncWriter`. `Client.create_writer` makes one."""
+
+    def __init__(self, thread: _LoopThread, writer: AsyncWriter) -> None:
+        self._thread = thread
+        self._writer = writer
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        self._thread.wait_for_result(self._writer.__aexit__(exception_type))
+
+    def submit(
+        self, records: Sequence[bytes], **options: Unpack[AppendOptions]
+    ) -> concurrent.futures.Future[AppendResult]:
+        """See `AsyncWriter.submit`. The future's callbacks run on the client's thread, and must not block."""
+        outcome: concurrent.futures.Future[AppendResult] = concurrent.futures.Future()
+        outcome.set_running_or_notify_cancel()
+
+        def copy_outcome(source: asyncio.Future[AppendResult]) -> None:
+            if error := source.exception():
+                outcome.set_exception(error)
+            else:
+                outcome.set_result(source.result())
+
+        async def submit_append() -> None:
+            (await self._writer.submit(records, **options)).add_done_callback(copy_outcome)
+
+        self._thread.wait_for_result(submit_append())
+        return outcome
+
+    def flush(self) -> None:
+        """Wait for the outcomes of the appends submitted so far, and raise the error of the first that has failed."""
+        self._thread.wait_for_result(self._writer.flush())
+
+    def close(self) -> None:
+        """Refuse further appends, and flush."""
+        self._thread.wait_for_result(self._writer.close())
+
+
+class Client:
+    """The blocking form of `AsyncClient`, which documents the arguments. Any number of threads may share it."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        token: str | Callable[[], str],
+        credentials: grpc.ChannelCredentials | None = None,
+        retry: RetryPolicy | None = None,
+    ) -> None:
+        self._client = AsyncClient(endpoints, token=token, credentials=credentials, retry=retry)
+        self._thread = _get_loop_thread(os.getpid())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Fail every unfinished call with its true outcome, and close the connections."""
+        self._thread.wait_for_result(self._client.close())
+
+    def append(self, tenant: str, records: Sequence[bytes], **options: Unpack[AppendOptions]) -> AppendResult:
+        """Store `records` atomically. See `AsyncClient.append`."""
+        return self._thread.wait_for_result(self._client.append(tenant, records, **options))
+
+    def create_writer(
+        self, tenant: str, *, max_pending_appends: int = DEFAULT_MAX_PENDING_APPENDS, retry: RetryPolicy | None = None
+    ) -> Writer:
+        """Return a writer that keeps the order of appends. See `AsyncClient.create_writer`."""
+        writer = self._client.create_writer(tenant, max_pending_appends=max_pending_appends, retry=retry)
+        return Writer(self._thread, writer)
+
+    def resolve_key(self, tenant: str, key: Key, **options: Unpack[KeyOptions]) -> KeyResult:
+        """Return the final outcome of `key`. See `AsyncClient.resolve_key`."""
+        return self._thread.wait_for_result(self._client.resolve_key(tenant, key, **options))
+
+    def lookup_key(self, tenant: str, key: Key, **options: Unpack[KeyOptions]) -> KeyResult:
+        """Report whether `key` is stored now, without fencing it."""
+        return self._thread.wait_for_result(self._client.lookup_key(tenant, key, **options))
+
+    def read(
+        self,
+        tenant: str,
+        position: Position | int | datetime = 0,
+        *,
+        max_bytes: int = 1 << 20,
+        retry: RetryPolicy | None = None,
+    ) -> Page:
+        """Return a page of committed records. See `AsyncClient.read`."""
+        return self._thread.wait_for_result(self._client.read(tenant, position, max_bytes=max_bytes, retry=retry))
+
+    def trim(self, tenant: str, position: Position | int, *, retry: RetryPolicy | None = None) -> int:
+        """Drop the whole appends before `position`, and return the log's new start offset."""
+        return self._thread.wait_for_result(self._client.trim(tenant, position, retry=retry))
+
+    def tail(
+        self,
+        positions: Mapping[str, Position | int],
+        *,
+        max_bytes: int = 1 << 20,
+        on_error: Callable[[FairlogError], object] | None = None,
+    ) -> Generator[TailBatch, None, None]:
+        """Follow tenants from their `positions`. See `AsyncClient.tail`. `on_error` runs on the iterating thread."""
+        tail = self._client._create_tail(positions, max_bytes)
+        try:
+            while event := self._thread.wait_for_result(tail.receive_event()):
+                if isinstance(event, TailBatch):
+                    yield event
+                else:
+                    report_error(event, on_error)
+        finally:
+            # This does not wait, because the garbage collector can run it on any thread.
+            self._thread.loop.call_soon_threadsafe(tail.stop_followers)

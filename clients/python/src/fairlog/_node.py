@@ -1,0 +1,156 @@
+"""The connections to one node."""
+
+import asyncio
+import enum
+import logging
+import math
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from fairlog._call import AttemptError, Call, find_failure
+from fairlog._errors import create_refusal
+from fairlog.v1.cluster_pb2 import GetRoutesRequest, GetRoutesResponse
+from fairlog.v1.failure_pb2 import Reason
+
+Result = TypeVar("Result")
+Response = TypeVar("Response", bound=Message)
+
+CONNECT_POLL_INTERVAL = 0.005
+LOOKUP_TIMEOUT = 5.0
+MAX_RPC_TIMEOUT = 86_400.0
+
+_CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", 128 << 20),  # The page of the largest append has about 100 MiB.
+    ("grpc.use_local_subchannel_pool", 1),  # Each channel has a connection of its own.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    # Pings replace a half-open connection.
+    ("grpc.keepalive_time_ms", 5000),
+    ("grpc.keepalive_timeout_ms", 10_000),
+    ("grpc.http2.ping_timeout_ms", 10_000),
+    ("grpc.http2.max_pings_without_data", 0),
+)
+
+
+def _is_worth_logging(record: logging.LogRecord) -> bool:
+    """Drop two harmless errors of grpc.aio in a process that has several event loops, as beside a blocking client.
+
+    All loops wait on one socket. The loop that reads its byte delivers every event, and each other loop logs a
+    `BlockingIOError`. The last event of a canceled RPC can also arrive after its loop has closed.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    is_harmless = isinstance(error, BlockingIOError) or str(error) == "Event loop is closed"
+    return not (is_harmless and "PollerCompletionQueue._handle_events" in record.getMessage())
+
+
+logging.getLogger("asyncio").addFilter(_is_worth_logging)
+
+
+class Lane(enum.Enum):
+    """A node has a connection for each lane, so that large messages do not delay small ones."""
+
+    MAIN = enum.auto()
+    UPLOAD = enum.auto()
+    READ = enum.auto()
+    TAIL = enum.auto()  # A node closes the connection of a consumer that stops reading.
+
+
+@dataclass
+class Session:
+    """What the parts of one client share."""
+
+    get_token: Callable[[], str]
+    credentials: grpc.ChannelCredentials | None
+    tasks: set[asyncio.Task[Any]] = field(default_factory=set)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        """Run `coroutine` until it ends or the client closes."""
+        task = asyncio.create_task(coroutine)
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+        return task
+
+    def fetch_token(self) -> str:
+        """Return the current token. An exception of `get_token` refuses the attempt."""
+        try:
+            token = self.get_token().strip()
+        except Exception as error:
+            raise AttemptError(create_refusal(Reason.UNAUTHENTICATED, f"get_token raised {error!r}")) from error
+        if not (token.isascii() and token.isprintable()):
+            raise AttemptError(create_refusal(Reason.UNAUTHENTICATED, "token is not printable ASCII"))
+        return token
+
+    def is_token_replaced(self, token: str | None) -> bool:
+        try:
+            return token is not None and self.fetch_token() != token
+        except AttemptError:
+            return False
+
+
+def create_metadata(token: str) -> tuple[tuple[str, str], ...]:
+    return ("authorization", f"Bearer {token}"), ("fairlog-no-forward", "1")
+
+
+class Node:
+    """One address. Its channels are created on first use."""
+
+    def __init__(self, session: Session, address: str) -> None:
+        self.session = session
+        self.address = address
+        self.calls: set[Call] = set()  # Those whose current attempt waits for this node.
+        self.is_watched = False
+        self.response_time = -math.inf
+        self._channels: dict[Lane, grpc.aio.Channel] = {}
+
+    def record_response(self) -> None:
+        self.response_time = asyncio.get_running_loop().time()
+
+    async def connect_channel(self, lane: Lane) -> grpc.aio.Channel:
+        """Return a channel that has a connection. A failure to connect is a refusal, because nothing was sent."""
+        channel = self._get_channel(lane)
+        while (state := channel.get_state(try_to_connect=True)) != grpc.ChannelConnectivity.READY:
+            if state in (grpc.ChannelConnectivity.TRANSIENT_FAILURE, grpc.ChannelConnectivity.SHUTDOWN):
+                raise AttemptError(create_refusal(Reason.UNAVAILABLE, f"no connection to node {self.address}"))
+            # wait_for_state_change would leave a watcher in gRPC for each attempt that ends first.
+            await asyncio.sleep(CONNECT_POLL_INTERVAL)
+        return channel
+
+    def _get_channel(self, lane: Lane) -> grpc.aio.Channel:
+        if lane not in self._channels:
+            if credentials := self.session.credentials:
+                self._channels[lane] = grpc.aio.secure_channel(self.address, credentials, _CHANNEL_OPTIONS)
+            else:
+                self._channels[lane] = grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
+        return self._channels[lane]
+
+    async def invoke_method(
+        self, lane: Lane, method: str, request: Message, response_type: type[Response], time_limit: float
+    ) -> Response:
+        """Perform one unary RPC, or raise `AttemptError`."""
+        token = self.session.fetch_token()
+        invoke = self._get_channel(lane).unary_unary(method, type(request).SerializeToString, response_type.FromString)
+        try:
+            response: Response = await invoke(
+                request, timeout=min(time_limit, MAX_RPC_TIMEOUT), metadata=create_metadata(token)
+            )
+        except grpc.aio.AioRpcError as error:
+            raise AttemptError(find_failure(error), token) from None
+        self.record_response()
+        return response
+
+    async def fetch_routes(self, tenants: list[str], *, local_only: bool = True) -> GetRoutesResponse | AttemptError:
+        """Call GetRoutes. The error is returned, so that a task with this call may be left unawaited."""
+        request = GetRoutesRequest(tenants=tenants, local_only=local_only)
+        method = "/fairlog.v1.ClusterService/GetRoutes"
+        try:
+            return await self.invoke_method(Lane.MAIN, method, request, GetRoutesResponse, LOOKUP_TIMEOUT)
+        except AttemptError as error:
+            return error
+
+    async def close_channels(self) -> None:
+        for channel in self._channels.values():
+            await channel.close()

@@ -1,0 +1,204 @@
+"""Pipelines the appends of one tenant in order."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self, Unpack
+
+from fairlog._append import Append
+from fairlog._append_stream import Send
+from fairlog._call import AttemptError
+from fairlog._dispatcher import CLOSED, Dispatcher
+from fairlog._errors import FairlogError, create_argument_error, create_refusal
+from fairlog._node import Node
+from fairlog._types import AppendOptions, AppendResult, RetryPolicy
+from fairlog.v1.failure_pb2 import Failure, Reason
+
+MAX_PENDING_BYTES = 64 << 20
+# After a failure, the appends in flight have this long to be answered. Their outcomes are unknown otherwise.
+DRAIN_TIMEOUT = 1.0
+
+_WRITER_CLOSED = create_refusal(Reason.FAILED_PRECONDITION, "the writer is closed")
+
+
+@dataclass(eq=False, slots=True)
+class _Entry:
+    append: Append
+    outcome: asyncio.Future[AppendResult]
+    send: Send | None = None  # Its link in the current chain.
+
+
+class AsyncWriter:
+    """Stores appends to one tenant in the order in which they were submitted. `AsyncClient.create_writer` makes one.
+
+    Once an append has failed, nothing more is sent: later appends fail with the reason PREDECESSOR_MISSING, and those
+    in flight report their own outcomes. To continue, submit them again from the failed one, with the same keys, to a
+    new writer. The writer also fails if a recovery has discarded an append that it had acknowledged.
+    """
+
+    # Only the first pending append is retried. Each of its sends starts a chain, in which every later append names
+    # the send before it, so the leader enforces the order whatever is lost, refused or a duplicate.
+
+    def __init__(self, dispatcher: Dispatcher, tenant: str, max_pending_appends: int, retry: RetryPolicy) -> None:
+        if max_pending_appends < 1:
+            raise ValueError(f"max_pending_appends is {max_pending_appends}, expected at least 1")
+        self._dispatcher = dispatcher
+        self._tenant = tenant
+        self._max_pending_appends = max_pending_appends
+        self._retry = retry
+        self._pending: deque[_Entry] = deque()
+        self._pending_bytes = 0
+        self._chain_end: Send | None = None  # None unless the next append can follow it.
+        self._last_result: AppendResult | None = None  # The acknowledged append with the highest offset.
+        self._first_error: FairlogError | None = None
+        self._refusal: Failure | None = None  # Of further appends.
+        self._submission_lock = asyncio.Lock()
+        self._progress = asyncio.Event()
+        self._delivered_count = 0
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if exception_type is None:
+            await self.close()
+        elif issubclass(exception_type, Exception):
+            with contextlib.suppress(FairlogError):
+                await self.close()
+
+    async def submit(self, records: Sequence[bytes], **options: Unpack[AppendOptions]) -> asyncio.Future[AppendResult]:
+        """Issue an append, and return the future of its outcome. Futures complete in order, and need not be awaited.
+
+        It waits only while the writer has `max_pending_appends` or 64 MiB pending. If it raises, as it does once an
+        earlier append has failed, the append was not issued. Canceling the future does not cancel the append.
+        """
+        if options.get("after_key") is not None:
+            raise create_argument_error("append has an after_key, which the writer sets itself")
+        append = Append(self._tenant, records, options, self._retry)
+        async with self._submission_lock:
+            while len(self._pending) >= self._max_pending_appends or self._pending_bytes >= MAX_PENDING_BYTES:
+                await self._wait_for_progress()
+            if refusal := CLOSED if self._dispatcher.is_closed else self._refusal:
+                raise append.create_error(refusal) from self._first_error
+            entry = _Entry(append, asyncio.get_running_loop().create_future())
+            self._pending.append(entry)
+            self._pending_bytes += append.cost
+            if len(self._pending) == 1:
+                self._dispatcher.start_caller(self._store_appends())
+            self._extend_chain(entry)
+        return entry.outcome
+
+    async def flush(self) -> None:
+        """Wait for the outcomes of the appends submitted so far, and raise the error of the first that has failed."""
+        submitted_count = self._delivered_count + len(self._pending)
+        while self._delivered_count < submitted_count:
+            await self._wait_for_progress()
+        if self._first_error:
+            raise self._first_error
+
+    async def close(self) -> None:
+        """Refuse further appends, and flush."""
+        self._refusal = self._refusal or _WRITER_CLOSED
+        await self.flush()
+
+    async def _wait_for_progress(self) -> None:
+        self._progress.clear()
+        await self._progress.wait()
+
+    async def _store_appends(self) -> None:
+        while self._pending:
+            append = self._pending[0].append
+            try:
+                result = append.result
+                if not result:
+                    result = await self._dispatcher.run_call(self._bind_append(append), self._send_first)
+            except FairlogError as error:
+                await self._fail_appends(error)
+            else:
+                last = self._last_result
+                if not last or result.first_offset > last.first_offset:  # A duplicate can be older.
+                    self._last_result = result
+                self._deliver_first(result)
+        self._chain_end = None
+
+    def _bind_append(self, append: Append) -> Append:
+        """Make `append` depend on the writer's acknowledged appends."""
+        if last := self._last_result:
+            if not append.is_pinned:
+                append.tenant_id, append.is_pinned = last.tenant_id, True
+            end_offset, request = last.first_offset + last.record_count, append.request
+            if end_offset > request.after_offset:
+                request.after_log_epoch, request.after_offset = last.log_epoch, end_offset
+        return append
+
+    async def _send_first(self, append: Append, node: Node) -> AppendResult:
+        """Send one attempt of the first pending append, unless it is on its way to `node` as a link of a chain."""
+        first = self._pending[0]
+        if append.is_bulk:
+            return await self._dispatcher.send_append(append, node)
+        try:
+            if first.send and first.send.stream.node is node:
+                try:
+                    return await first.send.wait_for_result()
+                except AttemptError as error:
+                    if error.failure.reason != Reason.PREDECESSOR_MISSING:
+                        raise
+            self._break_chain()
+            self._chain_end = send = self._dispatcher.open_stream(node).submit_append(append)
+            for entry in self._pending:
+                if entry is not first:
+                    self._extend_chain(entry)
+            return await send.wait_for_result()
+        except BaseException:
+            self._break_chain()
+            raise
+
+    def _extend_chain(self, entry: _Entry) -> None:
+        append, previous = entry.append, self._chain_end
+        if not previous or append.result:
+            return
+        if append.is_bulk or append.key == previous.append.key or not previous.stream.is_open:
+            self._chain_end = None  # It is sent once it is the first.
+            return
+        self._bind_append(append)
+        append.route, append.tenant_id = previous.append.route, append.tenant_id or previous.append.tenant_id
+        self._chain_end = entry.send = previous.stream.submit_append(append, previous)
+
+    def _break_chain(self) -> None:
+        self._chain_end = None
+        for entry in self._pending:
+            if entry.send:
+                entry.send.withdraw()
+                entry.send = None
+
+    async def _fail_appends(self, error: FairlogError) -> None:
+        message = f"the writer's earlier append with key {error.key!r} failed: {error}"
+        self._first_error, self._refusal = error, create_refusal(Reason.PREDECESSOR_MISSING, message)
+        self._break_chain()
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + DRAIN_TIMEOUT
+        outcome: AppendResult | FairlogError = error
+        while self._deliver_first(outcome):
+            append = self._pending[0].append
+            while append.open_send_count and not append.result:
+                if self._dispatcher.is_closed or loop.time() > deadline:
+                    break
+                await asyncio.sleep(DRAIN_TIMEOUT / 100)
+            outcome = append.result or append.create_error(self._refusal)
+
+    def _deliver_first(self, outcome: AppendResult | FairlogError) -> bool:
+        """Complete the first pending append, and report whether another is pending."""
+        entry = self._pending.popleft()
+        self._pending_bytes -= entry.append.cost
+        self._delivered_count += 1
+        self._progress.set()
+        if entry.outcome.cancelled():
+            pass
+        elif isinstance(outcome, AppendResult):
+            entry.outcome.set_result(outcome)
+        else:
+            entry.outcome.set_exception(outcome)
+            entry.outcome.exception()  # flush reports the failure, so asyncio need not log it.
+        return bool(self._pending)

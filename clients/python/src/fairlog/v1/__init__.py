@@ -1,0 +1,1 @@
+"""The protobuf messages and gRPC stubs of the API, which scripts/generate writes."""

@@ -1,0 +1,155 @@
+"""Tests against a scripted node, for sequences of answers that a cluster gives only by chance."""
+
+import contextlib
+import queue
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+
+import grpc
+import pytest
+
+import fairlog
+from fairlog.v1 import cluster_pb2, cluster_pb2_grpc, log_pb2, log_pb2_grpc
+from fairlog.v1.failure_pb2 import NOT_STORED, UNKNOWN, Failure, Reason
+
+TIMEOUT = 20
+
+
+class MockNode(log_pb2_grpc.LogServiceServicer, cluster_pb2_grpc.ClusterServiceServicer):
+    """Leads every tenant, and lets the test answer each append."""
+
+    def __init__(self, address: str, executor: ThreadPoolExecutor) -> None:
+        self.address = address
+        self.executor = executor
+        self.client = fairlog.Client([address], token="t")
+        self.requests: queue.Queue[log_pb2.AppendRequest] = queue.Queue()
+        self.results: queue.Queue[log_pb2.AppendResult | None] = queue.Queue()  # None ends the stream.
+
+    def GetRoutes(self, request: cluster_pb2.GetRoutesRequest, _: object) -> cluster_pb2.GetRoutesResponse:  # noqa: N802
+        return cluster_pb2.GetRoutesResponse(
+            nodes=[{"id": 1, "grpc_address": self.address}],
+            groups=[{"id": 1, "leader_node_id": 1, "replica_node_ids": [1]}],
+            routes=[{"tenant": tenant, "tenant_id": 7, "group_id": 1} for tenant in request.tenants],
+        )
+
+    def AppendStream(  # noqa: N802
+        self, batches: Iterator[log_pb2.AppendBatch], context: grpc.ServicerContext
+    ) -> Iterator[log_pb2.AppendResultBatch]:
+        def receive_batches() -> None:
+            with contextlib.suppress(grpc.RpcError):
+                for batch in batches:
+                    for request in batch.appends:
+                        self.requests.put(request)
+
+        context.send_initial_metadata(())
+        self.executor.submit(receive_batches)
+        while result := self.results.get():
+            yield log_pb2.AppendResultBatch(results=[result])
+        context.abort(grpc.StatusCode.INVALID_ARGUMENT, "a status without a Failure")
+
+    def receive_append(self) -> log_pb2.AppendRequest:
+        return self.requests.get(timeout=TIMEOUT)
+
+    def store_append(self, request: log_pb2.AppendRequest, offset: int = 0, window_bytes: int = 0) -> None:
+        self.results.put(
+            log_pb2.AppendResult(
+                request_id=request.request_id,
+                first_offset=offset,
+                record_count=1,
+                log_epoch=3,
+                window_bytes=window_bytes,
+            )
+        )
+
+    def fail_append(self, request: log_pb2.AppendRequest, failure: Failure) -> None:
+        self.results.put(log_pb2.AppendResult(request_id=request.request_id, failure=failure))
+
+
+@pytest.fixture
+def node() -> Iterator[MockNode]:
+    with ThreadPoolExecutor(32) as executor:
+        server = grpc.server(executor)
+        mock = MockNode(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}", executor)
+        log_pb2_grpc.add_LogServiceServicer_to_server(mock, server)
+        cluster_pb2_grpc.add_ClusterServiceServicer_to_server(mock, server)
+        server.start()
+        with mock.client:
+            yield mock
+        mock.results.put(None)
+        server.stop(None).wait()
+
+
+@pytest.mark.parametrize(
+    ("first_failure", "last_reason", "expected_type"),
+    [
+        (Failure(outcome=NOT_STORED, reason=Reason.NOT_LEADER), Reason.DISK_FULL, fairlog.NotStoredError),
+        (Failure(outcome=UNKNOWN, reason=Reason.LEADERSHIP_LOST), Reason.DISK_FULL, fairlog.OutcomeUnknownError),
+        (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.OFFSET_MISMATCH, fairlog.OutcomeUnknownError),
+        (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.TENANT_NOT_FOUND, fairlog.OutcomeUnknownError),
+        (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.KEY_CONFLICT, fairlog.KeyConflictError),
+        (None, Reason.DISK_FULL, fairlog.OutcomeUnknownError),
+    ],
+)
+def test_outcome_of_a_refused_retry(
+    node: MockNode, first_failure: Failure | None, last_reason: Reason, expected_type: type[fairlog.FairlogError]
+) -> None:
+    outcome = node.executor.submit(node.client.append, "t", [b"a"], retry=fairlog.RetryPolicy(attempt_timeout=1))
+    first = node.receive_append()
+    if first_failure:
+        node.fail_append(first, first_failure)
+    second = node.receive_append()
+    node.fail_append(second, Failure(outcome=NOT_STORED, reason=last_reason))
+    error = outcome.exception(TIMEOUT)
+    assert type(error) is expected_type
+    assert first.idempotency_key == second.idempotency_key == error.key
+    assert first.first_sent_time.ToDatetime(UTC) == second.first_sent_time.ToDatetime(UTC) == error.first_sent_time
+    assert error.tenant_id == 7
+
+
+def test_status_without_a_failure_is_unknown(node: MockNode) -> None:
+    outcome = node.executor.submit(node.client.append, "t", [b"a"])
+    node.receive_append()
+    node.results.put(None)
+    assert type(outcome.exception(TIMEOUT)) is fairlog.OutcomeUnknownError
+
+
+def test_retry_hint_beyond_the_timeout_is_returned(node: MockNode) -> None:
+    outcome = node.executor.submit(node.client.append, "t", [b"a"])
+    failure = Failure(outcome=NOT_STORED, reason=Reason.THROTTLED, retry_after={"seconds": 3600})
+    node.fail_append(node.receive_append(), failure)
+    error = outcome.exception(TIMEOUT)
+    assert isinstance(error, fairlog.ThrottledError)
+    assert error.retry_after == 3600
+
+
+def test_old_uuid_key_supplies_the_first_sent_time(node: MockNode) -> None:
+    node.executor.submit(node.client.append, "t", [b"a"], key="017f22e2-79b0-7cc3-98c4-dc0c0c07398f")
+    assert node.receive_append().first_sent_time.ToDatetime(UTC) == datetime(2022, 2, 22, 19, 22, 22, tzinfo=UTC)
+
+
+def test_window_holds_back_only_its_tenant_and_close_reports_true_outcomes(node: MockNode) -> None:
+    writer = node.client.create_writer("t")
+    first = writer.submit([b"a"])
+    node.store_append(node.receive_append(), window_bytes=2600)
+    first.result(TIMEOUT)
+    outcomes = [writer.submit([bytes(1000)]) for _ in range(4)]  # Each costs 1,272.
+    assert [node.receive_append().tenant for _ in range(2)] == ["t", "t"]
+    node.client.create_writer("other").submit([b"a"])
+    assert node.receive_append().tenant == "other"
+    node.client.close()
+    expected_types = [fairlog.OutcomeUnknownError] * 2 + [fairlog.NotStoredError] * 2
+    assert [type(outcome.exception(TIMEOUT)) for outcome in outcomes] == expected_types
+
+
+def test_writer_resends_its_chain_behind_the_acknowledged_position(node: MockNode) -> None:
+    writer = node.client.create_writer("t")
+    for key in "abc":
+        writer.submit([b"a"], key=key)
+    first, second, third = (node.receive_append() for _ in range(3))
+    assert (third.after_key, third.after_request_id) == ("b", second.request_id)
+    node.store_append(first, offset=10)
+    node.fail_append(second, Failure(outcome=UNKNOWN, reason=Reason.LEADERSHIP_LOST))
+    second, third = (node.receive_append() for _ in range(2))
+    assert (second.idempotency_key, second.after_key, second.after_log_epoch, second.after_offset) == ("b", "", 3, 11)
+    assert (third.idempotency_key, third.after_key, third.after_request_id) == ("c", "b", second.request_id)
