@@ -22,7 +22,7 @@ a node with the old URL writes the record, and the operator's second copy carrie
 | A second change during the wait | It waits for the last bucket that was used. A return to that bucket does not wait |
 | Another endpoint of the same bucket | The proof is visible at once. If the endpoint comes from the environment, a node refuses to take its own for the old one |
 | A wrong URL while the archive is provisional | No wait, because no bucket has a log |
-| Before format version 4 | The earlier behavior. After the raise, a node with the location's URL adds it to the metadata |
+| Before format version 4 | An upgraded node does not announce a new URL. After the raise, a node with the location's URL adds it to the metadata |
 
 **Cost.** Uploads pause while the leader lists both buckets, four requests at a time. That was not measured on a large bucket.
 A copy of a cluster that is started with a copy of the bucket marks the original bucket as left, if it can write there.
@@ -30,3 +30,13 @@ A copy of a cluster that is started with a copy of the bucket marks the original
 **Wrong guess.** The verification, `completions/` and `--accept-unverified-copy` were expected to become unreachable. They remain necessary for the second row of the table, after `--old-bucket-lost`, and before the raise.
 
 **Tests.** `archive_handover_test.go` in the simulator, with separate buckets, and `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` on real processes.
+
+**Review by another model.** On three processes under load, kills of each node during a rolling move, a move after a rolling upgrade from c141ecf, and a restore and a recovery in mid-move lost no record.
+The recovery waits for the operator's `completions/` object even after the leader's own copy. Not tried: a move between S3 buckets, or a large one. It found:
+
+| Case | Result | Change |
+|---|---|---|
+| A move before the raise | A restore from the old bucket exited with 0, and had 188 of 481 records | The node waits for the raise, and then for the handover. The old bucket meanwhile has all that is archived, and `archive_lagging` reports the rest. `TestMoveOfTheArchiveDuringAnUpgradeWaitsForTheFormatVersion` |
+| `--old-bucket-lost` | Nothing synced the operator's copy of a directory | A node syncs it before it announces the URL |
+| A move while an erasure waits | [A wrong `erase_time`](bugs/erase-time-ignores-versions.md) | Fixed |
+| [A false `--old-bucket-lost`](bugs/bucket-declared-lost-is-restored.md), [a copy of a cluster](bugs/cluster-copy-marks-original-bucket.md) | Silent | Listed. The second is now reported |

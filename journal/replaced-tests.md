@@ -326,7 +326,8 @@ The timing and the returned condition are unchanged, and the deleting copy's exp
 
 ## A pipe's final newline, and idle imports with a random ID
 
-Both defaults became stricter, so the tests that asserted the earlier ones changed. No second model has checked these changes.
+Both defaults became stricter, so the tests that asserted the earlier ones changed. A second model read them: as strict, except that no test of the command was left
+with a file that lacks its final newline. It added `TestFileNeedsNoFinalNewline`.
 
 | Test | Change |
 |---|---|
@@ -334,6 +335,7 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 | `TestPipeWithAGeneratedIDStoresNoTruncatedLine` | Its two accepted unterminated inputs are now refused, which `TestPipeThatEndsInsideALineStoresNoTruncatedLine` asserts |
 | Other tests of `fairlog append` that piped an unterminated line | The input has its newline, or the command has the flag. The checks are the same |
 | `TestOwnershipOfAnIdleImportWithoutMarkers` | A new ID beside another writer's expired append gives `ErrOwnershipUnknown`, as a named import does |
+
 ## The end of support for live nodes and clients of cd4b575 and 77f9a9b
 
 [The decision](supported-upgrades.md) makes these states unreachable. No second model has checked this table.
@@ -365,12 +367,22 @@ Both defaults became stricter, so the tests that asserted the earlier ones chang
 | `TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord` | An expected failure | The same steps, with an assertion. It also restores from both buckets |
 | `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | The cluster now completes the outdated copy | The same checks, with the old bucket hidden and `--old-bucket-lost` |
 
+A second model read these four: each is at least as strict. It also checked two tests of old versions that their author had changed after a failure. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `TestErasuresFollowALifecycleRuleAcrossLeaderChanges` | **Too loose:** its loop could end without checking the last tenant, and versions expired before the check. It now checks both before each expiry, and fails if old packs are ignored |
+| `TestS3FindsOldVersions` | **Too loose:** it has no version from before versioning, and no deletion in a suspended bucket. `TestS3ListsOldVersionsWithTheNullID` adds both on a mock |
+
 ## Revocations and reservations
 
 | Changed | Reason |
 |---|---|
 | `TestRecoverRevivesNoTokenWhoseRevocationItLoses` expects exit code 3 from its revocation | A node is down, which [the command now reports](bugs/revocation-omits-unreached-node.md) |
 | `TestReservationLowersOtherGuaranteesOnlyByItsExcess` runs at format version 3 | Version 4 [refuses](bugs/reservation-takes-all-guarantees.md) its last two cases. The rates do not depend on the version |
+| `TestRevocationDuringAnUpgradeHasReachedEveryNodeWhenItReturns` is deleted | It ran at format version 2, where no node proposes a revocation now. `TestRevocationHasReachedEveryNodeWhenItReturns` remains |
+
+A second model read these. The first is as strict, and it added the third row. The second was **looser**, because it computed no rate at version 4. It now does so for every case.
 ## The stricter defaults of `node recover`
 
 No second model has checked these yet.

@@ -24,3 +24,8 @@ While that lies in the future, the response says so. The same number covers a cl
 ## The subject
 
 The claim `sub` already holds the tenant, and c141ecf refuses other values. The subject is therefore the claim `name`, which c141ecf ignores. Being in the token, it also names the holder of an offline token.
+
+## Review by another model
+
+Three processes on three shared cores created 110,000 tokens with subjects of 64 bytes in about 70 s, at 1,500 to 1,800 a second throughout (one run). An emptied node was then refilled within 2 s.
+The growth is bounded, but with the full table each node rewrites 12.6 MB every 2 s while the metadata changes: 5 tokens a second cost each node 6 MB/s of writes and 4% of a core. Its effect on append latency was not measured.

@@ -38,6 +38,14 @@ func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
 	}
 }
 
+func TestFileNeedsNoFinalNewline(t *testing.T) {
+	_, runner := startMockCluster(t, mocknode.Options{})
+	runner.writeFile("input", "a\nb")
+	runner.checkCommand("append payments --file input", "", 0, "appended 2 records")
+	runner.checkCommand("append payments --file input --key atomic", "", 0, "")
+	runner.checkStdout("read payments", "a\nb\na\nb\n")
+}
+
 func TestAllowedUnterminatedLineIsStored(t *testing.T) {
 	for _, lineEnding := range []string{"\n", "\r\n"} {
 		node, runner := startMockCluster(t, mocknode.Options{})

@@ -205,3 +205,33 @@ func TestRollingUpgradeBelowTheMinimumFormatVersionIsRefused(t *testing.T) {
 	c.startNodesWithRelease(metadata.MaxFormatVersion, 6)
 	c.waitForUpgrade()
 }
+
+// Node 3 is down, which delays the raise of the format version.
+func TestMoveOfTheArchiveDuringAnUpgradeWaitsForTheFormatVersion(t *testing.T) {
+	original, copied, wrapper := t.TempDir(), t.TempDir(), t.TempDir()+"/wrapper.sh"
+	selectBucket := func(directory string) error {
+		return os.WriteFile(wrapper, []byte(`FAIRLOG_ARCHIVE_URL="file://`+directory+`" exec "$@"`), 0o600)
+	}
+	if err := selectBucket(original); err != nil {
+		t.Fatal(err)
+	}
+	c := startProcessCluster(t, localcluster.Options{
+		Binary: getReleaseBinary(t, metadata.FormatVersion3), NodeCount: 3, GroupCount: 1,
+		NodeWrapper: "sh " + wrapper, ExtraArguments: []string{"--archive-interval=100ms"},
+	})
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("append payments", "a\n", 0, "")
+	c.waitForUploads()
+	c.applyToNodes(c.Terminate, 1, 2, 3)
+	c.requireNoError(errors.Join(os.CopyFS(copied, os.DirFS(original)), selectBucket(copied)))
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 1, 2)
+	c.checkCommand("append payments", "b\n", 0, "")
+	c.waitForOutput("status", "a move of the archive needs format version 4")
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 3)
+	c.waitForOutput("status", "run one node with the earlier --archive-url")
+	c.checkCommand("archive finish-move --old-bucket-lost", "", 0, "")
+	c.waitForUploads()
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --archive-url file://"+copied, "", 0, "")
+	target.checkStdout("read payments", "a\nb\n")
+}

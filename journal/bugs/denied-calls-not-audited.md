@@ -15,3 +15,5 @@ Every entry has the token's subject and the client's address, which a node forwa
 An entry has no value of the request but 128 bytes of the tenant's name. Calls without a valid token are refused before their request is read, and have only a metric.
 
 **Tests.** `TestDeniedAdministrativeCallsAreAudited`, `TestDeniedCallsAreAuditedAtABoundedRate`, `TestAuditLogHasTheClientsSubjectAndAddressAtEveryNode`.
+
+**Review by another model.** The bounds of the denial table were only read.

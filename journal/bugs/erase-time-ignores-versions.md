@@ -26,3 +26,6 @@ and on SeaweedFS `TestS3FindsOldVersions` and `TestErasureNamesWhatKeepsItsCopie
 **SeaweedFS 4.18** keeps listing an object from before versioning was enabled as current after its deletion. So the tests have no such object, and an erasure of one would stay unconfirmed there.
 
 **Limit.** A metadata leader of c141ecf confirms as before, until it is upgraded.
+
+**Review by another model.** A move copied `swept/ID` into a bucket that still had a pack of the tenant. That pack was deleted after the copied object's time, so its version did not count, and the erasure was confirmed.
+The name now has the location's nonce (`TestErasureThatWaitsDuringAMoveCountsTheVersionsOfTheNewBucket`). Requiring `s3:ListBucketVersions` is kept: without it nothing is confirmed wrongly, and the status names the permission. Not tried: a real S3 server.

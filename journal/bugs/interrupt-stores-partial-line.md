@@ -22,3 +22,5 @@ A script that repeats the command without that ID [stores the earlier lines agai
 **Inherent** for `--binary`, and for an atomic append whose producer fails between two lines. A pipe carries bytes and their end, but no exit status.
 
 **Expected to fail.** `TestBinaryPipeOfAFailedProducerStoresNoRecord`.
+
+**Review by another model.** Pipes, `/dev/stdin`, a process substitution, `--raw-lines`, `--key`, a cut CRLF and a resumption stored no truncated line on real processes. A redirected file and c141ecf's CLI store it, as documented.

@@ -19,3 +19,5 @@ An unknown `FAIRLOG_` variable cannot be refused, because Kubernetes sets some f
 **Other spellings.** Of 53 variants of a spec and a node's file, as editors and people save them, 42 gave the original's result and 11 were refused. None was misread.
 
 **Tests.** `TestParseNamesTheInvalidValue`, `TestFlagWithTwoValuesIsRefused`, `TestListsLoseTheirSpacesOrAreRefused`, `TestInitReadsVariablesAndRefusesFractions`, `TestSizesAndRatesAreExactOrRefused`, `FuzzParseMatchesFloatingPointReference`.
+
+**Review by another model.** Ten command lines with fractions, decimal commas, bit units, missing units, a repeated flag and spaces in a list were read correctly or refused. Not tried: files, variables and cgroups.

@@ -9,3 +9,5 @@ The removal of a dead node is never refused, and earlier reservations are kept, 
 A warning alone was rejected, since the guarantees are gone before anyone reads it. The quarter is a choice, not a measurement.
 
 **Test.** `TestReservationsLeaveTheOtherTenantsAGuarantee`.
+
+**Review by another model.** A reservation of 60 MB/s from c141ecf survived the upgrade with `overbooked`, and could be moved and lowered. Its restore was refused with the limit, and succeeded after a raise of `point_capacity`. Drains and the balancer were only read.

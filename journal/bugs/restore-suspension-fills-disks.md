@@ -15,3 +15,5 @@ A restored tenant without a retention limit, or with a hold, is not refused: the
 **Rejected.** Refusing at `SpaceLow` of the fullest member. Equal disks reach that level together, and it refuses the bulk appends and the largest logs of other tenants until the operator acts.
 
 **Test.** `TestSuspendedRetentionStopsOnlyItsTenantBeforeADiskIsLow`, with one and with three small disks.
+
+**Review by another model.** On three processes, one with a disk of 600 MB, the restored tenant got `DISK_FULL` and kept its first record, also after a leader change. A retry was a duplicate, a neighbor committed with the small disk in its quorum, and `accept-earlier` ended the refusals. Not tried: a move of that tenant.

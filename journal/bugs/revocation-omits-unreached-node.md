@@ -9,3 +9,5 @@ An unknown outcome instead of a field was rejected: the SDK would repeat the cal
 That a [cut-off node accepts the token](known-18-revoked-token-at-isolated-node.md) remains.
 
 **Tests.** `TestRevocationNamesTheNodesThatHaveNotConfirmedIt`. It replaces `TestRevocationDuringAnUpgradeHasReachedEveryNodeWhenItReturns`, which needed a live node below format version 3.
+
+**Review by another model.** With a paused node the command exited with 3, that node did not serve the token when it resumed, and a repetition exited with 0. Beside nodes of c141ecf, all three refused the token. Not tried: a partition, or load.

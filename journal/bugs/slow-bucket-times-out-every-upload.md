@@ -12,6 +12,10 @@ its gain was not measured alone. The same run, which needs 48 s on that link, pa
 
 **A consequence.** An erasure waits four intervals for the uploads in progress, which relied on their deadline. So a node now cancels its running uploads if one has taken two intervals and has a deleted tenant.
 The alternative was to sweep the bucket only after every node has confirmed. That would also cover a node that is paused or cut off from the metadata, but would tie the bucket's erasure to nodes that are down, and to the disks' pauses of up to 12 hours.
-The upload of such a node can still arrive after the erasure, and the hourly sweep deletes it.
+So the upload of such a node could still arrive after the erasure.
+
+**Review by another model.** It did, for a segment and for a pack, in the simulator (`TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure`). The erasure now runs at once as before, but is confirmed only if every registered node
+had announced the deletion's metadata version, or confirmed its disk, before the four intervals began. Otherwise it is repeated then. `erase_time` waited for such a node's disk anyway.
+Still left to the hourly sweep: a removed node, a node that is paused again within those intervals, and a request that the server completes long after its cancellation. Not tried: a slow link to a real server.
 
 **Tests.** `TestS3TimeoutFollowsProgress`, `TestCancelPutsEndsOnlyTheRunningS3Puts`, `TestSlowUploadDoesNotArriveAfterTheErasure`.

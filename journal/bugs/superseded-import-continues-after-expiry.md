@@ -12,3 +12,5 @@ other three lines again, and exited with 0. That takes 2 hours with a `max_key_a
 **Cost.** After a trim, a takeover cannot be told from another writer's appends. So a named import that is idle until those have lost their keys ends too, as does one beside another writer whose token cannot read.
 
 **Second fix.** A pipe with a random ID was exempt, although it prints that ID and can be resumed. The exemption is deleted, so the cost applies to every import. `TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired` shows it.
+
+**Review by another model.** The refusal for a random ID was only read: real keys last at least an hour.

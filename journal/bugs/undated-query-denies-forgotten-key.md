@@ -12,3 +12,5 @@ would make the CLI of c141ecf stop renewing its marker without an error, and fai
 **Cost.** A caller with its own keys and no time gets no fence in a tenant that has forgotten keys, until it repeats the query with the time.
 
 **Test.** `TestKeyQueryWithoutATimeNeverDeniesAForgottenKey`.
+
+**Review by another model.** Before any expiry, this CLI and c141ecf's got `NOT_FOUND` and a fenced `NOT_STORED` from real processes. The case after an expiry was only read: real keys last at least an hour.

@@ -13,3 +13,5 @@ The append counts in the minute in which the node learns of it, and has no laten
 **Limit.** If the node stops or loses the replica before it has caught up, these appends stay uncounted. None is ever counted twice.
 
 **Tests.** `TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost`, `TestUnacknowledgedAppendIsCountedOnceIfItIsStored`.
+
+**Review by another model.** The limit is now a known issue, with the expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit`. An exact count would have to be replicated state, since a crash also loses the node's last 12 s.

@@ -26,3 +26,5 @@ The coverage is a trailer of the block, which c141ecf does not read. Its leaders
 A tenant that moves is charged with the outages of both groups in that minute. Appends that a client could not send to any node are not measured.
 
 **Tests.** `TestUsageReportsAnOutageWithoutARefusal`, `TestMinuteWithAnOutageMissesTheTarget`, `TestGapsBetweenLeadersAreOutages`, `TestDamageNeverHidesAnOutage`.
+
+**Review by another model.** Four tenants with about 70 appends/s each read `met` with exact counts on three processes, without a fault, and across moves, `group add` and a graceful rolling restart. Not tried: saturation, or clock skew.

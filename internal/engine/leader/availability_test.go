@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // usageFixture leads the group of tenant "a" from the start of a minute on, and collects its usage.
@@ -132,4 +133,16 @@ func TestUnacknowledgedAppendIsCountedOnceIfItIsStored(t *testing.T) {
 	if row := f.counts.BuildRow(time.Minute); row.PointCount != 201 || row.ClusterFailureCount != 3 {
 		t.Errorf("row = %v, expected 201 appends and 3 failures", row)
 	}
+}
+
+// The UnacknowledgedAppends of the first leadership end with its process.
+func TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit(t *testing.T) {
+	f := startUsageFixture(t)
+	submitAppend(f.Fixture, "a", "inherited")
+	f.runTicks(50 * time.Millisecond)
+	f.Leadership.End(0)
+	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
+	f.ApplyProposals()
+	count := f.finishMinute().PointCount
+	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", count == 200, "point_count = %d, expected 201", count)
 }

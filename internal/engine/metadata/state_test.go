@@ -209,6 +209,7 @@ func TestReservationLowersOtherGuaranteesOnlyByItsExcess(t *testing.T) {
 			applyCommands(t, s, newCreate(&tenantRequest{Name: fmt.Sprint("t", index), ReservedRate: reservedRate}))
 			s.GetGuaranteedRate(s.GetTenantByName("t0")) // A cached result must not outlast the next change.
 		}
+		s.formatVersion.Store(FormatVersion4)
 		for index := range actual {
 			actual[index] = s.GetGuaranteedRate(s.GetTenantByName(fmt.Sprint("t", index)))
 		}

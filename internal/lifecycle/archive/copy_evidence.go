@@ -45,16 +45,17 @@ func (a *Archive) ReadCopyEvidence(location *metadatapb.ArchiveLocation) (eviden
 	return evidence, err
 }
 
-// HasUnconfirmedSuccessor reports whether the bucket has a later location for which a restore refuses a catalog of location.
-func (a *Archive) HasUnconfirmedSuccessor(location *metadatapb.ArchiveLocation) (bool, error) {
+// FindUnconfirmedSuccessor reports whether the bucket has a later location for which a restore refuses a catalog of location.
+// If a later change has left this bucket, it instead returns the result of FindAbandonment.
+func (a *Archive) FindUnconfirmedSuccessor(location *metadatapb.ArchiveLocation) (exists bool, abandonmentName string, err error) {
 	if nextID, err := a.FindLaterNextID(location); err != nil || nextID == 0 {
-		return false, err
+		return false, "", err
 	}
 	if name, err := a.FindAbandonment(); err != nil || name != "" {
-		return false, err
+		return false, name, err
 	}
 	evidence, err := a.ReadCopyEvidence(location)
-	return evidence.HasOutdatedCatalog, err
+	return evidence.HasOutdatedCatalog, "", err
 }
 
 // CoversHistory reports whether no earlier bucket can continue h. isCurrent is false for a history from before a

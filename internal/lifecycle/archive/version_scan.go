@@ -16,7 +16,10 @@ import (
 // A month of old packs is millions of versions, too many to read. So each that was deleted before a tenant's sweep time
 // counts as a copy. That is the bucket's time of an object which is stored once no current object has the tenant.
 
-func getSweepName(tenantID uint64) string { return fmt.Sprintf("swept/%016x", tenantID) }
+// getSweepName includes the location, because a move copies the object into a bucket that can still have the tenant.
+func getSweepName(locationNonce, tenantID uint64) string {
+	return fmt.Sprintf("swept/%016x-%016x", tenantID, locationNonce)
+}
 
 // RetainedVersionError reports a version that can have records of a deleted tenant.
 type RetainedVersionError struct {
@@ -34,7 +37,8 @@ func (e *RetainedVersionError) Error() string {
 
 // VersionScan finds the deleted tenants of which one bucket has no version left. It is not safe for concurrent use.
 type VersionScan struct {
-	sweepTimes map[uint64]time.Time // By tenant ID.
+	LocationNonce uint64
+	sweepTimes    map[uint64]time.Time // By tenant ID.
 	// No version of the packs up to the name after is a copy of one of candidateIDs.
 	candidateIDs []uint64
 	after        string
@@ -84,7 +88,7 @@ func (s *VersionScan) loadSweepTimes(a *Archive, tenantIDs []uint64) error {
 		if !s.sweepTimes[tenantID].IsZero() {
 			continue
 		}
-		name, isCurrent := getSweepName(tenantID), func(version objectstore.Version) bool { return version.IsCurrent }
+		name, isCurrent := getSweepName(s.LocationNonce, tenantID), func(version objectstore.Version) bool { return version.IsCurrent }
 		version, err := a.bucket.FindVersion(a.root+name, "", isCurrent)
 		if version == nil && err == nil {
 			if _, err = a.PutObject(new(Builder), &archivepb.Manifest{Name: name}); err == nil {

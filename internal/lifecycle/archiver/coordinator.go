@@ -32,6 +32,7 @@ type coordinator struct {
 	confirmation  *erasureConfirmation
 
 	nextChangeCheckAt time.Duration
+	abandonmentErr    error // Of the last detectLostChange.
 	bucketCopy        *bucketCopy
 }
 
@@ -63,8 +64,8 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	if c.isAvailable && !c.isMarking && c.catalogVersion != 0 && c.markedNonce != c.verifiedNonce {
 		c.markEarlierErasures(current)
 	}
-	if c.confirmation == nil || c.confirmation.locationNonce != c.verifiedNonce { // Another bucket has other objects.
-		c.confirmation, c.erasure = &erasureConfirmation{locationNonce: c.verifiedNonce}, nil
+	if c.confirmation == nil || c.confirmation.scan.LocationNonce != c.verifiedNonce { // Another bucket has other objects.
+		c.confirmation, c.erasure = &erasureConfirmation{scan: archive.VersionScan{LocationNonce: c.verifiedNonce}}, nil
 	}
 	if c.isAvailable {
 		c.confirmErasures(now, current)

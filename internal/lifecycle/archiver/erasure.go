@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"sort"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -14,6 +15,7 @@ const erasureDelayIntervals = 4
 // erasure removes the current objects of the tenants that were deleted up to version. Only its job accesses it.
 type erasure struct {
 	version           uint64
+	finalVersion      uint64 // The tenants that were deleted up to it have no upload that can follow this erasure.
 	tenantIDs         map[uint64]bool
 	checkedPacks      map[string]bool // Have none of the tenants.
 	areUploadsAborted bool
@@ -67,16 +69,37 @@ func (c *coordinator) markEarlierErasures(a *archive.Archive) {
 	})
 }
 
-// planErasure returns the erasure of the marked tenants, or nil.
-func (c *coordinator) planErasure() *erasure {
-	planned := &erasure{tenantIDs: map[uint64]bool{}, checkedPacks: map[string]bool{}}
-	for _, deletion := range c.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
-		if deletion.Version > c.confirmation.sweptVersion && deletion.Version <= c.markedVersion {
-			planned.version, planned.tenantIDs[deletion.TenantId] = deletion.Version, true
+// findKnownVersion returns the metadata version up to which every node knows the deletions, and so cancels its uploads.
+func (c *coordinator) findKnownVersion() uint64 {
+	state := c.config.Metadata
+	version := state.GetVersion()
+	for _, node := range state.GetNodes() {
+		if unerased := state.ListUnerased(node.Id); len(unerased) > 0 && metadata.IsRegistered(node) {
+			version = min(version, max(unerased[0].Version-1, c.config.GetPeerMetadataVersion(node.Id)))
 		}
 	}
-	if planned.version == 0 {
+	return version
+}
+
+// planErasure returns the erasure of the marked tenants, or nil. It does not wait for a node that is paused, cut off or down,
+// but is repeated once that node knows the deletion.
+func (c *coordinator) planErasure() *erasure {
+	unswept := c.config.Metadata.ListUnerased(metadata.ArchiveNodeID)
+	countThrough := func(version uint64) int {
+		return sort.Search(len(unswept), func(index int) bool { return unswept[index].Version > version })
+	}
+	unswept = unswept[:countThrough(c.markedVersion)]
+	if unswept = unswept[countThrough(c.confirmation.sweptVersion):]; len(unswept) == 0 {
 		return nil
+	}
+	version := unswept[len(unswept)-1].Version
+	finalVersion := min(version, c.findKnownVersion())
+	if version <= c.confirmation.erasedVersion && finalVersion < unswept[0].Version {
+		return nil
+	}
+	planned := &erasure{version: version, finalVersion: finalVersion, tenantIDs: map[uint64]bool{}, checkedPacks: map[string]bool{}}
+	for _, deletion := range unswept {
+		planned.tenantIDs[deletion.TenantId] = true
 	}
 	return planned
 }
@@ -112,7 +135,8 @@ func (c *coordinator) advanceErasure(now time.Duration, a *archive.Archive) {
 	c.isErasing, c.nextErasureAt = true, now+c.config.Interval
 	c.runJob(func() error { return c.eraseObjects(a.WithRetries(archive.ScanAttemptCount), e) }, func(err error) {
 		if c.isErasing = false; err == nil && e.arePacksErased && e == c.erasure {
-			c.confirmation.sweptVersion, c.erasure = e.version, nil
+			c.confirmation.sweptVersion = max(c.confirmation.sweptVersion, e.finalVersion)
+			c.confirmation.erasedVersion, c.erasure = e.version, nil
 		}
 	})
 }

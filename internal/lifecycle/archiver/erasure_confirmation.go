@@ -12,12 +12,13 @@ import (
 
 // erasureConfirmation waits until one location of the archive has no old version of the swept tenants.
 type erasureConfirmation struct {
-	locationNonce uint64
-	sweptVersion  uint64 // No current object has a tenant that was deleted up to this metadata version.
-	scan          archive.VersionScan
-	isRunning     bool
-	nextScanAt    time.Duration
-	err           error // Of the last scan.
+	// No current object or running upload has a tenant that was deleted up to the metadata version sweptVersion.
+	// Up to erasedVersion, that holds only for the objects that an erasure has found.
+	sweptVersion, erasedVersion uint64
+	scan                        archive.VersionScan
+	isRunning                   bool
+	nextScanAt                  time.Duration
+	err                         error // Of the last scan.
 }
 
 // confirmErasures does not use runJob, because a refused listing of versions must not pause the uploads.
@@ -40,7 +41,7 @@ func (c *coordinator) confirmErasures(now time.Duration, a *archive.Archive) {
 	var err error
 	c.config.Loop.Go(func() { erasedCount, err = confirmation.scan.CountErased(a, tenantIDs) }, func() {
 		confirmation.err = err
-		if err != nil || confirmation.locationNonce != c.config.Metadata.GetArchiveLocation().GetNonce() {
+		if err != nil || confirmation.scan.LocationNonce != c.config.Metadata.GetArchiveLocation().GetNonce() {
 			confirmation.isRunning, confirmation.nextScanAt = false, now+c.config.Interval
 			return
 		}

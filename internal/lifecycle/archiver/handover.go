@@ -49,6 +49,14 @@ func (s *Service) awaitsHandover() bool {
 	return s.config.Metadata.GetArchiveLocation().GetAwaitsHandover()
 }
 
+// awaitsFormatVersion reports whether this node has a new URL, which it cannot announce without a handover.
+func (s *Service) awaitsFormatVersion() bool {
+	state := s.config.Metadata
+	location := state.GetArchiveLocation()
+	return !state.HasFormatVersion(metadata.FormatVersion4) && location.GetNonce() != 0 && !state.IsArchiveProvisional() &&
+		!s.hasURLOf(location) && s.needsLocation()
+}
+
 func (s *Service) hasURLOf(location *metadatapb.ArchiveLocation) bool {
 	return location.GetUrlHash() == xxhash.Sum64String(s.config.URL)
 }
@@ -200,7 +208,10 @@ func (c *coordinator) runCopyStep(b *bucketCopy, work func() error, done func(er
 // describeHandover returns an error that tells the operator what the archive waits for, or nil without a handover.
 func (s *Service) describeHandover() error {
 	location, cause := s.config.Metadata.GetArchiveLocation(), s.handover.err
-	if !location.GetAwaitsHandover() {
+	if s.awaitsFormatVersion() {
+		return errors.New("its --archive-url is new, and a move of the archive needs format version 4: " +
+			"give it the earlier URL, or finish the upgrade and remove the nodes that are lost")
+	} else if !location.GetAwaitsHandover() {
 		return nil
 	}
 	for _, g := range s.groups {

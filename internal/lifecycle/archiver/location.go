@@ -181,23 +181,32 @@ func (s *Service) needsLocation() bool {
 }
 
 // detectLostChange sets supersededNonce if a copy has brought a later location, which a recovery of the metadata has lost.
-// A restore refuses the bucket until another location follows that one.
+// A restore refuses the bucket until another location follows that one. It sets abandonmentErr if that location is in
+// another bucket, as after the move of a copy of the cluster.
 func (c *coordinator) detectLostChange(now time.Duration, a *archive.Archive) {
 	c.nextChangeCheckAt = now + intervalsPerChangeCheck*c.config.Interval
 	state, hasLaterChange := c.config.Metadata, false
-	location := state.GetArchiveLocation()
+	location, abandonmentName := state.GetArchiveLocation(), ""
 	c.runJob(func() (err error) {
-		hasLaterChange, err = a.HasUnconfirmedSuccessor(location)
+		hasLaterChange, abandonmentName, err = a.FindUnconfirmedSuccessor(location)
 		return err
 	}, func(err error) {
-		if err != nil || !hasLaterChange || c.group.hasEnded {
+		if err == nil && abandonmentName == "" {
+			c.abandonmentErr = nil
+		}
+		if err != nil || !hasLaterChange && abandonmentName == "" || c.group.hasEnded {
 			return
 		}
 		// A change is recorded after its commit, so a confirmed leader knows it unless it is lost.
 		c.group.term.ConfirmReads(func(failure *fairlogv1.Failure) {
 			isRecovering := func(group *metadatapb.Group) bool { return group.GetRecovery() != nil } // It needs the record as evidence.
-			if failure == nil && !slices.ContainsFunc(state.GetGroups(), isRecovering) {
+			switch {
+			case failure != nil || slices.ContainsFunc(state.GetGroups(), isRecovering):
+			case hasLaterChange:
 				c.supersededNonce = location.GetNonce()
+			case location.GetNonce() == state.GetArchiveLocation().GetNonce():
+				c.abandonmentErr = fmt.Errorf("restores and recoveries refuse this bucket, because it records a move that this cluster does not know: "+
+					"if a copy of the cluster has stored %s, delete that object", abandonmentName)
 			}
 		})
 	})
@@ -221,6 +230,11 @@ func (s *Service) announceLocation(a *archive.Archive) {
 	s.runJob(func() (err error) {
 		if request.Location.NextId, err = a.FindLaterNextID(replaced); err != nil {
 			return err
+		}
+		if replaced.GetNonce() != 0 { // A move from a lost bucket has no later step that syncs the operator's copy.
+			if err := a.SyncCopiedObjects(); err != nil {
+				return err
+			}
 		}
 		if err := a.PutLocation(request.Location.Nonce); err != nil || !isUpgrade {
 			return err

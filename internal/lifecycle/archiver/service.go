@@ -88,6 +88,8 @@ type Config struct {
 	HashSecret [16]byte
 	Random     *rand.Rand
 	Logger     *slog.Logger
+	// GetPeerMetadataVersion returns the metadata version that a node, which can be this one, has last announced.
+	GetPeerMetadataVersion func(nodeID uint32) uint64
 }
 
 // Service is the archiving of one node.
@@ -168,7 +170,7 @@ func (s *Service) Tick(now time.Duration) {
 	case s.isProbing || now < s.nextProbeAt || s.getArchive() == nil:
 	case !s.isAvailable:
 		s.probeArchive(s.archive)
-	case !s.isAnnouncing && s.needsLocation():
+	case !s.isAnnouncing && s.needsLocation() && !s.awaitsFormatVersion():
 		s.announceLocation(s.archive)
 	case !s.isAnnouncing && s.config.Metadata.NeedsArchiveAnnouncement(s.config.NodeID):
 		s.isAnnouncing = true
@@ -236,11 +238,13 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 		DownloadedBytes: s.downloadedBytes, IntervalSeconds: s.config.Interval.Seconds(),
 	}
 	var lag time.Duration
+	var abandonmentErr error
 	for _, g := range s.groups {
 		groupLag, sizeBytes := g.measureLag()
 		lag, report.Archive.UnarchivedBytes = max(lag, groupLag), report.Archive.UnarchivedBytes+sizeBytes
 		if g.coordinator != nil {
 			g.coordinator.reportErasure(report)
+			abandonmentErr = g.coordinator.abandonmentErr
 		}
 	}
 	report.Archive.LagSeconds = lag.Seconds()
@@ -252,7 +256,7 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 	if hasUnverifiedLog && err != nil && !isBucketFailure(err) { // Any operation can be the last to meet the missing object.
 		err = fmt.Errorf("copy the objects of the earlier --archive-url again, and overwrite the damaged ones: %w", err)
 	}
-	err = errors.Join(err, s.describeHandover())
+	err = errors.Join(err, s.describeHandover(), abandonmentErr)
 	if s.config.Bucket == nil {
 		err = errNoBucket
 	}

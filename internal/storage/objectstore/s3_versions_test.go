@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestOnlyAnUnversionedS3BucketMayLackTheListingOfVersions(t *testing.T) {
@@ -47,5 +49,23 @@ func TestOnlyAnUnversionedS3BucketMayLackTheListingOfVersions(t *testing.T) {
 		if actual := fmt.Sprint(bucket.ListsVersions("marker")); !strings.Contains(actual, c.expected) {
 			t.Errorf("ListsVersions with the responses %v and %v = %s, expected %q", c.versions, c.versioning, actual, c.expected)
 		}
+	}
+}
+
+// SeaweedFS cannot list these cases. A version from before versioning has the ID "null", as has a marker of a suspended bucket.
+func TestS3ListsOldVersionsWithTheNullID(t *testing.T) {
+	const entry = "<%[1]s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest><LastModified>2026-01-0%dT00:00:00Z</LastModified></%[1]s>"
+	bucket := openMockS3(t, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<ListVersionsResult><IsTruncated>false</IsTruncated>"+
+			fmt.Sprintf(entry, "DeleteMarker", "early", "1", true, 2)+fmt.Sprintf(entry, "Version", "early", "null", false, 1)+
+			fmt.Sprintf(entry, "DeleteMarker", "suspended", "null", true, 4)+fmt.Sprintf(entry, "Version", "suspended", "2", false, 3)+"</ListVersionsResult>")
+	})
+	var actual []string
+	_, err := bucket.FindVersion("", "", func(version Version) bool {
+		actual = append(actual, fmt.Sprintf("%s %t %s", version.Name, version.IsCurrent, version.DeleteTime.Format(time.DateOnly)))
+		return false
+	})
+	if expected := []string{"early false 2026-01-02", "suspended false 0001-01-01"}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("versions = %q, error = %v, expected %q", actual, err, expected)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -41,4 +42,31 @@ func TestSlowUploadDoesNotArriveAfterTheErasure(t *testing.T) {
 		s.assertTrue(s.isErased(deleted) && len(s.listSegments(deleted)) == 0 && s.openBucketView().packed[deleted.id] == nil,
 			"isErased = %v with the segments %q, expected true and no object", s.isErased(deleted), s.listSegments(deleted))
 	})
+}
+
+func TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure(t *testing.T) {
+	for _, sizeBytes := range []int{1, objectBytes} {
+		t.Run(fmt.Sprint("sizeBytes=", sizeBytes), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				deleted, uploader := s.addTenant(&fairlogv1.CreateTenantRequest{}), s.a
+				isStored := func() bool { return len(s.listSegments(deleted)) > 0 || s.openBucketView().packed[deleted.id] != nil }
+				s.moveLeader(uploader)
+				s.moveMetadataLeader(s.b)
+				s.advance(4 * archiveInterval)
+				s.bucket.putDelay = 50 * archiveInterval
+				s.store(s.newWrite(deleted, 1, sizeBytes))
+				s.advance(2 * archiveInterval)
+				s.bucket.putDelay = 0
+				uploader.setIsolated(true)
+				s.waitForLeader(uploader)
+				deleted.isDeleted = true
+				s.deleteTenantAt(s.b, deleted).expectSuccess()
+				s.waitFor("the late upload", isStored)
+				s.assertTrue(!s.isErased(deleted), "tenant %d counts as erased before its late upload has arrived", deleted.id)
+				uploader.setIsolated(false)
+				s.waitFor("the erasure", func() bool { return s.isErased(deleted) })
+				s.assertTrue(!isStored(), "tenant %d counts as erased, but the bucket has its late upload", deleted.id)
+			})
+		})
+	}
 }

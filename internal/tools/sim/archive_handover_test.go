@@ -7,8 +7,10 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // copyMissingObjects is an operator's copy of the objects below directory.
@@ -165,6 +167,22 @@ func TestMoveFromALostBucketNeedsTheOperatorsStatement(t *testing.T) {
 		s.declareOldBucketLost().expectSuccess()
 		s.expectCompleteRestore()
 		s.expectReadable(0, s.tenant.endOffset)
+		s.assertTrue(!s.bucket.hasUnsyncedCopy, "the move has ended while the operator's copy is unsynced")
+	})
+}
+
+func TestBucketThatWasWronglyDeclaredLostIsRefusedAfterItsReturn(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		old := s.separateOldBucket()
+		copyMissingObjects(old, &s.bucket, "")
+		old.isDown = true
+		s.restartWithURL("copy", s.machines...)
+		s.declareOldBucketLost().expectSuccess()
+		old.isDown = false
+		s.appendRecords(1)
+		s.expectCompleteRestore()
+		isRefused := s.isRefusedByRestores(old)
+		knownissue.ExpectFailure(t, "bucket-declared-lost-is-restored", !isRefused, "a restore refuses the old bucket: %t, expected true", isRefused)
 	})
 }
 
@@ -220,5 +238,37 @@ func TestRecoveryWaitsAfterASimultaneousChangeOfTheURLThatTheSurvivorHasMissed(t
 		s.confirmCopy()
 		s.appendRecords(1)
 		s.expectReadable(0, archivedOffset+1)
+	})
+}
+
+// recordMoveOfAClusterCopy returns the name of the record that a copy of the cluster stores in the shared bucket.
+func (s *script) recordMoveOfAClusterCopy() string {
+	s.archiveSegments(1)
+	a, location := archive.Open(&s.bucket.Memory, s.metadata.GetArchiveID(), 1), s.metadata.GetArchiveLocation()
+	mustSucceed(a.RecordHandover(&metadatapb.ArchiveLocation{Nonce: 7, NextId: s.metadata.GetNextID(), Previous: location}))
+	name, err := a.FindAbandonment()
+	mustSucceed(err)
+	s.advance(10 * archiveInterval)
+	return name
+}
+
+func TestRestoreAcceptsABucketThatACopyOfItsClusterHasLeft(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.recordMoveOfAClusterCopy()
+		isRefused := s.isRefusedByRestores(&s.bucket)
+		knownissue.ExpectFailure(t, "cluster-copy-marks-original-bucket", isRefused, "a restore refuses the bucket: %t, expected false", isRefused)
+	})
+}
+
+func TestOriginalClusterReportsThatItsCopyHasMarkedTheBucketAsLeft(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		name := s.recordMoveOfAClusterCopy()
+		s.expectProblem(s.findLeader(metadata.GroupID), "archive_failing", name+", delete that object")
+		mustSucceed(s.bucket.Delete(name))
+		s.advance(10 * archiveInterval)
+		problems := s.findLeader(metadata.GroupID).process.engine.GetReport().Problems
+		s.assertTrue(len(problems) == 0, "problems = %v, expected none", problems)
+		s.appendRecords(1)
+		s.expectCompleteRestore()
 	})
 }

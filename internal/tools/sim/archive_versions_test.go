@@ -81,10 +81,7 @@ func TestErasuresFollowALifecycleRuleAcrossLeaderChanges(t *testing.T) {
 					s.deleteTenant(t, nil)
 					s.waitFor("the deletion", func() bool { return s.metadata.IsErasurePending(t.id) })
 					deletedAt[t] = s.now
-				case s.isErased(t):
-					name := s.findVersionWithTenant(t)
-					s.assertTrue(name == "", "tenant %d counts as erased, but a version of %s has it", t.id, name)
-				default:
+				case !s.isErased(t):
 					s.assertTrue(s.now < deletedAt[t]+versionLifetime+allowedDelay, "tenant %d is not erased after %v, and the bucket has it in %q",
 						t.id, s.now-deletedAt[t], s.findVersionWithTenant(t))
 				}
@@ -93,6 +90,12 @@ func TestErasuresFollowALifecycleRuleAcrossLeaderChanges(t *testing.T) {
 				s.moveMetadataLeader(s.machines[uint32(step/15%3)])
 			}
 			s.advance(2 * archiveInterval)
+			for _, t := range tenants {
+				if s.isErased(t) {
+					name := s.findVersionWithTenant(t)
+					s.assertTrue(name == "", "tenant %d counts as erased, but a version of %s has it", t.id, name)
+				}
+			}
 			s.bucket.ExpireVersions(func(version objectstore.MemoryVersion) bool {
 				return s.getBucketTime().Sub(version.DeleteTime) > versionLifetime
 			})
@@ -102,5 +105,38 @@ func TestErasuresFollowALifecycleRuleAcrossLeaderChanges(t *testing.T) {
 		s.assertTrue(slices.ContainsFunc(s.bucket.ListVersions(), func(version objectstore.MemoryVersion) bool {
 			return !version.IsCurrent && strings.Contains(version.Name, "/packs/")
 		}), "the bucket has no old pack of the remaining tenant")
+	})
+}
+
+// The outdated copy has a pack of the tenant, which it loses after the old bucket's sweep time has been copied into it.
+func TestErasureThatWaitsDuringAMoveCountsTheVersionsOfTheNewBucket(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.bucket.GetTime = s.getBucketTime
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.store(s.newWrite(deleted, 1, 1))
+		s.advance(4 * archiveInterval)
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		old := &bucket{Memory: objectstore.Memory{GetTime: s.getBucketTime}}
+		copyMissingObjects(&s.bucket, old, "")
+		s.bucket.copiesByURL, s.tenant.hasLostAppends = map[string]*bucket{originalURL: old}, true
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.waitForLeader()
+		s.deleteTenant(deleted, nil)
+		s.advance(60 * archiveInterval)
+		s.expectProblem(s.findLeader(metadata.GroupID), "erasure_waiting", "old versions")
+
+		copyMissingObjects(old, &s.bucket, s.metadata.GetArchiveID()+"/swept/")
+		s.restartWithURL("copy", s.machines...)
+		s.advance(60 * archiveInterval)
+		s.bucket.ExpireVersions(func(version objectstore.MemoryVersion) bool { return !strings.Contains(version.Name, "/packs/") })
+		s.advance(30 * archiveInterval)
+		name := s.findVersionWithTenant(deleted)
+		s.assertTrue(name != "" && !s.isErased(deleted), "isErased = %t and a version of %q has the tenant, expected false and a pack", s.isErased(deleted), name)
+		s.bucket.ExpireVersions(func(objectstore.MemoryVersion) bool { return true })
+		s.waitFor("the erasure", func() bool { return !s.metadata.IsErasurePending(deleted.id) })
 	})
 }
