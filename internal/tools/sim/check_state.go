@@ -7,9 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/engine/shard"
-
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
 )
 
 const (

@@ -5,11 +5,10 @@ import (
 	"errors"
 
 	"github.com/hollowmere/fairlog/internal/engine/control"
-	"github.com/hollowmere/fairlog/internal/engine/shard"
-
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/identity"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
 )
 
 func (p *process) SetGate(gate transport.Gate) { p.gate, p.admitted = gate, map[uint32][]byte{} }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/control"
-
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
