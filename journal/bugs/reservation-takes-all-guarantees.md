@@ -10,4 +10,4 @@ A warning alone was rejected, since the guarantees are gone before anyone reads 
 
 **Test.** `TestReservationsLeaveTheOtherTenantsAGuarantee`.
 
-**Review by another model.** A reservation of 60 MB/s from c141ecf survived the upgrade with `overbooked`, and could be moved and lowered. Its restore was refused with the limit, and succeeded after a raise of `point_capacity`. Drains and the balancer were only read.
+**Review by another model.** A reservation of 60 MB/s from c141ecf survived the upgrade with `overbooked`, and could be moved and lowered. Its restore was refused with the limit, and succeeded after a raise of `point_capacity`. On six processes, a move, a drain and a lower `point_capacity` were refused beyond the limit, and the drain succeeded after a raise. Not tried: automatic moves.
