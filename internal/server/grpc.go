@@ -30,6 +30,9 @@ const (
 	tlsReadBufferBytes = 2 << 10
 	writeBufferBytes   = 64 << 10
 
+	// streamWorkerCount goroutines keep their grown stacks between calls. A call that finds none idle gets a new goroutine.
+	streamWorkerCount = 512
+
 	maxRequestBytes  = 2 << 20 // Of every message but an AppendRequest.
 	maxHeaderBytes   = 16 << 10
 	handshakeTimeout = 10 * time.Second
@@ -52,6 +55,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // The streamTable has the buffer.
 		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(uint32(s.limiter.DescribePools()[tenantlimit.Calls].Capacity)),
