@@ -65,20 +65,23 @@ func (s *Server) receiveAppend(ctx context.Context) (data []byte, memory *reques
 	if err != nil {
 		return nil, nil, convertReceiveError(err)
 	}
-	data, err = messages.appendBytes(nil, min(sizeBytes, tenantPrefixBytes))
-	if err != nil {
-		return nil, nil, convertReceiveError(err)
-	}
-	// Encoders put the tenant first. It only selects whose account pays; appendRecords authorizes.
-	account := c.account
-	if number, wireType, tagBytes := protowire.ConsumeTag(data); account.IsShared() && number == tenantField && wireType == protowire.BytesType {
-		name, _ := protowire.ConsumeString(data[tagBytes:])
-		account = s.limiter.GetAccount(s.metadata.GetTenantByName(name).GetId())
+	account, source := c.account, io.Reader(messages)
+	if account.IsShared() {
+		prefix, err := messages.appendBytes(nil, min(sizeBytes, tenantPrefixBytes))
+		if err != nil {
+			return nil, nil, convertReceiveError(err)
+		}
+		// Encoders put the tenant first. It only selects whose account pays; appendRecords authorizes.
+		if number, wireType, tagBytes := protowire.ConsumeTag(prefix); number == tenantField && wireType == protowire.BytesType {
+			name, _ := protowire.ConsumeString(prefix[tagBytes:])
+			account = s.limiter.GetAccount(s.metadata.GetTenantByName(name).GetId())
+		}
+		source = io.MultiReader(bytes.NewReader(prefix), messages)
 	}
 	if memory, failure = receiver.reserveGRPCAppendMemory(ctx, account, sizeBytes); failure != nil {
 		return nil, nil, failure
 	}
-	if data, failure = receiver.receiveBytes(io.MultiReader(bytes.NewReader(data), messages), sizeBytes, memory); failure == nil {
+	if data, failure = receiver.receiveBytes(source, sizeBytes, memory); failure == nil {
 		failure = messages.readEnd()
 	}
 	return data, memory, failure
@@ -142,7 +145,10 @@ func runAttempt(ctx context.Context, local *attempt, records [][]byte, memory *r
 		return nodeapi.AppendResult{Failure: cause}
 	}
 	tokenEnded := c.tokenEnded
-	chunker := record.NewChunker(records, int(local.BodyBytes), fairlogv1.MaxChunkBytes)
+	var chunker *record.Chunker
+	if local.isBulk() {
+		chunker = record.NewChunker(records, int(local.BodyBytes), fairlogv1.MaxChunkBytes)
+	}
 	for local.submit(ctx); ; {
 		select {
 		case result := <-local.completion:

@@ -21,13 +21,14 @@ type attempt struct {
 	account      *tenantlimit.Account
 	inbox        *tenantlimit.Inbox // Of the shard that has a bulk append.
 	grantedBytes atomic.Uint32
-	grantWakeup  chan struct{}
+	grantWakeup  chan struct{} // Nil until a bulk append is submitted.
 	completion   chan nodeapi.AppendResult
+	keyBuffer    [40]byte // Backs a Key as long as a UUID.
 }
 
 func (s *Server) newAttempt() *attempt {
-	created := &attempt{server: s, grantWakeup: make(chan struct{}, 1), completion: make(chan nodeapi.AppendResult, 1)}
-	created.Sink = created
+	created := &attempt{server: s, completion: make(chan nodeapi.AppendResult, 1)}
+	created.Sink, created.Key = created, created.keyBuffer[:0]
 	return created
 }
 
@@ -60,7 +61,7 @@ func (a *attempt) submit(ctx context.Context) {
 	}
 	a.account = a.server.limiter.GetAccount(a.TenantID)
 	if a.isBulk() {
-		a.inbox = a.account.FindInbox()
+		a.inbox, a.grantWakeup = a.account.FindInbox(), make(chan struct{}, 1)
 		a.inbox.Post(a.account, func() { a.inbox.Shard.SubmitAppends(a.getRequest()) })
 		return
 	}

@@ -35,7 +35,9 @@ type caller struct {
 
 	unpaidWork atomic.Int64                    // A time.Duration. See payForCall.
 	stream     *trackedStream                  // Nil unless it is a gRPC call.
-	receiver   atomic.Pointer[requestReceiver] // Nil unless a request is arriving.
+	receiver   atomic.Pointer[requestReceiver] // Nil unless a request is arriving. Otherwise it is &ownReceiver.
+
+	ownReceiver requestReceiver
 
 	forwardedClient clientIdentity // The client for which a node calls. Empty for other callers.
 	isReportCall    bool           // As in callHeader.

@@ -27,10 +27,15 @@ const maxReceiveTime = 10 * time.Minute
 // If the pool is scarce, a slow one keeps only what has arrived, and is refused when it cannot grow.
 // Some bulk appends are exempt from that: see selectExemptReceivers.
 type requestReceiver struct {
-	caller    *caller
-	interrupt func(*fairlogv1.Failure) // Ends a blocked read.
+	mutex sync.Mutex
+	receiveState
+}
 
-	mutex        sync.Mutex
+// receiveState is replaced for each request of a call, under requestReceiver.mutex.
+type receiveState struct {
+	caller    *caller
+	interrupt func(*fairlogv1.Failure) // Ends a blocked read. If it is nil, caller.abort does.
+
 	startTime    time.Time          // Excludes the waits for memory.
 	cancelWait   context.CancelFunc // Nil unless it waits for memory.
 	isFinished   bool
@@ -47,17 +52,17 @@ type requestReceiver struct {
 	bufferedBytes, bodyBytes int
 }
 
-// startReceive makes sweepCall watch the call until finish.
+// startReceive makes sweepCall watch the call until finish. The call's previous request must have finished.
 func (c *caller) startReceive(interrupt func(*fairlogv1.Failure)) *requestReceiver {
-	receiver := &requestReceiver{caller: c, interrupt: interrupt, startTime: time.Now()}
-	receiver.progressTime = receiver.startTime
+	receiver, now := &c.ownReceiver, time.Now()
+	receiver.mutex.Lock()
+	receiver.receiveState = receiveState{caller: c, interrupt: interrupt, startTime: now, progressTime: now}
+	receiver.mutex.Unlock()
 	c.receiver.Store(receiver)
 	return receiver
 }
 
-func (c *caller) startGRPCReceive() *requestReceiver {
-	return c.startReceive(func(*fairlogv1.Failure) { c.abort() })
-}
+func (c *caller) startGRPCReceive() *requestReceiver { return c.startReceive(nil) }
 
 // finish returns the cause of an interruption, or else failure.
 func (r *requestReceiver) finish(failure *fairlogv1.Failure) *fairlogv1.Failure {
@@ -97,8 +102,10 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 			return
 		}
 	}
-	if r.isInterrupted = r.failure != nil; r.isInterrupted {
+	if r.isInterrupted = r.failure != nil; r.isInterrupted && r.interrupt != nil {
 		r.interrupt(r.failure)
+	} else if r.isInterrupted {
+		r.caller.abort()
 	}
 }
 
@@ -176,6 +183,7 @@ func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *r
 	r.mutex.Lock()
 	r.memory, r.bodyStartTime, r.bufferedBytes, r.bodyBytes = memory, time.Now(), 0, maxBytes
 	r.mutex.Unlock()
+	var data []byte // A request of one piece is read in place, and the others into pooled pieces.
 	var pieces []*[]byte
 	defer func() {
 		r.stopYielding()
@@ -189,13 +197,18 @@ func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *r
 		if failure := r.reserveBuffer(receivedBytes + sizeBytes); failure != nil {
 			return nil, failure
 		}
-		piece := grpccodec.Pool.Get(sizeBytes)
-		pieces = append(pieces, piece)
-		byteCount, err := fillBuffer(source, *piece)
+		var piece []byte
+		if maxBytes <= pieceBytes {
+			piece = make([]byte, sizeBytes)
+		} else {
+			pieces = append(pieces, grpccodec.Pool.Get(sizeBytes))
+			piece = *pieces[len(pieces)-1]
+		}
+		byteCount, err := fillBuffer(source, piece)
 		if isEnded = errors.Is(err, io.EOF); err != nil && !isEnded {
 			return nil, convertReceiveError(err)
 		}
-		*piece, receivedBytes = (*piece)[:byteCount], receivedBytes+byteCount
+		data, receivedBytes = piece[:byteCount], receivedBytes+byteCount
 		if memory != nil && !memory.account.IsShared() {
 			r.caller.addAllowance(0, byteCount)
 		}
@@ -205,9 +218,11 @@ func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *r
 			return nil, failure
 		}
 	}
-	data := make([]byte, 0, receivedBytes)
-	for _, piece := range pieces {
-		data = append(data, *piece...)
+	if len(pieces) > 0 {
+		data = make([]byte, 0, receivedBytes)
+		for _, piece := range pieces {
+			data = append(data, (*piece)[:min(len(*piece), receivedBytes-len(data))]...)
+		}
 	}
 	return data, nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -134,7 +133,7 @@ func decodeMessage(data []byte, memory *requestMemory, account *tenantlimit.Acco
 		}
 		defer memory.shrinkTo(memory.sizeBytes)
 	}
-	if err := (grpccodec.Codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, request); err != nil {
+	if err := grpccodec.UnmarshalInPlace(data, request); err != nil {
 		return newInvalidArgument("malformed request: %s", formatError(err))
 	}
 	return nil

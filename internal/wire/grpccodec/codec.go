@@ -61,11 +61,16 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 // The string and bytes fields of a fairlog message alias one private copy of data, so retaining one
 // field retains the whole message, and strings are not checked to be UTF-8.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	return UnmarshalInPlace(data.Materialize(), value)
+}
+
+// UnmarshalInPlace is Codec.Unmarshal without the copy, so the caller must not modify data afterwards.
+func UnmarshalInPlace(data []byte, value any) error {
 	switch message := value.(type) {
 	case unmarshaler:
-		return message.UnmarshalVTUnsafe(data.Materialize())
+		return message.UnmarshalVTUnsafe(data)
 	case proto.Message:
-		return proto.UnmarshalOptions{Merge: true}.Unmarshal(data.Materialize(), message)
+		return proto.UnmarshalOptions{Merge: true}.Unmarshal(data, message)
 	default:
 		return fmt.Errorf("unmarshal %T: not a protobuf message", value)
 	}
