@@ -23,8 +23,8 @@ type callHeader struct {
 	forwardedClient clientIdentity
 }
 
-// admitCall authenticates a call, waits for its account's processor time, and counts it until ctx ends.
-// A gRPC call is counted until its trackedStream ends.
+// admitCall authenticates a call, waits for its account's processor time, and counts it until caller.finish.
+// The trackedStream of a multiplexed call calls that, and otherwise the caller of admitCall does.
 func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
 	c, failure := s.authenticateCall(header)
 	if failure != nil {
@@ -66,8 +66,6 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	}
 	if header.isMultiplexed {
 		c.connection.streams.Load().addStream(c)
-	} else {
-		context.AfterFunc(ctx, c.finish)
 	}
 	return context.WithValue(c.addForwardedHeaders(callContext), callerKey{}, c), nil
 }

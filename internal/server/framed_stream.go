@@ -72,7 +72,7 @@ func (s *Server) serveFramedStream(socket *framed.Connection) {
 }
 
 // runFramedStream returns the failure that ends the stream, or nil if the client has ended it.
-func (s *Server) runFramedStream(ctx context.Context, socket *framed.Connection, source *connection) *fairlogv1.Failure {
+func (s *Server) runFramedStream(connectionContext context.Context, socket *framed.Connection, source *connection) *fairlogv1.Failure {
 	kind, sizeBytes, err := socket.ReadHeader()
 	if err != nil || kind != framed.Open || sizeBytes > maxHeaderBytes {
 		return newInvalidArgument("the first frame must be Open, of at most %d bytes", maxHeaderBytes)
@@ -81,8 +81,9 @@ func (s *Server) runFramedStream(ctx context.Context, socket *framed.Connection,
 	if err != nil {
 		return convertReceiveError(err)
 	}
-	ctx, failure := s.admitCall(ctx, callHeader{authorization: string(authorization), source: source, isLogCall: true})
+	ctx, failure := s.admitCall(connectionContext, callHeader{authorization: string(authorization), source: source, isLogCall: true})
 	if failure == nil {
+		context.AfterFunc(connectionContext, getCaller(ctx).finish)
 		failure = getCaller(ctx).requireScope(auth.ScopeAppend)
 	}
 	if failure != nil {

@@ -35,7 +35,8 @@ const (
 	idleTimeout      = 2 * time.Minute
 )
 
-var jsonEncoder = protojson.MarshalOptions{EmitUnpopulated: true}
+// noForwardHeaderKey saves http.Header.Get an allocation.
+var noForwardHeaderKey = http.CanonicalHeaderKey(sdk.NoForwardHeader)
 
 // httpHandler serves an authenticated request. It writes the response, or returns a failure.
 type httpHandler func(http.ResponseWriter, *http.Request) *fairlogv1.Failure
@@ -115,10 +116,12 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 			return
 		}
-		awaitWork(ctx, estimateHeaderWork(request))
 		c := getCaller(ctx)
-		c.mayForward = c.mayForward && request.Header.Get(sdk.NoForwardHeader) != "1"
-		if text := request.URL.Query().Get(timeoutParameter); text != "" {
+		defer c.finish()
+		awaitWork(ctx, estimateHeaderWork(request))
+		c.mayForward = c.mayForward && request.Header.Get(noForwardHeaderKey) != "1"
+		query, _ := parseQuery(request) // decodeRequest reports the error.
+		if text := query.Get(timeoutParameter); text != "" {
 			timeout, err := time.ParseDuration(text)
 			if err != nil || timeout <= 0 || timeout > maxHTTPTimeout {
 				writeFailure(writer, newInvalidArgument("timeout is %.32q: expected a duration such as 500ms, of at most %v", text, maxHTTPTimeout))
@@ -140,6 +143,18 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 		}
 	}
+}
+
+// parseQuery parses a valid query only once, and keeps it in request.Form.
+func parseQuery(request *http.Request) (url.Values, error) {
+	if request.Form != nil || request.URL.RawQuery == "" {
+		return request.Form, nil
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err == nil {
+		request.Form = query
+	}
+	return query, err
 }
 
 func getHTTPConnection(request *http.Request) *connection {
@@ -273,14 +288,16 @@ func decodeRequest(request *http.Request, body []byte, message proto.Message) *f
 			return newInvalidArgument("invalid JSON body: %s", formatError(err))
 		}
 	}
-	query, err := url.ParseQuery(request.URL.RawQuery)
+	query, err := parseQuery(request)
 	if err != nil {
 		return newInvalidArgument("invalid query: %s", formatError(err))
 	}
-	query.Del(timeoutParameter)
 	reflected := message.ProtoReflect()
 	fields := reflected.Descriptor().Fields()
 	for name, values := range query {
+		if name == timeoutParameter {
+			continue
+		}
 		field := fields.ByJSONName(name)
 		if field == nil {
 			field = fields.ByTextName(name)
@@ -346,52 +363,4 @@ func setField(message protoreflect.Message, field protoreflect.FieldDescriptor, 
 		message.Set(field, protoreflect.ValueOfUint64(number))
 	}
 	return nil
-}
-
-func writeFailure(writer http.ResponseWriter, failure *fairlogv1.Failure) {
-	if failure.RetryAfter != nil {
-		seconds := max(1, int64(math.Ceil(failure.RetryAfter.AsDuration().Seconds())))
-		writer.Header().Set("Retry-After", strconv.FormatInt(seconds, 10))
-	}
-	if failure.Reason == fairlogv1.Reason_UNAUTHENTICATED {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-	}
-	writeMessage(writer, getStatusCodes(failure).http, failure)
-}
-
-func writeMessage(writer http.ResponseWriter, statusCode int, message proto.Message) {
-	writeJSON(writer, statusCode, encodeJSON(message))
-}
-
-// encodeJSON returns nil if message has a string that is not UTF-8.
-func encodeJSON(message proto.Message) []byte {
-	body, err := jsonEncoder.Marshal(message)
-	if err != nil {
-		return nil
-	}
-	return append(body, '\n')
-}
-
-func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
-	if body == nil {
-		statusCode = http.StatusInternalServerError
-		body = encodeJSON(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the response has no JSON encoding"))
-	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	startJSON(writer, statusCode)
-	_, _ = writer.Write(body)
-}
-
-func startJSON(writer http.ResponseWriter, statusCode int) {
-	header := writer.Header()
-	header.Set("Content-Type", "application/json")
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
-	extendWriteDeadline(writer)
-	writer.WriteHeader(statusCode)
-}
-
-// extendWriteDeadline sets a deadline that net/http clears when the response is complete.
-func extendWriteDeadline(writer http.ResponseWriter) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
 }
