@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -144,9 +145,15 @@ func (s *Server) runAppendStream(ctx context.Context, source messageSource, sink
 
 // sendResults sends everything that has completed since the last wake-up in one message.
 func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error {
-	ticker := time.NewTicker(tokenCheckInterval)
-	defer ticker.Stop()
-	// Only this goroutine's ticks postpone the watchdog, so it fires if a send blocks.
+	// Everything wakes the loop through one channel. A select on a ticker would add and remove a timer for each result.
+	var isCheckDue atomic.Bool
+	checkTimer := time.AfterFunc(tokenCheckInterval, func() {
+		isCheckDue.Store(true)
+		signalWakeup(a.sendWakeup)
+	})
+	defer checkTimer.Stop()
+	defer context.AfterFunc(ctx, func() { signalWakeup(a.sendWakeup) })()
+	// Only this goroutine's checks postpone the watchdog, so it fires if a send blocks.
 	watchdog := time.AfterFunc(resultSendTimeout, a.closeConnection)
 	defer watchdog.Stop()
 	checkStream := func() {
@@ -159,16 +166,17 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 	var (
 		completed []*streamAppend
 		refusals  []streamRefusal
+		message   fairlogv1.AppendResult
 	)
-	for done := ctx.Done(); ; {
-		select {
-		case <-a.sendWakeup:
-		case <-ticker.C:
+	for {
+		if <-a.sendWakeup; ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if isCheckDue.Swap(false) {
+			checkTimer.Reset(tokenCheckInterval)
 			watchdog.Reset(resultSendTimeout)
 			checkStream()
 			completed, refusals = nil, nil // Those of a burst do not stay.
-		case <-done:
-			return ctx.Err()
 		}
 		a.mutex.Lock()
 		completed, a.completed = a.completed, completed[:0]
@@ -181,7 +189,7 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 		}
 		prefetchCompleted(completed)
 		a.caller.account.ChargeWork(estimateUnstoredWork(completed, refusals))
-		if err := writeResults(sink, completed, refusals); err != nil || isFinished {
+		if err := writeResults(sink, &message, completed, refusals); err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
 		clear(completed)
@@ -212,22 +220,21 @@ func estimateUnstoredWork(completed []*streamAppend, refusals []streamRefusal) (
 	return work
 }
 
-// writeResults releases every append in completed, even after an error.
-func writeResults(sink messageSink, completed []*streamAppend, refusals []streamRefusal) error {
+// writeResults releases every append in completed, even after an error. It overwrites message, which would otherwise be allocated.
+func writeResults(sink messageSink, message *fairlogv1.AppendResult, completed []*streamAppend, refusals []streamRefusal) error {
 	writer, now := resultWriter{sink: sink, resultCount: len(completed) + len(refusals)}, tenantlimit.ReadClock()
-	var message fairlogv1.AppendResult
 	for _, finished := range completed {
 		result := &finished.result
-		fillResult(&message, finished.RequestID, *result)
+		fillResult(message, finished.RequestID, *result)
 		if result.Failure == nil && !result.Duplicate {
 			message.WindowBytes = finished.ComputeWindow(int(finished.streamBytes), result.QueueTime, now)
 		}
 		finished.releaseMemory(now)
-		writer.addResult(&message)
+		writer.addResult(message)
 	}
 	for _, refusal := range refusals {
-		fillResult(&message, refusal.requestID, nodeapi.AppendResult{Failure: refusal.failure})
-		writer.addResult(&message)
+		fillResult(message, refusal.requestID, nodeapi.AppendResult{Failure: refusal.failure})
+		writer.addResult(message)
 	}
 	return writer.flush()
 }

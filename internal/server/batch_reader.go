@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/batchpool"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
@@ -54,10 +55,14 @@ type pinnedMessage struct {
 	reservedBytes  int
 }
 
+var pinnedMessagePool batchpool.Pool[pinnedMessage]
+
 func (m *pinnedMessage) release() {
 	if m != nil && m.referenceCount.Add(-1) == 0 {
 		grpccodec.Pool.Put(m.buffer)
 		m.account.Release(tenantlimit.MessageBytes, m.reservedBytes)
+		m.account, m.buffer = nil, nil
+		pinnedMessagePool.Put(m)
 	}
 }
 
@@ -67,6 +72,7 @@ func newBatchReader(ctx context.Context, stream *appendStream) *batchReader {
 
 // readMessages returns nil when the client closes its side, or the error that ends the stream.
 func (r *batchReader) readMessages(messages messageSource) error {
+	interrupt := func(failure *fairlogv1.Failure) { r.stream.endReading(newStatusError(failure)) }
 	for {
 		sizeBytes, err := messages.readSize(maxRequestBytes)
 		if errors.Is(err, io.EOF) {
@@ -75,7 +81,7 @@ func (r *batchReader) readMessages(messages messageSource) error {
 			return err
 		}
 		r.stream.caller.connection.chargeWork(r.account, tenantlimit.MessageWork)
-		receiver := r.stream.caller.startReceive(func(failure *fairlogv1.Failure) { r.stream.endReading(newStatusError(failure)) })
+		receiver := r.stream.caller.startReceive(interrupt)
 		if message := r.pinMessage(sizeBytes); message != nil {
 			err = r.readPinned(messages, message, sizeBytes)
 		} else {
@@ -93,7 +99,8 @@ func (r *batchReader) pinMessage(sizeBytes int) *pinnedMessage {
 	if holder := r.account.GetHolder(tenantlimit.MessageBytes); !holder.HasHeadroom() || !holder.TryAcquire(reservedBytes) {
 		return nil
 	}
-	message := &pinnedMessage{account: r.account, buffer: grpccodec.Pool.Get(sizeBytes), reservedBytes: reservedBytes}
+	message := pinnedMessagePool.Get()
+	message.account, message.buffer, message.reservedBytes = r.account, grpccodec.Pool.Get(sizeBytes), reservedBytes
 	message.referenceCount.Store(1)
 	return message
 }
