@@ -266,3 +266,17 @@ func (c *Client) LocateLeader(ctx context.Context, tenant string, done func(erro
 		done: func(_ AppendResult, err error) { done(err) },
 	})
 }
+
+// GetCachedLeader returns the ID of the node to which the next call of tenant would go, or 0 if that needs a search.
+func (c *Client) GetCachedLeader(tenant string) uint32 {
+	c.lock()
+	defer c.mutex.Unlock()
+	if group := c.tenants.getTenant(tenant).group; group != nil {
+		for nodeID, known := range c.nodesByID {
+			if known == group.leader {
+				return nodeID
+			}
+		}
+	}
+	return 0
+}

@@ -34,7 +34,8 @@ type deliveryQueue struct {
 	chunks     []*deliveryChunk
 	batch      []*deliveryChunk
 	isSending  bool // Between awaitBatch and finishBatch.
-	isRefusing bool // The batch has stalled, or the stream has ended.
+	isRefusing bool // The batch has stalled, or isClosed is set.
+	isClosed   bool
 }
 
 type deliveryChunk struct {
@@ -54,10 +55,10 @@ type delivery struct {
 
 // subscription implements nodeapi.Subscriber.
 type subscription struct {
-	queue    *deliveryQueue
-	position *tailPosition // Belongs to the queue's sender until onEnd.
+	queue *deliveryQueue
+	owner any // For the queue's sender, until onEnd.
 	// onEnd is called once the subscription has ended and its deliveries are encoded or discarded. It must not block.
-	onEnd func(*tailPosition)
+	onEnd func()
 
 	// Protected by queue.mutex.
 	unsentCount int32
@@ -95,8 +96,22 @@ func (s *subscription) EndSubscription() {
 	defer s.queue.mutex.Unlock()
 	if !s.isEnded {
 		if s.isEnded = true; s.unsentCount == 0 {
-			s.onEnd(s.position)
+			s.onEnd()
 		}
+	}
+}
+
+// isAbandoned reports whether the subscription will accept nothing more.
+func (s *subscription) isAbandoned() bool {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	return s.isEnded || s.queue.isClosed
+}
+
+// chargeWork ends the subscription of a tenant in debt. It continues with reads, which wait for its processor time.
+func (s *subscription) chargeWork(payer *tenantlimit.Account, work time.Duration) {
+	if payer.ChargeWork(work); payer.GetDelay() > 0 {
+		s.EndSubscription()
 	}
 }
 
@@ -174,7 +189,7 @@ func (q *deliveryQueue) releaseChunks(chunks []*deliveryChunk) {
 		for index := range chunk.deliveries {
 			s := chunk.deliveries[index].subscription
 			if s.unsentCount--; s.unsentCount == 0 && s.isEnded {
-				s.onEnd(s.position)
+				s.onEnd()
 			}
 		}
 		if chunk.reservedBytes > 0 {
@@ -201,6 +216,7 @@ func (q *deliveryQueue) close() {
 	q.stallTimer.Stop()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.isClosed = true
 	q.discardChunks()
 }
 

@@ -14,7 +14,7 @@ func TestDeliveryQueueIsDiscardedWhileItsSenderStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, endCount := newDeliveryQueue(account), 0
 		defer queue.close()
-		newSubscription := func() *subscription { return &subscription{queue: queue, onEnd: func(*tailPosition) { endCount++ }} }
+		newSubscription := func() *subscription { return &subscription{queue: queue, onEnd: func() { endCount++ }} }
 		first := newSubscription()
 		for range 100 {
 			first.AcceptAppends(make([]byte, 1000), nil)

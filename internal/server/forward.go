@@ -50,6 +50,11 @@ func newPeerClient(options Options) (*peerClient, error) {
 	}}, err
 }
 
+// clone returns a client with its own connections.
+func (p *peerClient) clone() *peerClient {
+	return &peerClient{config: p.config, metadata: p.metadata, nodeID: p.nodeID}
+}
+
 func (p *peerClient) getClient() (*sdk.Client, *fairlogv1.Failure) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -219,7 +224,7 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 	return newUnavailable("no leader of group %d could be reached", groupID)
 }
 
-// watchRemoteTenant is Engine.Watch at the tenant's leader. It returns when a read at position
+// watchRemoteTenant waits at the tenant's leader, for a position that has no relay. It returns when a read at position
 // would return records or fail for good, when ctx ends, or when the leader has no room for the watch.
 // No records travel, so a client that does not read holds no memory in the connection between the nodes.
 // With awaitsLeader, it instead returns once a leader answers, and outlasts silent nodes.

@@ -17,6 +17,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/relaypb"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
@@ -71,6 +72,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 	server := streamRegistrar{grpc.NewServer(options...)}
 	server.RegisterService(s.describeLogService(), nil)
 	fairlogv1.RegisterClusterServiceServer(server, clusterService{Server: s})
+	relaypb.RegisterRelayServiceServer(server, relayService{server: s})
 	grpc_health_v1.RegisterHealthServer(server, healthService{server: s})
 	reflection.Register(server)
 	return server.Server

@@ -84,6 +84,7 @@ type Server struct {
 	counters *counters
 	// largePagePeers forwards the reads of tenants with large pages, so that no small response queues behind one.
 	largePagePeers *peerClient
+	relays         relayTable
 
 	connections *connectionTable
 	limiter     *tenantlimit.Limiter
@@ -139,7 +140,8 @@ func New(options Options) (*Server, error) {
 	if s.peers, err = newPeerClient(options); err != nil {
 		return nil, err
 	}
-	s.largePagePeers = &peerClient{config: s.peers.config, metadata: s.metadata, nodeID: options.NodeID}
+	s.largePagePeers = s.peers.clone()
+	s.relays = relayTable{peers: s.peers.clone(), byNodeID: map[uint32]*relayClient{}}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.grpcServer = s.newGRPCServer()
@@ -203,6 +205,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.auditOmittedDenials(time.Now())
 	s.peers.close()
 	s.largePagePeers.close()
+	s.relays.peers.close()
 }
 
 // withDefaultTimeout applies timeout if ctx has no deadline.

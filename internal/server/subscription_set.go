@@ -9,15 +9,13 @@ import (
 
 // subscriptionSet has the subscriptions of one stream in this node's shards, and cancels them when the stream ends.
 type subscriptionSet struct {
-	ctx     context.Context
-	limiter *tenantlimit.Limiter
-	account *tenantlimit.Account
-	// cancels has every inbox, and is not modified. Each of its maps is by tenant ID, and is used only on the inbox's loop.
+	ctx context.Context
+	// cancels has every inbox, and is not modified. Each of its maps is by subscription ID, and is used only on the inbox's loop.
 	cancels map[*tenantlimit.Inbox]map[uint64]func()
 }
 
 func (s *Server) newSubscriptionSet(ctx context.Context, account *tenantlimit.Account) *subscriptionSet {
-	set := &subscriptionSet{ctx: ctx, limiter: s.limiter, account: account, cancels: map[*tenantlimit.Inbox]map[uint64]func(){}}
+	set := &subscriptionSet{ctx: ctx, cancels: map[*tenantlimit.Inbox]map[uint64]func(){}}
 	for _, inbox := range s.limiter.ListInboxes() {
 		cancels := map[uint64]func(){}
 		set.cancels[inbox] = cancels
@@ -32,16 +30,24 @@ func (s *Server) newSubscriptionSet(ctx context.Context, account *tenantlimit.Ac
 	return set
 }
 
-// addSubscription replaces the tenant's earlier subscription, which must have ended. A shard may not know that yet.
-func (s *subscriptionSet) addSubscription(request nodeapi.SubscribeRequest, added *subscription) {
-	inbox := s.limiter.FindTenantInbox(request.TenantID)
-	inbox.Post(s.account, func() {
-		cancels := s.cancels[inbox]
-		if cancel := cancels[request.TenantID]; cancel != nil {
-			cancel()
-		}
-		if s.ctx.Err() == nil {
-			cancels[request.TenantID] = inbox.Shard.Subscribe(request, added)
+// addSubscription subscribes in the turn of account. It replaces the earlier subscription with id, which must have ended,
+// although its shard may not know that yet.
+func (s *subscriptionSet) addSubscription(inbox *tenantlimit.Inbox, account *tenantlimit.Account, id uint64, request nodeapi.SubscribeRequest, added *subscription) {
+	inbox.Post(account, func() {
+		if s.cancelSubscription(inbox, id); s.ctx.Err() == nil {
+			s.cancels[inbox][id] = inbox.Shard.Subscribe(request, added)
 		}
 	})
+}
+
+// removeSubscription takes the arguments of addSubscription.
+func (s *subscriptionSet) removeSubscription(inbox *tenantlimit.Inbox, account *tenantlimit.Account, id uint64) {
+	inbox.Post(account, func() { s.cancelSubscription(inbox, id) })
+}
+
+func (s *subscriptionSet) cancelSubscription(inbox *tenantlimit.Inbox, id uint64) {
+	if cancel := s.cancels[inbox][id]; cancel != nil {
+		cancel()
+		delete(s.cancels[inbox], id)
+	}
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	maxPositionsPerTail = fairlogv1.MaxTailPositions
-	// tailPollInterval applies to a forwarded tenant when the node has no remote watch to spare.
+	// tailPollInterval applies to a forwarded tenant when the node has no relay from its leader, and no remote watch to spare.
 	tailPollInterval = 250 * time.Millisecond
 	// emptyReadDelay prevents a busy loop while a watch ends at once and its read finds nothing.
 	emptyReadDelay = 5 * time.Millisecond
@@ -432,8 +432,7 @@ func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Fail
 func (t *tailStream) watchPosition(position *tailPosition) {
 	s, account := t.server, t.caller.account
 	switch {
-	case !position.isRemote:
-		t.subscribePosition(position)
+	case (!position.isRemote || !position.isRetried) && t.subscribePosition(position):
 	case time.Now().After(position.nextWatchTime) && account.GetHolder(tenantlimit.RemoteWatches).TryAcquire(1):
 		go func() {
 			watched := &fairlogv1.TailPosition{Tenant: position.name, TenantId: position.tenantID, Offset: position.offset}

@@ -62,6 +62,7 @@ func TestRefusedWatchIsNotRepeatedAtEachPoll(t *testing.T) {
 	if failure := f.getLeaderAccount("beta").TryAcquire(tenantlimit.Calls, f.leader.getCapacity(tenantlimit.Calls)/2+1); failure != nil {
 		t.Fatal(failure)
 	}
+	f.refuseRelays()
 	startTime := time.Now()
 	openTail(f.admin, f.follower.log, "alpha")
 	const pollCount = 6

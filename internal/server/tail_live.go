@@ -12,12 +12,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/server/relaypb"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
-// A position at the end of its log is subscribed: its shard passes each append to the stream's deliveryQueue, and one goroutine
+// A position at the end of its log is subscribed: its shard, or the relay from its leader, passes each append to the stream's deliveryQueue, and one goroutine
 // sends those of all tenants. Whatever is not that simple ends the subscription, and a worker reads it. See journal/live-tail.md.
 const (
 	// maxBacklogBytes is nodeapi.SubscribeRequest.MaxBacklogBytes after a read.
@@ -26,15 +27,29 @@ const (
 	maxEncodedBatchBytes = 1 << 20
 )
 
-// subscribePosition queues position once its subscription has ended.
-func (t *tailStream) subscribePosition(position *tailPosition) {
+// subscribePosition queues position once its subscription has ended. It returns false if its leader has no relay to this node.
+func (t *tailStream) subscribePosition(position *tailPosition) bool {
+	s, account := t.server, t.caller.account
 	request := nodeapi.SubscribeRequest{TenantID: position.tenantID, LogEpoch: position.logEpoch, Offset: position.offset}
 	if position.hasReadToEnd {
 		request.MaxBacklogBytes, position.hasReadToEnd = maxBacklogBytes, false
 	}
-	position.payer = t.server.limiter.GetAccount(position.tenantID)
-	position.isNameReused = t.server.metadata.GetTenant(position.tenantID).GetAmbiguousEndOffset() > 0
-	t.subscriptions.addSubscription(request, &subscription{queue: t.deliveries, position: position, onEnd: t.markReady})
+	position.payer = s.limiter.GetAccount(position.tenantID)
+	position.isNameReused = s.metadata.GetTenant(position.tenantID).GetAmbiguousEndOffset() > 0
+	added := &subscription{queue: t.deliveries, owner: position, onEnd: func() { t.markReady(position) }}
+	if !position.isRemote {
+		t.subscriptions.addSubscription(s.limiter.FindTenantInbox(request.TenantID), account, request.TenantID, request, added)
+		return true
+	}
+	core, failure := s.selectReadPeers(account).getClient() // It has made the last read.
+	if failure != nil {
+		return false
+	}
+	nodeID := core.GetCachedLeader(position.name)
+	return nodeID != 0 && s.subscribeRemotely(nodeID, &relaypb.RelayRequest_Subscription{
+		TenantId: request.TenantID, LogEpoch: request.LogEpoch, Offset: request.Offset,
+		MaxBacklogBytes: uint32(request.MaxBacklogBytes), TokenId: t.caller.getClientTokenID(),
+	}, added)
 }
 
 // sendDeliveries returns when the stream ends.
@@ -94,14 +109,13 @@ func (t *tailStream) encodeBatch(reservation *page) (buffer *bufferpool.Buffer, 
 	return builder.encodeMessages(t.acceptsBatches)
 }
 
-// advancePositions moves the positions past their pages, and charges their tenants. A tenant in debt continues with
-// reads, which wait for its processor time.
+// advancePositions moves the positions past their pages, and charges their tenants.
 func (t *tailStream) advancePositions(builder *batchBuilder) {
 	batchWork := tenantlimit.SocketReadWork + tenantlimit.MessageWork
 	t.caller.account.ChargeWork(batchWork)
 	for index := range builder.pages {
 		sent := &builder.pages[index]
-		position, response := sent.subscription.position, sent.response
+		position, response := sent.position, sent.response
 		if position.isNameReused {
 			t.server.recordPage(t.ctx, position.tenantID, pageBounds{position.offset, response.NextOffset})
 		}
@@ -110,9 +124,7 @@ func (t *tailStream) advancePositions(builder *batchBuilder) {
 		if !t.acceptsBatches {
 			pageWork += tenantlimit.FrameWork
 		}
-		if position.payer.ChargeWork(pageWork); position.payer.GetDelay() > 0 {
-			sent.subscription.EndSubscription()
-		}
+		sent.subscription.chargeWork(position.payer, pageWork)
 		batchWork += pageWork
 	}
 	t.caller.addPageAllowance(tenantlimit.CallWork + batchWork)
@@ -133,6 +145,7 @@ var batchBuilderPool = sync.Pool{New: func() any { return new(batchBuilder) }}
 
 type livePage struct {
 	subscription *subscription
+	position     *tailPosition
 	response     *fairlogv1.TailResponse
 	sizeBytes    int // An upper bound of the encoding of response.
 }
@@ -170,7 +183,7 @@ func (b *batchBuilder) addChunks(chunks []*deliveryChunk, maxPageBytes int) {
 
 // addAppend returns false if stored does not fit, or follows an append that was not added.
 func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, timeCuts groupstate.TimeCuts, maxPageBytes int) bool {
-	position, appendBytes := source.position, estimateEncodedBytes(stored)
+	position, appendBytes := source.owner.(*tailPosition), estimateEncodedBytes(stored)
 	nextOffset, envelopeBytes := position.offset, recordOverheadBytes+len(position.name)
 	var target *livePage
 	if position.lastPageNumber > 0 {
@@ -183,7 +196,7 @@ func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, ti
 	if target == nil || target.sizeBytes+appendBytes > maxPageBytes {
 		response := b.responses.allocateMessage()
 		response.Tenant, response.TenantId, response.LogEpoch, response.Records = position.name, position.tenantID, position.logEpoch, response.Records[:0]
-		b.pages, b.sizeBytes = append(b.pages, livePage{source, response, envelopeBytes}), b.sizeBytes+envelopeBytes
+		b.pages, b.sizeBytes = append(b.pages, livePage{source, position, response, envelopeBytes}), b.sizeBytes+envelopeBytes
 		target, position.lastPageNumber = &b.pages[len(b.pages)-1], len(b.pages)
 	}
 	fields := decodeAppendFields(stored, timeCuts, b.commitTimes.allocateMessage())
@@ -216,7 +229,7 @@ func (b *batchBuilder) encodeMessages(isBatched bool) (buffer *bufferpool.Buffer
 
 func (b *batchBuilder) release() {
 	for _, built := range b.pages {
-		built.subscription.position.lastPageNumber = 0
+		built.position.lastPageNumber = 0
 	}
 	clear(b.pages)
 	b.pages, b.sizeBytes = b.pages[:0], 0

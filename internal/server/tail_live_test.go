@@ -44,6 +44,10 @@ func startLiveTail(t *testing.T, selectNode func(*fixture) *testNode, request *f
 
 func selectLeader(f *fixture) *testNode { return f.leader }
 
+func selectFollower(f *fixture) *testNode { return f.follower }
+
+var tailNodeSelectors = map[string]func(*fixture) *testNode{"leader": selectLeader, "follower": selectFollower}
+
 func (l *liveTail) waitForSubscriptions(expectedCount int) {
 	l.waitUntil(fmt.Sprint(expectedCount, " subscriptions are open"), func() (isEqual bool) {
 		l.runOnLoop(func() { isEqual = len(l.cluster.subscriptions) == expectedCount })
@@ -107,18 +111,20 @@ func (l *liveTail) expectRecordsOfRead(name string) {
 }
 
 func TestLiveTailSendsTheRecordsOfAReadWithoutReading(t *testing.T) {
-	for _, acceptsBatches := range []bool{false, true} {
-		t.Run(fmt.Sprint("acceptsBatches=", acceptsBatches), func(t *testing.T) {
-			names := []string{"alpha", "beta"}
-			l := startLiveTail(t, selectLeader, &fairlogv1.TailRequest{AcceptsBatches: acceptsBatches, MaxBytes: 2000}, names...)
-			l.readCount.Store(0)
-			l.commitAppends(names, 200, []byte("first"), nil, make([]byte, 200))
-			if pageCount := l.receiveRecords(2 * 200 * 3); (pageCount > 1) != acceptsBatches || l.readCount.Load() != 0 {
-				t.Errorf("pages in one message = %d and readCount = %d, expected a batch only if accepted, and no read", pageCount, l.readCount.Load())
-			}
-			l.expectRecordsOfRead("alpha")
-			l.expectRecordsOfRead("beta")
-		})
+	for name, selectNode := range tailNodeSelectors {
+		for _, acceptsBatches := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",acceptsBatches=", acceptsBatches), func(t *testing.T) {
+				names := []string{"alpha", "beta"}
+				l := startLiveTail(t, selectNode, &fairlogv1.TailRequest{AcceptsBatches: acceptsBatches, MaxBytes: 2000}, names...)
+				l.readCount.Store(0)
+				l.commitAppends(names, 200, []byte("first"), nil, make([]byte, 200))
+				if pageCount := l.receiveRecords(2 * 200 * 3); (pageCount > 1) != acceptsBatches || l.readCount.Load() != 0 {
+					t.Errorf("pages in one message = %d and readCount = %d, expected a batch only if accepted, and no read", pageCount, l.readCount.Load())
+				}
+				l.expectRecordsOfRead("alpha")
+				l.expectRecordsOfRead("beta")
+			})
+		}
 	}
 }
 
@@ -134,14 +140,20 @@ func TestLiveTailContinuesAfterAnAppendThatExceedsABatch(t *testing.T) {
 
 func TestStalledLiveTailFreesItsQueueAndRejoins(t *testing.T) {
 	t.Parallel()
+	for name, selectNode := range tailNodeSelectors {
+		t.Run(name, func(t *testing.T) { checkStalledLiveTail(t, selectNode) })
+	}
+}
+
+func checkStalledLiveTail(t *testing.T, selectNode func(*fixture) *testNode) {
 	names := []string{"alpha", "beta"}
-	l := startLiveTail(t, selectLeader, &fairlogv1.TailRequest{AcceptsBatches: true}, names...)
+	l := startLiveTail(t, selectNode, &fairlogv1.TailRequest{AcceptsBatches: true}, names...)
 	const roundCount = 200 // 24 MB exceed the client's window and the queue.
 	for range roundCount {
 		l.commitAppends(names, 1, make([]byte, 60_000))
 	}
 	l.waitUntil("the node holds at most a batch and a page", func() bool {
-		return l.leader.getUsed(tenantlimit.ResponseBytes) <= maxEncodedBatchBytes+defaultReadBytes
+		return selectNode(l.fixture).getUsed(tenantlimit.ResponseBytes) <= maxEncodedBatchBytes+usualForwardedFactor*defaultReadBytes
 	})
 	l.receiveRecords(2 * roundCount)
 	l.waitUntil("an append arrives without a read", func() bool {
