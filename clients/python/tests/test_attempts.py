@@ -142,6 +142,16 @@ def test_window_holds_back_only_its_tenant_and_close_reports_true_outcomes(node:
     assert [type(outcome.exception(TIMEOUT)) for outcome in outcomes] == expected_types
 
 
+def test_append_that_waits_for_a_reduced_window_is_throttled(node: MockNode) -> None:
+    first = node.executor.submit(node.client.append, "t", [b"a"])
+    node.store_append(node.receive_append(), window_bytes=1)
+    first.result(TIMEOUT)
+    node.executor.submit(node.client.append, "t", [b"unanswered"], retry=fairlog.RetryPolicy(attempt_timeout=TIMEOUT))
+    node.receive_append()
+    with pytest.raises(fairlog.ThrottledError):
+        node.client.append("t", [b"a"], retry=fairlog.RetryPolicy(timeout=0.05))
+
+
 def test_writer_resends_its_chain_behind_the_acknowledged_position(node: MockNode) -> None:
     writer = node.client.create_writer("t")
     for key in "abc":

@@ -20,6 +20,8 @@ MAX_OVERHEAD_BYTES = 768  # Of an append's tenant, keys and other fields, beyond
 
 _PREDECESSOR_NOT_SENT = create_refusal(Reason.PREDECESSOR_MISSING, "the writer's previous append was not stored")
 _TOKEN_REPLACED = create_refusal(Reason.UNAUTHENTICATED, "the stream's token is no longer valid")
+_WINDOW_FULL = create_refusal(Reason.THROTTLED, "the tenant is over its share, and its appends wait in the client")
+_WINDOW_FULL.retry_after.FromMilliseconds(100)
 
 
 class _Window:
@@ -32,17 +34,21 @@ class _Window:
         self.used_bytes = 0
         self.queue: OrderedDict[Send, None] = OrderedDict()
 
+    def is_reduced(self) -> bool:
+        return self.limit_bytes < INITIAL_WINDOW_BYTES
+
 
 class Send:
     """One transmission of an append. `answer` is canceled once nobody waits for it."""
 
-    __slots__ = ("answer", "append", "predecessor", "request_id", "stream", "window")
+    __slots__ = ("answer", "append", "predecessor", "request_id", "stream", "submit_time", "window")
 
     def __init__(self, stream: "AppendStream", window: _Window, append: Append, predecessor: "Send | None") -> None:
         self.stream = stream
         self.window = window
         self.append = append
         self.predecessor = predecessor
+        self.submit_time = stream.loop.time()
         self.request_id = 0  # Until it is written.
         self.answer: asyncio.Future[AppendResult | Failure] = stream.loop.create_future()
 
@@ -51,11 +57,17 @@ class Send:
         try:
             answer = await self.answer
         except asyncio.CancelledError:
+            if not self.request_id and self.window.is_reduced():
+                self.append.abort_failure = self.append.abort_failure or _WINDOW_FULL
             self.withdraw()
             raise
         if isinstance(answer, Failure):
             raise AttemptError(answer, self.stream.token)
         return answer
+
+    def is_overdue(self, now: float) -> bool:
+        """Report whether half of the time has passed. A backlog would otherwise end each send as unknown."""
+        return self.append.get_remaining_time(now) < now - self.submit_time
 
     def withdraw(self) -> None:
         """Remove the send from its queue, unless it has been written."""
@@ -156,6 +168,8 @@ class AppendStream:
                 send.withdraw()
                 if predecessor and not predecessor.request_id:
                     send.set_answer(_PREDECESSOR_NOT_SENT)
+                elif window.is_reduced() and append.attempt_deadline and send.is_overdue(now):
+                    send.set_answer(_WINDOW_FULL)
                 if send.answer.done():
                     continue
                 requests.append(append.prepare_request(now))

@@ -39,11 +39,14 @@ class _LoopThread:
         self._thread = threading.Thread(target=self.loop.run_forever, name="fairlog", daemon=True)
         self._thread.start()
 
-    def wait_for_result(self, awaitable: Awaitable[Result]) -> Result:
+    def check_caller(self) -> None:
         if os.getpid() != self._process_id:
             raise RuntimeError(f"the client belongs to process {self._process_id}: create it after the fork")
         if threading.current_thread() is self._thread:
             raise RuntimeError("a callback has called a blocking method, which would deadlock")
+
+    def wait_for_result(self, awaitable: Awaitable[Result]) -> Result:
+        self.check_caller()
 
         async def await_result() -> Result:
             return await awaitable
@@ -64,6 +67,7 @@ class Writer:
     def __init__(self, thread: _LoopThread, writer: AsyncWriter) -> None:
         self._thread = thread
         self._writer = writer
+        self._slots = threading.Semaphore(writer._max_pending_appends)
 
     def __enter__(self) -> Self:
         return self
@@ -75,6 +79,8 @@ class Writer:
         self, records: Sequence[bytes], **options: Unpack[AppendOptions]
     ) -> concurrent.futures.Future[AppendResult]:
         """See `AsyncWriter.submit`. The future's callbacks run on the client's thread, and must not block."""
+        self._thread.check_caller()
+        append = self._writer._create_append(records, options)
         outcome: concurrent.futures.Future[AppendResult] = concurrent.futures.Future()
         outcome.set_running_or_notify_cancel()
 
@@ -85,9 +91,20 @@ class Writer:
                 outcome.set_result(source.result())
 
         async def submit_append() -> None:
-            (await self._writer.submit(records, **options)).add_done_callback(copy_outcome)
+            (await self._writer._submit_append(append)).add_done_callback(copy_outcome)
 
-        self._thread.wait_for_result(submit_append())
+        def issue_append() -> None:
+            try:
+                self._writer._issue_append(append).add_done_callback(copy_outcome)
+            except FairlogError as error:
+                outcome.set_exception(error)
+
+        if append.is_bulk or self._writer._get_refusal():
+            self._thread.wait_for_result(submit_append())
+        else:  # A round trip to the other thread would cost several times as much as the append.
+            self._slots.acquire()
+            outcome.add_done_callback(lambda _: self._slots.release())
+            self._thread.loop.call_soon_threadsafe(issue_append)
         return outcome
 
     def flush(self) -> None:

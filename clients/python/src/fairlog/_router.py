@@ -1,7 +1,6 @@
 """Finds the leader of each tenant, and leaves a leader that has been replaced."""
 
 import asyncio
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -13,8 +12,8 @@ from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
 MAX_LOOKUP_TENANTS = 10_000
 HEDGE_DELAY = 0.1  # A lookup also asks the next node after this time.
-PROBE_DELAY = 0.1  # A node with unanswered calls is probed after this silence.
-PROBE_MARGIN = 0.05  # A probe is overdue after this time and two round trips.
+PROBE_DELAY = 0.2  # A node with unanswered calls is probed after this silence.
+PROBE_MARGIN = 0.05  # A probe is overdue after this time.
 POLL_INTERVAL = 0.01
 SEARCH_TIMEOUT = 2.0  # The route is then looked up again, because the replicas may all have been replaced.
 
@@ -53,7 +52,6 @@ class Router:
         self._preferred_node = self.nodes[endpoints[0]]
         self._nodes_by_id: dict[int, Node] = {}
         self._groups: dict[int, Group] = {}
-        self._round_trips: dict[Node, float] = {}
         # By local_only, so that a name which needs the metadata group's quorum does not delay the others.
         self._next_lookups: dict[bool, _Lookup] = {}
         self._lookup_locks = {True: asyncio.Lock(), False: asyncio.Lock()}
@@ -210,23 +208,19 @@ class Router:
 
     async def _probe_node(self, node: Node) -> None:
         """Search for the successors of `node` while it does not answer. Silence alone ends no attempt."""
-        loop = asyncio.get_running_loop()
-        start_time, probe = loop.time(), self._session.start_task(node.fetch_routes([]))
-        await asyncio.wait([probe], timeout=PROBE_MARGIN + 2 * self._round_trips.get(node, 0))
+        start_time, probe = asyncio.get_running_loop().time(), self._session.start_task(node.fetch_routes([]))
+        await asyncio.wait([probe], timeout=PROBE_MARGIN)
         message = f"node {node.address} is silent, and no longer leads the tenant's group"
         while node.calls and node.response_time < start_time:
             for call in node.calls:
                 route = self.routes.get(call.tenant)
-                if route is not call.route or route.group.leader not in (node, None):
+                if not route or route.group is not call.route.group or route.group.leader not in (node, None):
                     call.abort_attempt(Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message=message))
                 else:
                     self.start_search(route)
             if probe.done():
                 return
             await asyncio.wait([probe], timeout=POLL_INTERVAL)
-        if probe.done() and isinstance(probe.result(), GetRoutesResponse):
-            round_trip = min(loop.time() - start_time, PROBE_DELAY)
-            self._round_trips[node] = min(round_trip, self._round_trips.get(node, math.inf))
         probe.cancel()
 
 

@@ -18,7 +18,9 @@ from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 MAX_STREAM_TENANTS = 10_000
 MAX_CONCURRENT_LOOKUPS = 64
 # Collects the tenants that arrive at a node, so that its streams are restarted once for all of them.
+# A restart costs time for each tenant that the node has already.
 RESTART_DELAY = 0.005
+RESTART_DELAY_PER_TENANT = 0.0001
 
 _UNLIMITED = RetryPolicy(timeout=math.inf, attempt_timeout=math.inf)
 
@@ -121,7 +123,8 @@ class Tail:
         loop, state = asyncio.get_running_loop(), self._nodes.setdefault(node, _NodeState())
         cursor.interruption = loop.create_future()
         state.cursors.add(cursor)
-        state.restart = state.restart or loop.call_later(RESTART_DELAY, self._restart_streams, node, state)
+        delay = RESTART_DELAY + RESTART_DELAY_PER_TENANT * len(state.cursors)
+        state.restart = state.restart or loop.call_later(delay, self._restart_streams, node, state)
         try:
             raise await cursor.interruption
         finally:

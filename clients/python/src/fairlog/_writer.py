@@ -74,20 +74,31 @@ class AsyncWriter:
         It waits only while the writer has `max_pending_appends` or 64 MiB pending. If it raises, as it does once an
         earlier append has failed, the append was not issued. Canceling the future does not cancel the append.
         """
+        return await self._submit_append(self._create_append(records, options))
+
+    def _create_append(self, records: Sequence[bytes], options: AppendOptions) -> Append:
         if options.get("after_key") is not None:
             raise create_argument_error("append has an after_key, which the writer sets itself")
-        append = Append(self._tenant, records, options, self._retry)
+        return Append(self._tenant, records, options, self._retry)
+
+    async def _submit_append(self, append: Append) -> asyncio.Future[AppendResult]:
         async with self._submission_lock:
             while len(self._pending) >= self._max_pending_appends or self._pending_bytes >= MAX_PENDING_BYTES:
                 await self._wait_for_progress()
-            if refusal := CLOSED if self._dispatcher.is_closed else self._refusal:
-                raise append.create_error(refusal) from self._first_error
-            entry = _Entry(append, asyncio.get_running_loop().create_future())
-            self._pending.append(entry)
-            self._pending_bytes += append.cost
-            if len(self._pending) == 1:
-                self._dispatcher.start_caller(self._store_appends())
-            self._extend_chain(entry)
+            return self._issue_append(append)
+
+    def _get_refusal(self) -> Failure | None:
+        return CLOSED if self._dispatcher.is_closed else self._refusal
+
+    def _issue_append(self, append: Append) -> asyncio.Future[AppendResult]:
+        if refusal := self._get_refusal():
+            raise append.create_error(refusal) from self._first_error
+        entry = _Entry(append, asyncio.get_running_loop().create_future())
+        self._pending.append(entry)
+        self._pending_bytes += append.cost
+        if len(self._pending) == 1:
+            self._dispatcher.start_caller(self._store_appends())
+        self._extend_chain(entry)
         return entry.outcome
 
     async def flush(self) -> None:
