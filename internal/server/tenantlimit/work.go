@@ -10,6 +10,7 @@ import (
 // Estimates of the processor time that serving takes off the event loop. See journal/tenant-limiter.md.
 const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
+	AppendCallWork = 50 * time.Microsecond  // Replaces CallWork for a unary or HTTP append. See journal/request-paths.md.
 	SocketReadWork = 25 * time.Microsecond
 	MessageWork    = 10 * time.Microsecond // A message of a stream.
 	FrameWork      = 5 * time.Microsecond  // A frame of HTTP/2.
