@@ -30,9 +30,8 @@ func (c *processCluster) redactTrimmedAppends(address string, startOffset uint64
 	head, err := a.FindHead(catalog.Tenants[0])
 	c.requireNoError(err)
 	log.KeyHorizon = log.Start.PreviousCommitTime + 1
-	part := &archivepb.Part{
-		TenantId: log.TenantID, LogEpoch: head.LogEpoch, Log: log.Encode(nil), Ages: head.Ages, PreviousOffset: log.EndOffset, EndOffset: log.EndOffset,
-	}
+	part := &archivepb.Part{TenantId: log.TenantID, LogEpoch: head.LogEpoch, PreviousOffset: log.EndOffset, EndOffset: log.EndOffset}
+	part.Log, part.Ages = log.EncodeForArchive(groupstate.DescriptorFormatVersion)
 	chain, id := archive.Chain{Archive: a, TenantID: log.TenantID, Head: log.Archive.Head}, log.Archive.Head
 	id.Sequence++
 	_, err = chain.PutSegment(id, new(archive.Builder), part, log.Archive.Chained.End)

@@ -54,7 +54,7 @@ func TestRestoreLogAcceptsGapsBetweenAppends(t *testing.T) {
 	c, sendRequests := startRestoreOfOneTenant(t)
 	log := groupstate.Log{Start: logstore.Boundary{Offset: 9, Byte: 9000}, EndOffset: 10, LastTime: 1}
 	appends := slices.Concat(encodeRestoredAppend(0, 1), encodeRestoredAppend(5, 1), encodeRestoredAppend(9, 1))
-	c.requireNoError(sendRequests(&fairlogv1.RestoreLogRequest{Appends: appends}, &fairlogv1.RestoreLogRequest{Log: log.Encode(nil)}))
+	c.requireNoError(sendRequests(&fairlogv1.RestoreLogRequest{Appends: appends}, &fairlogv1.RestoreLogRequest{Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion)}))
 	c.checkStdout("read payments", "payment\n")
 }
 

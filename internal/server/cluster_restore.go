@@ -14,7 +14,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -143,7 +142,7 @@ func (s clusterService) RestoreLog(call fairlogv1.ClusterService_RestoreLogServe
 		}
 		if isFirst || r.result.IsFilled {
 			if err := call.Send(&fairlogv1.RestoreLogResponse{EndOffset: r.result.EndOffset,
-				Complete: r.result.IsFilled}); err != nil {
+				Complete: r.result.IsFilled, FormatVersion: s.metadata.GetFormatVersion()}); err != nil {
 				return err
 			}
 		}
@@ -230,16 +229,15 @@ func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fai
 		}
 		return r.runStep(nodeapi.RestoreStep{KeyPage: request.KeyPage})
 	}
-	reader := codec.NewReader(request.Log)
-	log := groupstate.DecodeLog(&reader)
-	if reader.Err() != nil || !groupstate.AreAgesValid(request.Ages) {
-		return newInvalidArgument("log or ages is malformed")
+	log, err := groupstate.DecodeLog(request.Log, request.Ages)
+	if err != nil {
+		return newInvalidArgument("log or ages is malformed: %v", err)
 	}
 	if failure := cmp.Or(checkRestoredPosition("the log's start", log.Start.Offset, log.Start.Byte, log.Start.PreviousCommitTime),
 		checkRestoredPosition("the log's end", log.EndOffset, log.EndByte, log.FirstTime, log.LastTime, log.KeyHorizon)); failure != nil {
 		return failure
 	}
-	return r.runStep(nodeapi.RestoreStep{Log: log, Ages: request.Ages})
+	return r.runStep(nodeapi.RestoreStep{Log: log})
 }
 
 func checkRestoredPosition(subject string, offset, bytePosition uint64, commitTimes ...int64) *fairlogv1.Failure {

@@ -208,7 +208,7 @@ type RestoreLogRequest struct {
 	// The next bytes of consecutive stored appends. An append can span messages.
 	Appends []byte `protobuf:"bytes,2,opt,name=appends,proto3" json:"appends,omitempty"`
 	KeyPage []byte `protobuf:"bytes,3,opt,name=key_page,json=keyPage,proto3" json:"key_page,omitempty"`
-	// The log's description and its ages, in the last message.
+	// The log's descriptor, in the last message. Below format version 4 its ages are separate.
 	Log           []byte `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
 	Ages          []byte `protobuf:"bytes,5,opt,name=ages,proto3" json:"ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -285,7 +285,9 @@ type RestoreLogResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	EndOffset uint64                 `protobuf:"varint,1,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The tenant is serving. No more requests are expected.
-	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The cluster's format version, which selects the encoding of RestoreLogRequest.log. 0 up to release c141ecf.
+	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *RestoreLogResponse) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *RestoreLogResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type ListDeletionsRequest struct {
@@ -564,11 +573,12 @@ const file_fairlog_v1_archive_proto_rawDesc = "" +
 	"\aappends\x18\x02 \x01(\fR\aappends\x12\x19\n" +
 	"\bkey_page\x18\x03 \x01(\fR\akeyPage\x12\x10\n" +
 	"\x03log\x18\x04 \x01(\fR\x03log\x12\x12\n" +
-	"\x04ages\x18\x05 \x01(\fR\x04ages\"O\n" +
+	"\x04ages\x18\x05 \x01(\fR\x04ages\"v\n" +
 	"\x12RestoreLogResponse\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x01 \x01(\x04R\tendOffset\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"I\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12%\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"I\n" +
 	"\x14ListDeletionsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

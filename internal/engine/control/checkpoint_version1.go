@@ -32,7 +32,9 @@ func (n *Node) restoreVersion1(reader *codec.Reader) error {
 		}
 	}
 	if reader.Len() > 0 {
-		retained.Decode(reader)
+		if err := retained.DecodeFormat3Logs(reader); err != nil {
+			return err
+		}
 		for _, g := range n.groups {
 			g.State.DecodeDeferredFences(reader)
 		}
@@ -43,10 +45,10 @@ func (n *Node) restoreVersion1(reader *codec.Reader) error {
 		}
 	}
 	if reader.Len() > 0 {
-		retained.DecodeTimes(reader)
+		retained.DecodeFormat3Times(reader)
 	}
 	if reader.Len() > 0 {
-		retained.DecodeMetadataVersions(reader)
+		retained.DecodeFormat3MetadataVersions(reader)
 	}
 	if reader.Len() > 0 {
 		for _, g := range n.groups {

@@ -58,7 +58,10 @@ func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sour
 	request := &peerpb.Request{Method: peerpb.Request_LIST_ACTIVATED_LOGS, GroupId: groupID, Data: codec.AppendList(nil, targetLogIDs)}
 	for _, request.ReplicaId = range replicaIDs {
 		n.peers.Call(metadata.GetNodeID(request.ReplicaId), request, targetPollTimeout, func(response *peerpb.Response) {
-			targets := decodeActivatedLogs(response.Data)
+			targets := groupstate.RetainedLogs{}
+			if targets.DecodeActivated(response.Data) != nil {
+				return
+			}
 			for index, source := range sources {
 				target := targets[source.targetLogID]
 				if target == nil || indexes.Retained[source.logID] == nil {
@@ -74,18 +77,6 @@ func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sour
 	}
 }
 
-// decodeActivatedLogs returns the logs in the data of a LIST_ACTIVATED_LOGS by ID, or nil if it is malformed.
-func decodeActivatedLogs(data []byte) map[uint64]*groupstate.Log {
-	logs := map[uint64]*groupstate.Log{}
-	for reader := codec.NewReader(data); reader.Len() > 0; {
-		logID := reader.ReadUvarint()
-		if logs[logID] = groupstate.DecodeLog(&reader); reader.Err() != nil {
-			return nil
-		}
-	}
-	return logs
-}
-
 // serveActivatedLogs answers pollTargetGroup once the applied entries are durable.
 func (n *Node) serveActivatedLogs(request *peerpb.Request, respond peers.Responder) {
 	g := n.groupsByID[request.GroupId]
@@ -93,12 +84,13 @@ func (n *Node) serveActivatedLogs(request *peerpb.Request, respond peers.Respond
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d does not run replica %d", n.id, request.ReplicaId))
 		return
 	}
-	response, reader := &peerpb.Response{}, codec.NewReader(request.Data)
+	logs, reader := groupstate.RetainedLogs{}, codec.NewReader(request.Data)
 	for _, logID := range reader.ReadList() {
 		if log := g.State.Logs[logID]; log != nil && log.Phase != groupstate.Importing {
-			response.Data = log.Encode(codec.AppendUvarints(response.Data, logID))
+			logs[logID] = g.State.DetachLog(logID)
 		}
 	}
+	response := &peerpb.Response{Data: logs.EncodeActivated(n.metadata.GetFormatVersion())}
 	n.store.WAL.FlushAndNotify(func() { respond(response, nil) })
 }
 
@@ -154,7 +146,7 @@ func (n *Node) serveSourceList(respond peers.Responder) {
 			sources[logID] = source
 		}
 	}
-	response := &peerpb.Response{Data: sources.EncodeMetadataVersions(sources.Encode(nil)), BootId: n.marks.GetOwnMark().BootID}
+	response := &peerpb.Response{Data: sources.EncodeForPeer(n.metadata.GetFormatVersion()), BootId: n.marks.GetOwnMark().BootID}
 	if len(sources) == 0 {
 		respond(response, nil)
 	} else {

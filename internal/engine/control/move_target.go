@@ -19,7 +19,7 @@ func (n *Node) serveDescribeTarget(request *peerpb.Request, respond peers.Respon
 	isCurrent := r.GetConfiguration().IsVoter(r.GetID()) && r.GetLeaderID() != 0 && r.HasAppliedCurrentTerm()
 	switch logID, log := g.findLongestTarget(request); {
 	case log != nil:
-		response := &peerpb.Response{LogId: logID, Log: log.EncodeForPeer(), BootId: n.marks.GetOwnMark().BootID}
+		response := &peerpb.Response{LogId: logID, Log: log.EncodeWithoutAges(n.metadata.GetFormatVersion()), BootId: n.marks.GetOwnMark().BootID}
 		n.store.RequestCheckpoint(func() { respond(response, nil) })
 	case isCurrent || g.IsRecoveredAs(request.ReplicaId):
 		respond(nil, nil)

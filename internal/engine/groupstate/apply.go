@@ -247,6 +247,8 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		log.Timeline.Cuts = log.Timeline.Cuts.add(cut)
 	case commandSetAges:
 		log.decodeAges(reader, s.Elapsed)
+	case commandSetDescriptor:
+		s.applySetDescriptor(indexes, logID, log, reader)
 	case commandSeal:
 		log.Phase = Sealed
 	case commandImportKeys:

@@ -92,11 +92,6 @@ func (b Batch) Evict(logID uint64, localStart logstore.Boundary) Batch {
 	return appendBoundary(b.addFields(commandEvict, logID), localStart)
 }
 
-// AdoptArchive gives an imported log the archive of the sealed log source, and with it the appends that the import skipped.
-func (b Batch) AdoptArchive(logID uint64, source *Log) Batch {
-	return source.Archive.encode(appendBoundary(b.addFields(commandAdoptArchive, logID), source.Start))
-}
-
 // SetKeyHasher sets Log.KeyHasher. It precedes every key of the log.
 func (b Batch) SetKeyHasher(logID uint64, hasher *keyindex.TenantHasher) Batch {
 	return hasher.Encode(b.addFields(commandSetKeyHasher, logID))
@@ -152,61 +147,6 @@ func readArchive(reader *codec.Reader) *Archive {
 		Head: readSegmentID(reader), Chained: readProgress(reader), Uploaded: readProgress(reader),
 		LocalStart: readBoundary(reader), FenceTime: int64(reader.ReadUvarint()),
 	}
-}
-
-func (l *Log) hasExtension() bool {
-	return l.Archive != nil || l.KeyHasher != nil || l.FirstEpochAlias != 0
-}
-
-// The bits of the flags that follow Archive in an extension.
-const (
-	flagKeyHasher  = 1 << iota
-	flagEpochAlias // From format version 3 on.
-)
-
-// encodeExtension appends Archive, KeyHasher and FirstEpochAlias to buffer, after flags of their presence.
-func (l *Log) encodeExtension(buffer []byte) []byte {
-	if buffer = codec.AppendUvarints(buffer, codec.EncodeBool(l.Archive != nil)); l.Archive != nil {
-		buffer = l.Archive.encode(buffer)
-	}
-	flags := codec.EncodeBool(l.KeyHasher != nil)*flagKeyHasher | codec.EncodeBool(l.FirstEpochAlias != 0)*flagEpochAlias
-	if buffer = codec.AppendUvarints(buffer, flags); l.KeyHasher != nil {
-		buffer = l.KeyHasher.Encode(buffer)
-	}
-	if l.FirstEpochAlias != 0 {
-		buffer = codec.AppendUvarints(buffer, l.FirstEpochAlias)
-	}
-	return buffer
-}
-
-func (l *Log) decodeExtension(reader *codec.Reader) {
-	if reader.ReadUvarint() != 0 {
-		l.Archive = readArchive(reader)
-	}
-	flags := reader.ReadUvarint()
-	if flags&flagKeyHasher != 0 {
-		l.KeyHasher = keyindex.DecodeTenantHasher(reader)
-	}
-	if flags&flagEpochAlias != 0 {
-		l.FirstEpochAlias = reader.ReadUvarint()
-	}
-}
-
-// EncodeForPeer returns the result of Encode, and after it the fields of encodeExtension if the log has any.
-func (l *Log) EncodeForPeer() []byte {
-	if !l.hasExtension() {
-		return l.Encode(nil)
-	}
-	return l.encodeExtension(l.Encode(nil))
-}
-
-// DecodePeerLog is the inverse of Log.EncodeForPeer. The caller checks reader.Err.
-func DecodePeerLog(reader *codec.Reader) *Log {
-	log := DecodeLog(reader)
-	if reader.Len() > 0 {
-		log.decodeExtension(reader)
-	}
-	return log
 }
 
 // MakeKey hashes a key of the log.

@@ -38,6 +38,9 @@ const (
 	commandRecordDeletion = 24 // tenant ID
 	commandCorrectAges    = 25 // elapsed clock: omitted time, cluster time
 	commandSetEpochAlias  = 26 // log ID: alias of the first epoch
+
+	// From format version 4 on. It replaces commandActivate, commandSetAges and commandAdoptArchive.
+	commandSetDescriptor = 27 // log ID: CopyPath, sized LogDescriptor
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -108,11 +111,6 @@ func (b Batch) CorrectAges(correction AgeCorrection) Batch {
 	return b.addFields(commandCorrectAges, uint64(correction.EndElapsed), uint64(correction.OmittedTime), uint64(correction.ClusterTime))
 }
 
-// SetAges applies another group's result of Log.EncodeAges.
-func (b Batch) SetAges(logID uint64, ages []byte) Batch {
-	return append(b.addFields(commandSetAges, logID), ages...)
-}
-
 // Seal ends a log in this group, for the last step of a move.
 func (b Batch) Seal(logID uint64) Batch { return b.addFields(commandSeal, logID) }
 
@@ -132,11 +130,6 @@ func (b Batch) RequireMetadata(version uint64) Batch {
 // ImportKeys stores a page of keys that another group exported.
 func (b Batch) ImportKeys(logID uint64, page []byte) Batch {
 	return codec.AppendBytes(b.addFields(commandImportKeys, logID), page)
-}
-
-// Activate ends an import from the sealed log source.
-func (b Batch) Activate(logID uint64, source *Log) Batch {
-	return b.addFields(commandActivate, logID, uint64(source.FirstTime), uint64(source.LastTime), uint64(source.KeyHorizon))
 }
 
 // ChangeMetadata carries an encoded metadatapb.Command. It is the only command of its entry.

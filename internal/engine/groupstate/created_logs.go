@@ -44,7 +44,7 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 		skipUvarints(3)
 	case commandChunk, commandImportKeys, commandMetadata:
 		reader.ReadBytes()
-	case commandFence:
+	case commandFence, commandSetDescriptor:
 		skipUvarints(1)
 		reader.ReadBytes()
 	case commandAppend:

@@ -13,14 +13,16 @@ func TestCreatedLogIsFoundAfterEveryKindOfCommand(t *testing.T) {
 	lookalike := b.CreateLog(1000, 1000, Active)
 	envelope := &record.Append{Key: lookalike, RecordCount: 1, BodyBytes: uint32(1 + len(lookalike))}
 	boundary := logstore.Boundary{Offset: 300, Byte: 301, PreviousCommitTime: 302}
-	progress, log := Progress{End: boundary, KeyTime: 303}, &Log{Start: boundary, Archive: &Archive{}}
+	progress, log := Progress{End: boundary, KeyTime: 303}, &Log{Start: boundary, Archive: &Archive{}, LastTime: 304}
+	log.AssumeCommitTimes(305)
 	for _, command := range []Batch{
 		b.CreateLog(5, 1000, Active), b.AppendRecords(500, envelope, [][]byte{lookalike}), b.StageChunk(500, lookalike),
 		b.Publish(500, 501, envelope), b.AbortUpload(500), b.Fence(500, lookalike, 501), b.Trim(500, boundary), b.SetHorizon(500, 501),
 		b.RecordDeletion(500), b.SetEpochAlias(500, 501),
-		b.Seal(500), b.DropLog(500), b.RequireMetadata(500), b.ImportKeys(500, lookalike), b.Activate(500, log), b.ChangeMetadata(lookalike),
-		b.SetElapsed(500), b.DateHorizon(500, 501, 502), b.SetAges(500, log.EncodeAges(nil, 0)), b.AddSegment(500, SegmentID{Sequence: 501}, progress),
-		b.AddPack(500, progress), b.Evict(500, boundary), b.AdoptArchive(500, log), b.SetKeyHasher(500, &keyindex.TenantHasher{}),
+		b.Seal(500), b.DropLog(500), b.RequireMetadata(500), b.ImportKeys(500, lookalike), b.ChangeMetadata(lookalike),
+		b.EndImport(500, Move, log, 3), b.EndImport(500, Move, log, 4),
+		b.SetElapsed(500), b.DateHorizon(500, 501, 502), b.AddSegment(500, SegmentID{Sequence: 501}, progress),
+		b.AddPack(500, progress), b.Evict(500, boundary), b.SetKeyHasher(500, &keyindex.TenantHasher{}),
 		b.CutTime(500, 501, 502), b.CorrectAges(AgeCorrection{500, 501, 502}),
 	} {
 		if actual, expected := FindMaxCreatedLogID(command.CreateLog(7, 6, Active)), uint64(7); actual != expected {

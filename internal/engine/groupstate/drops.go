@@ -2,8 +2,6 @@ package groupstate
 
 import (
 	"math"
-
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 const (
@@ -45,20 +43,5 @@ func (s *State) setDropVersions() {
 	}
 	if excessCount := len(s.drops) - maxDropCount; excessCount > 0 {
 		s.drops, s.unrecordedVersion = s.drops[excessCount:], s.drops[excessCount-1].version
-	}
-}
-
-func (s *State) encodeDrops(buffer []byte) []byte {
-	buffer = codec.AppendUvarints(buffer, s.unrecordedVersion, uint64(len(s.drops)))
-	for _, d := range s.drops {
-		buffer = codec.AppendUvarints(buffer, d.tenantID, d.version)
-	}
-	return buffer
-}
-
-func (s *State) decodeDrops(reader *codec.Reader) {
-	s.unrecordedVersion = reader.ReadUvarint()
-	for range reader.ReadCount() {
-		s.drops = append(s.drops, drop{reader.ReadUvarint(), reader.ReadUvarint()})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -16,7 +15,6 @@ type DetachedLog struct {
 	// MetadataVersion is the version that the replica required while it had the log, or with its drop.
 	MetadataVersion uint64
 
-	ages         []byte
 	retainedTime int64 // See MeasureAge.
 }
 
@@ -28,8 +26,7 @@ func (l *DetachedLog) MeasureAge(unixNano int64) time.Duration {
 
 // DetachLog returns a copy of a log's state.
 func (s *State) DetachLog(logID uint64) *DetachedLog {
-	log := s.Logs[logID]
-	return &DetachedLog{Log: *log, MetadataVersion: s.MetadataVersion, ages: log.EncodeAges(nil, s.Elapsed)}
+	return &DetachedLog{Log: *s.Logs[logID].Detach(s.Elapsed), MetadataVersion: s.MetadataVersion}
 }
 
 // AttachLog makes detached the state of the log logID. No entry of the present term may be applied afterwards.
@@ -37,7 +34,7 @@ func (s *State) AttachLog(logID uint64, detached *DetachedLog) {
 	s.invalidateObservations()
 	log := detached.Log
 	if log.Timeline = (Timeline{}); s.Elapsed != 0 {
-		log.decodeAges(new(codec.NewReader(detached.ages)), s.Elapsed)
+		log.Timeline = detached.Timeline.shiftElapsed(s.Elapsed)
 	}
 	s.Logs[logID], s.LastTime = &log, max(s.LastTime, log.LastTime)
 }
@@ -48,55 +45,6 @@ type RetainedLogs map[uint64]*DetachedLog
 
 // ListIDs returns the sorted IDs of the logs.
 func (r RetainedLogs) ListIDs() []uint64 { return slices.Sorted(maps.Keys(r)) }
-
-// Encode appends the logs to buffer.
-func (r RetainedLogs) Encode(buffer []byte) []byte {
-	buffer = codec.AppendUvarints(buffer, uint64(len(r)))
-	for _, logID := range r.ListIDs() {
-		log := r[logID]
-		buffer = codec.AppendBytes(log.encodeExtension(log.Encode(codec.AppendUvarints(buffer, logID))), log.ages)
-	}
-	return buffer
-}
-
-// Decode adds the logs of a result of Encode. The caller checks reader.Err.
-func (r RetainedLogs) Decode(reader *codec.Reader) {
-	for range reader.ReadCount() {
-		logID, log := reader.ReadUvarint(), DecodeLog(reader)
-		log.decodeExtension(reader)
-		r[logID] = &DetachedLog{Log: *log, ages: slices.Clone(reader.ReadBytes())}
-	}
-}
-
-// EncodeTimes appends the times from which MeasureAge counts to buffer.
-func (r RetainedLogs) EncodeTimes(buffer []byte) []byte {
-	for _, logID := range r.ListIDs() {
-		buffer = codec.AppendUvarints(buffer, uint64(r[logID].retainedTime))
-	}
-	return buffer
-}
-
-// DecodeTimes is the inverse of EncodeTimes. The caller checks reader.Err.
-func (r RetainedLogs) DecodeTimes(reader *codec.Reader) {
-	for _, logID := range r.ListIDs() {
-		r[logID].retainedTime = int64(reader.ReadUvarint())
-	}
-}
-
-// EncodeMetadataVersions appends the MetadataVersion of each log to buffer.
-func (r RetainedLogs) EncodeMetadataVersions(buffer []byte) []byte {
-	for _, logID := range r.ListIDs() {
-		buffer = codec.AppendUvarints(buffer, r[logID].MetadataVersion)
-	}
-	return buffer
-}
-
-// DecodeMetadataVersions is the inverse of EncodeMetadataVersions. The caller checks reader.Err.
-func (r RetainedLogs) DecodeMetadataVersions(reader *codec.Reader) {
-	for _, logID := range r.ListIDs() {
-		r[logID].MetadataVersion = reader.ReadUvarint()
-	}
-}
 
 // RetainLog precedes the removal of a log from state, and reports whether it has retained it. Only a complete log can be
 // the source of a move whose target this node lacks.

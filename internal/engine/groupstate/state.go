@@ -9,7 +9,6 @@
 package groupstate
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -30,7 +29,10 @@ const (
 	Sealed          // A move is about to replace the log.
 )
 
-// Log describes one tenant's log. Nothing in it depends on a Raft index, so it can move between groups.
+// Log describes one tenant's log. Nothing in it depends on a Raft index, so it can move between groups. Only Timeline
+// depends on its group's clock; in a detached log that clock shows 0.
+//
+// Each field has a row in logFields and a field in LogDescriptor. The values that it refers to are immutable.
 type Log struct {
 	TenantID   uint64
 	KeyHasher  *keyindex.TenantHasher // Replaces Indexes.Hasher for a restored tenant.
@@ -47,38 +49,6 @@ type Log struct {
 	Archive        *Archive // Nil before the first upload.
 	// FirstEpochAlias repeats that of the tenant, whose record a recovery of the metadata can lose.
 	FirstEpochAlias uint64
-}
-
-// Encode appends the log's description, without its ages and the fields of encodeExtension, to buffer.
-func (l *Log) Encode(buffer []byte) []byte {
-	return codec.AppendUvarints(buffer, l.TenantID, uint64(l.Phase), l.Start.Offset, l.Start.Byte,
-		uint64(l.Start.PreviousCommitTime), l.EndOffset, l.EndByte, uint64(l.FirstTime), uint64(l.LastTime), uint64(l.KeyHorizon))
-}
-
-// DecodeLog is the inverse of Log.Encode. The caller checks reader.Err.
-func DecodeLog(reader *codec.Reader) *Log {
-	return &Log{
-		TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint()), Start: readBoundary(reader),
-		EndOffset: reader.ReadUvarint(), EndByte: reader.ReadUvarint(),
-		FirstTime: int64(reader.ReadUvarint()), LastTime: int64(reader.ReadUvarint()), KeyHorizon: int64(reader.ReadUvarint()),
-	}
-}
-
-// EncodeAges appends KeyHorizonDate and Timeline to buffer, relative to the value elapsed of the group's clock.
-func (l *Log) EncodeAges(buffer []byte, elapsed int64) []byte {
-	return l.Timeline.encode(codec.AppendUvarints(buffer, uint64(l.KeyHorizonDate)), elapsed)
-}
-
-func (l *Log) decodeAges(reader *codec.Reader, elapsed int64) {
-	l.KeyHorizonDate, l.Timeline = int64(reader.ReadUvarint()), decodeTimeline(reader, elapsed)
-}
-
-// AreAgesValid reports whether ages is empty or a result of Log.EncodeAges.
-func AreAgesValid(ages []byte) bool {
-	var log Log
-	reader := codec.NewReader(ages)
-	log.decodeAges(&reader, 0)
-	return len(ages) == 0 || reader.Err() == nil && reader.Len() == 0 && len(log.Timeline.earlier) <= maxEarlierSpanCount
 }
 
 func readBoundary(reader *codec.Reader) logstore.Boundary {
@@ -179,74 +149,4 @@ func (s *State) LimitToStaged(position uint64) uint64 {
 		}
 	}
 	return position
-}
-
-// Encode returns the state for a checkpoint or snapshot.
-func (s *State) Encode() []byte {
-	buffer := codec.AppendUvarints(nil, uint64(s.LastTime), s.MetadataVersion, s.stagedTerm, uint64(len(s.Logs)))
-	logIDs := s.ListLogIDs()
-	for _, logID := range logIDs {
-		buffer = s.Logs[logID].Encode(codec.AppendUvarints(buffer, logID))
-	}
-	buffer = codec.AppendUvarints(buffer, uint64(len(s.staged)))
-	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {
-		buffer = codec.AppendUvarints(buffer, uploadID, uint64(len(s.staged[uploadID])))
-		for _, chunk := range s.staged[uploadID] {
-			buffer = chunk.Encode(buffer)
-		}
-	}
-	hasDrops := len(s.drops) > 0 || s.unrecordedVersion != s.MetadataVersion
-	hasExtensions := hasDrops || slices.ContainsFunc(logIDs, func(logID uint64) bool { return s.Logs[logID].hasExtension() })
-	if s.Elapsed == 0 && !hasExtensions {
-		return buffer // Format version 1 ends here.
-	}
-	buffer = codec.AppendUvarints(buffer, uint64(s.Elapsed))
-	for _, logID := range logIDs {
-		buffer = s.Logs[logID].EncodeAges(buffer, s.Elapsed)
-	}
-	if hasExtensions {
-		for _, logID := range logIDs {
-			buffer = s.Logs[logID].encodeExtension(buffer)
-		}
-	}
-	if hasDrops { // Earlier releases neither write nor read them.
-		buffer = s.encodeDrops(buffer)
-	}
-	return buffer
-}
-
-// Decode is the inverse of State.Encode.
-func Decode(data []byte) (*State, error) {
-	reader := codec.NewReader(data)
-	s := New()
-	s.LastTime, s.MetadataVersion, s.stagedTerm = int64(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint()
-	for range reader.ReadCount() {
-		logID := reader.ReadUvarint()
-		s.Logs[logID] = DecodeLog(&reader)
-	}
-	for range reader.ReadCount() {
-		uploadID := reader.ReadUvarint()
-		for range reader.ReadCount() {
-			s.staged[uploadID] = append(s.staged[uploadID], DecodeChunk(&reader))
-		}
-	}
-	if reader.Len() > 0 {
-		s.Elapsed = int64(reader.ReadUvarint())
-		s.minCorrectableElapsed = s.Elapsed
-		for _, logID := range s.ListLogIDs() {
-			s.Logs[logID].decodeAges(&reader, s.Elapsed)
-		}
-	}
-	if reader.Len() > 0 {
-		for _, logID := range s.ListLogIDs() {
-			s.Logs[logID].decodeExtension(&reader)
-		}
-	}
-	if s.ForgetDrops(); reader.Len() > 0 {
-		s.decodeDrops(&reader)
-	}
-	if err := reader.Err(); err != nil {
-		return nil, fmt.Errorf("decode group state: %w", err)
-	}
-	return s, nil
 }

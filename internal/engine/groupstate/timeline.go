@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 const (
@@ -14,8 +12,6 @@ const (
 	maxLagSpread = int64(time.Second)
 	// maxEarlierSpanCount bounds a Timeline. At the bound, two spans are merged.
 	maxEarlierSpanCount = 15
-	// hasCutsFlag in an encoded span count means that TimeCuts follow the spans.
-	hasCutsFlag = 1 << 6
 )
 
 // Timeline gives the age of a log's appends and fences, whatever their commit times say. It maps a commit time to an
@@ -111,43 +107,27 @@ func (t *Timeline) FindCommitTime(elapsed int64) int64 {
 	return max(startTime, min(elapsed-found.maxLag, found.endTime))
 }
 
-// encode appends the timeline to buffer, relative to the value elapsed of its group's clock.
-func (t *Timeline) encode(buffer []byte, elapsed int64) []byte {
+// shiftElapsed returns the timeline for an elapsed clock that is ahead by delta.
+func (t *Timeline) shiftElapsed(delta int64) Timeline {
 	if t.IsEmpty() {
-		return codec.AppendUvarints(buffer, 0)
+		return Timeline{}
 	}
-	buffer = codec.AppendUvarints(buffer, uint64(len(t.earlier)+1)|hasCutsFlag*codec.EncodeBool(len(t.Cuts) > 0))
-	for _, s := range t.listSpans() {
-		endLag := s.endElapsed - s.endTime
-		buffer = codec.AppendUvarints(buffer,
-			uint64(s.endTime), uint64(elapsed-s.endElapsed), uint64(endLag-s.minLag), uint64(s.maxLag-endLag))
+	shifted := Timeline{last: t.last.shiftElapsed(delta), Cuts: t.Cuts}
+	for _, s := range t.earlier {
+		shifted.earlier = append(shifted.earlier, s.shiftElapsed(delta))
 	}
-	if len(t.Cuts) > 0 {
-		buffer = codec.AppendUvarints(buffer, uint64(len(t.Cuts)))
-	}
-	for _, cut := range t.Cuts {
-		buffer = codec.AppendUvarints(buffer, uint64(cut.startTime), uint64(cut.endTime))
-	}
-	return buffer
+	return shifted
 }
 
-// decodeTimeline is the inverse of Timeline.encode. With another group's elapsed, the ages are those at the encoding.
-func decodeTimeline(reader *codec.Reader, elapsed int64) (t Timeline) {
-	header := reader.ReadUvarint()
-	for index := range header % hasCutsFlag {
-		if index > 0 {
-			t.earlier = append(t.earlier, t.last)
-		}
-		t.last = span{endTime: int64(reader.ReadUvarint()), endElapsed: elapsed - int64(reader.ReadUvarint())}
-		endLag := t.last.endElapsed - t.last.endTime
-		t.last.minLag, t.last.maxLag = endLag-int64(reader.ReadUvarint()), endLag+int64(reader.ReadUvarint())
-	}
-	if header >= hasCutsFlag {
-		for range reader.ReadCount() {
-			t.Cuts = append(t.Cuts, timeCut{int64(reader.ReadUvarint()), int64(reader.ReadUvarint())})
-		}
-	}
-	return t
+func (s span) shiftElapsed(delta int64) span {
+	return span{s.endTime, s.endElapsed + delta, s.minLag + delta, s.maxLag + delta}
+}
+
+// Detach returns a copy of the log that has the ages at the value elapsed of its group's clock, and depends on no clock.
+func (l *Log) Detach(elapsed int64) *Log {
+	log := *l
+	log.Timeline = l.Timeline.shiftElapsed(-elapsed)
+	return &log
 }
 
 // AssumeCommitTimes gives a log of format version 1 its timeline. Its commit times are taken to be right, unless
@@ -189,19 +169,10 @@ func (s *State) CatchUpElapsed(now time.Duration, clusterTime int64) {
 	s.invalidateObservations()
 }
 
-// WithAges returns a copy of the log for AdoptAges. ages is a result of EncodeAges, and is ignored if it is empty or malformed.
-func (l *Log) WithAges(ages []byte) Log {
-	log := *l
-	if len(ages) > 0 && AreAgesValid(ages) {
-		log.decodeAges(new(codec.NewReader(ages)), 0)
-	}
-	return log
-}
-
-// AdoptAges gives log the timeline of source, a result of WithAges. Later appends and fences of log age from now.
+// AdoptAges gives log the timeline of source, a detached log. Later appends and fences of log age from now.
 func (s *State) AdoptAges(log, source *Log) {
 	s.invalidateObservations()
-	log.Timeline = decodeTimeline(new(codec.NewReader(source.Timeline.encode(nil, 0))), s.Elapsed)
+	log.Timeline = source.Timeline.shiftElapsed(s.Elapsed)
 	log.LastTime, s.LastTime = max(log.LastTime, source.LastTime), max(s.LastTime, source.LastTime)
 	if endTime := log.Timeline.last.endTime; endTime < log.LastTime {
 		log.Timeline.addCommit(endTime+1, s.Elapsed)

@@ -40,7 +40,7 @@ func (m *ageModel) importCommit(age time.Duration) {
 	record.TargetLogId = uint64(1000 + len(m.commits))
 	source := &groupstate.Log{FirstTime: 1, LastTime: 1}
 	source.AssumeCommitTimes(1)
-	m.Leadership.OpenImport(record).Activate(source, source.EncodeAges(nil, 1+int64(age)), func(bool) {})
+	m.Leadership.OpenImport(record).Activate(groupstate.Move, source.Detach(1+int64(age)), func(bool) {})
 	m.commitPending()
 	m.commits = append(m.commits, modelCommit{record.TargetLogId, 1, m.getUptime() - age})
 }

@@ -151,21 +151,14 @@ func takeSmallAppends(appends []record.Append) (small []record.Append, cost int)
 	return appends, cost
 }
 
-// Activate ends the import from the sealed log source. ages is its leader's result of EncodeAges.
-func (i Import) Activate(source *groupstate.Log, ages []byte, done func(ok bool)) {
+// Activate ends the import from the detached log source.
+func (i Import) Activate(path groupstate.CopyPath, source *groupstate.Log, done func(ok bool)) {
 	t, leadership := i.target, i.target.leadership
 	i.enqueueSteps(done, newImportStep(0, func(draft *groupstate.Draft) {
 		leadership.takeReading()
 		leadership.clock.minCorrectableElapsed = leadership.clock.elapsed
 		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: leadership.clock.elapsed}
-		batch := draft.Commands.Trim(t.logID, source.Start).Activate(t.logID, source)
-		if source.Archive != nil {
-			batch = batch.AdoptArchive(t.logID, source)
-		}
-		if len(ages) > 0 && leadership.clock.origin != 0 { // Otherwise the ages count from the import.
-			batch = batch.SetAges(t.logID, ages)
-		}
-		draft.Commands = batch
+		draft.Commands = draft.Commands.EndImport(t.logID, path, source, t.set.metadata.GetFormatVersion())
 	}))
 }
 

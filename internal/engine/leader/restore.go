@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -108,7 +109,7 @@ func (i Import) runRestoreStep(step nodeapi.RestoreStep, done func(*fairlogv1.Fa
 	case step.Log == nil && start.Offset == end.Offset && start.Byte == end.Byte:
 		i.StoreAppends(step.Appends, succeed)
 	case step.Log != nil && step.Log.EndOffset == end.Offset && isBetween(start, t.getApplied().Start, end):
-		i.Activate(step.Log, step.Ages, succeed)
+		i.Activate(groupstate.Restore, step.Log, succeed)
 	default:
 		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
 			"the request does not match tenant %q, which has the offsets %d to %d",

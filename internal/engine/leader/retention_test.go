@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -25,7 +26,9 @@ func TestMoveTargetAppliesRetentionOnlyAfterTheCompletion(t *testing.T) {
 	moved := f.Metadata.GetTenantByName("moved")
 	target := f.Leadership.OpenImport(moved)
 	f.Set.Read(nodeapi.ReadRequest{TenantID: source.Id, MaxBytes: 1 << 20}, func(page nodeapi.ReadResult, _ *fairlogv1.Failure) {
-		target.StoreAppends(page.Appends, func(bool) { target.Activate(f.State.Logs[source.LogId], nil, func(bool) {}) })
+		target.StoreAppends(page.Appends, func(bool) {
+			target.Activate(groupstate.Move, f.Leadership.DetachLog(f.State.Logs[source.LogId]), func(bool) {})
+		})
 	})
 	f.Commit()
 

@@ -163,14 +163,11 @@ func (t *tenant) findCommitTimeOfAge(ageNs int64) int64 {
 	return t.getApplied().Timeline.FindCommitTime(t.leadership.getElapsed() - ageNs)
 }
 
-// EncodeAges returns the current ages of log's appends and fences, for Import.Activate in another group.
-func (leadership *Leadership) EncodeAges(log *groupstate.Log) []byte {
+// DetachLog returns a copy of log with the current ages of its appends and fences, for Import.Activate in another group.
+func (leadership *Leadership) DetachLog(log *groupstate.Log) *groupstate.Log {
 	exported, elapsed := *log, leadership.getElapsed()
 	if log.Timeline.IsEmpty() {
 		exported.AssumeCommitTimes(elapsed)
 	}
-	if exported.Timeline.IsEmpty() {
-		return nil
-	}
-	return exported.EncodeAges(nil, elapsed)
+	return exported.Detach(elapsed)
 }

@@ -1,7 +1,7 @@
 package leader_test
 
 import (
-	"bytes"
+	"reflect"
 	"testing"
 	"time"
 
@@ -15,10 +15,10 @@ func TestLogWithoutATimelineIsExportedWithTheAgesOfItsCommitTimes(t *testing.T) 
 	f.Commit()
 	f.Loop.Advance(30 * time.Second)
 	log := *f.State.Logs[f.Metadata.GetTenantByName("a").LogId]
-	expected := f.Leadership.EncodeAges(&log)
+	expected := f.Leadership.DetachLog(&log).Timeline
 	log.Timeline = groupstate.Timeline{} // As format version 1 leaves it.
-	if actual := f.Leadership.EncodeAges(&log); len(expected) == 0 || !bytes.Equal(actual, expected) {
-		t.Fatalf("ages = %x, expected %x", actual, expected)
+	if actual := f.Leadership.DetachLog(&log).Timeline; expected.IsEmpty() || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("ages = %+v, expected %+v", actual, expected)
 	}
 }
 
@@ -34,7 +34,7 @@ func TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade(t *testing.T) {
 	source := f.State.Logs[f.Metadata.GetTenantByName("a").LogId]
 	target, imported := groupstate.New(), new(groupstate.Log)
 	target.Elapsed = int64(time.Hour)
-	target.AdoptAges(imported, new(source.WithAges(f.Leadership.EncodeAges(source))))
+	target.AdoptAges(imported, f.Leadership.DetachLog(source))
 	if age := time.Duration(target.Elapsed - imported.Timeline.FindElapsed(source.LastTime)); age.Round(time.Millisecond) != expectedAge {
 		t.Fatalf("age at the target = %v, expected %v", age, expectedAge)
 	}

@@ -18,9 +18,8 @@ type RestoreStep struct {
 	// Appends are consecutive. If they start above the log's end, all earlier appends count as trimmed.
 	Appends []record.Append
 	KeyPage []byte
-	// Log and Ages describe the finished log.
-	Log  *groupstate.Log
-	Ages []byte
+	// Log is the finished log, detached.
+	Log *groupstate.Log
 }
 
 // RestoreResult is the committed state of a log after a step.

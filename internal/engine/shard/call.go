@@ -35,7 +35,7 @@ func (s *Shard) handleLeaderRequest(callerID uint32, request *peerpb.Request, re
 	case peerpb.Request_DESCRIBE_LOG:
 		response := &peerpb.Response{}
 		if log := g.State.Logs[request.LogId]; log != nil {
-			response.Log = log.EncodeForPeer()
+			response.Log = log.EncodeWithoutAges(s.metadata.GetFormatVersion())
 		}
 		respond(response, nil)
 	case peerpb.Request_CORRECT_AGES:

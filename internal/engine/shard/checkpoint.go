@@ -17,8 +17,7 @@ import (
 // checkpoint, again.
 func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (section *checkpointpb.Shard, replayPosition, retainPosition uint64) {
 	s.loop.AssertOwner()
-	retained := s.Indexes.Retained
-	section = &checkpointpb.Shard{RetainedLogs: retained.EncodeMetadataVersions(retained.EncodeTimes(retained.Encode(nil)))}
+	section = &checkpointpb.Shard{RetainedLogs: s.Indexes.Retained.Encode()}
 	replayPosition, retainPosition = endPosition, endPosition
 	for _, g := range s.groups {
 		raftState, position := g.Replica.EncodeCheckpoint(nil, previousPosition, endPosition)
@@ -43,11 +42,7 @@ func (s *Shard) RestoreSection(section *checkpointpb.Shard) error {
 			return fmt.Errorf("group %d: %w", g.ID, err)
 		}
 	}
-	retained, reader := s.Indexes.Retained, codec.NewReader(section.RetainedLogs)
-	retained.Decode(&reader)
-	retained.DecodeTimes(&reader)
-	retained.DecodeMetadataVersions(&reader)
-	return reader.Err()
+	return s.Indexes.Retained.Decode(section.RetainedLogs)
 }
 
 func (g *Group) restoreReplica(stored *checkpointpb.Replica) (err error) {

@@ -32,9 +32,8 @@ func (l *Leadership) servePrepareMove(request *peerpb.Request, respond peers.Res
 			respond(nil, failure)
 			return
 		}
-		response := &peerpb.Response{
-			Log: log.EncodeForPeer(), Timeline: l.EncodeAges(log), ReplicaId: g.Replica.GetID(), BootId: s.host.GetOwnBootID(),
-		}
+		response := &peerpb.Response{ReplicaId: g.Replica.GetID(), BootId: s.host.GetOwnBootID()}
+		response.Log, response.Timeline = l.DetachLog(log).Encode(s.metadata.GetFormatVersion())
 		s.disk.RequestCheckpoint(func() { respond(response, nil) })
 	})
 }

@@ -32,9 +32,12 @@ import (
 )
 
 const (
-	formatVersion = 1
-	magic         = "FLAR"
-	footerBytes   = 12
+	// An object has descriptorVersion if a part has a LogDescriptor, which earlier releases would misread.
+	baseVersion       = 1
+	descriptorVersion = 2
+
+	magic       = "FLAR"
+	footerBytes = 12
 	// suffixBytes covers the manifests of most objects, so that one request reads them.
 	suffixBytes = 16 << 10
 	// maxFrameBytes covers the largest append and the largest catalog.
@@ -106,8 +109,8 @@ func (a *Archive) ReadManifest(name string) (*archivepb.Manifest, error) {
 		return nil, newCorruptError(name, "does not end with %q", magic)
 	}
 	footer := suffix[len(suffix)-footerBytes:]
-	if version := binary.LittleEndian.Uint32(footer[4:]); version != formatVersion {
-		return nil, fmt.Errorf("object %s has format version %d, expected %d", name, version, formatVersion)
+	if version := binary.LittleEndian.Uint32(footer[4:]); version != baseVersion && version != descriptorVersion {
+		return nil, fmt.Errorf("object %s has format version %d, expected %d or %d", name, version, baseVersion, descriptorVersion)
 	}
 	neededBytes := int(binary.LittleEndian.Uint32(footer)) + footerBytes
 	if neededBytes > len(suffix) && neededBytes <= maxFrameBytes {

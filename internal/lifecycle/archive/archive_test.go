@@ -34,7 +34,7 @@ func buildPart(t *testing.T, start logstore.Boundary) (*Builder, *archivepb.Part
 	}
 	log := groupstate.Log{LastTime: stored.CommitTime}
 	builder, part := new(Builder), &archivepb.Part{
-		TenantId: testTenant.Id, LogEpoch: 1, Log: log.Encode(nil), PreviousOffset: start.Offset, EndOffset: start.Offset + 1,
+		TenantId: testTenant.Id, LogEpoch: 1, Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion), PreviousOffset: start.Offset, EndOffset: start.Offset + 1,
 	}
 	end, err := builder.AddAppends(part, start, record.EncodeBody(stored.EncodeEnvelope(nil), records))
 	requireNoError(t, err)

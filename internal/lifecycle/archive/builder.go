@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -98,7 +99,11 @@ func (b *Builder) endObject(manifest *archivepb.Manifest) ([]byte, error) {
 	}
 	manifestBytes := b.addBlock(encoded).SizeBytes
 	data := binary.LittleEndian.AppendUint32(b.data, manifestBytes)
-	return append(binary.LittleEndian.AppendUint32(data, formatVersion), magic...), nil
+	version := uint32(baseVersion)
+	if slices.ContainsFunc(manifest.Parts, func(part *archivepb.Part) bool { return groupstate.HasMessagePrefix(part.Log) }) {
+		version = descriptorVersion
+	}
+	return append(binary.LittleEndian.AppendUint32(data, version), magic...), nil
 }
 
 // PutObject ends b with manifest, and stores and verifies it as a new object. It returns the object's size.

@@ -27,7 +27,7 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 	for _, candidate := range heads { // Segments can have expired by the trim and the key horizon of any of them.
 		merged.includePart(candidate.Part, true)
 	}
-	log, link := merged.Log.WithAges(merged.Ages), head.getLink()
+	log, link := merged.Log, head.getLink()
 	log.TenantID = tenant.Id
 	end := DecodeBoundary(link.End)
 	log.EndOffset, log.EndByte, log.LastTime = end.Offset, end.Byte, max(log.LastTime, link.LastTime)

@@ -16,9 +16,8 @@ import (
 
 // History is all that the bucket holds of one tenant.
 type History struct {
-	// Log and Ages describe the log that the blocks make. Log.EndByte is not set.
-	Log  groupstate.Log
-	Ages []byte
+	// Log is the detached log that the blocks make. It has EndOffset, and the fields that a restore keeps.
+	Log groupstate.Log
 
 	tenant *metadatapb.Tenant
 	chain  Chain
@@ -104,14 +103,14 @@ func (h *History) includePart(part Part, appliesTrim bool) {
 	if !appliesTrim {
 		log.Start, log.KeyHorizon = h.Log.Start, min(log.KeyHorizon, h.Log.KeyHorizon)
 	}
-	if log.LastTime >= h.Log.LastTime && log.KeyHorizon >= h.Log.KeyHorizon {
-		h.Ages = part.GetAges()
+	previous := h.Log
+	if log.LastTime >= previous.LastTime && log.KeyHorizon >= previous.KeyHorizon {
+		h.Log.CopyKeptFields(groupstate.Restore, log)
 	}
-	h.Log = groupstate.Log{
-		Start: groupstate.SelectLater(h.Log.Start, log.Start), EndOffset: max(h.Log.EndOffset, log.EndOffset),
-		FirstTime: cmp.Or(log.FirstTime, h.Log.FirstTime), LastTime: max(h.Log.LastTime, log.LastTime),
-		KeyHorizon: max(h.Log.KeyHorizon, log.KeyHorizon),
-	}
+	// These fields never decrease, whichever part is the newest.
+	h.Log.Start, h.Log.EndOffset = groupstate.SelectLater(previous.Start, log.Start), max(previous.EndOffset, log.EndOffset)
+	h.Log.FirstTime, h.Log.LastTime = cmp.Or(log.FirstTime, previous.FirstTime), max(previous.LastTime, log.LastTime)
+	h.Log.KeyHorizon = max(previous.KeyHorizon, log.KeyHorizon)
 }
 
 // HasRestoredLog reports whether h has the records and keys that a restore gave the tenant, if one created it.

@@ -13,7 +13,7 @@ import (
 // newTrimPart returns a part that follows offset 2, and has keys of the appends that were trimmed up to offset 100.
 func newTrimPart(lacksKeys bool) *archivepb.Part {
 	log := groupstate.Log{Start: logstore.Boundary{Offset: 100, Byte: 10_000}, LastTime: 100}
-	part := &archivepb.Part{TenantId: testTenant.Id, LogEpoch: 1, Log: log.Encode(nil), PreviousOffset: 2, EndOffset: 100}
+	part := &archivepb.Part{TenantId: testTenant.Id, LogEpoch: 1, Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion), PreviousOffset: 2, EndOffset: 100}
 	if part.LacksKeys = lacksKeys; lacksKeys {
 		part.EndOffset = 2
 	}
@@ -51,7 +51,7 @@ func TestHistoryOfARestoredTenantNeedsItsRecordsAndKeys(t *testing.T) {
 	const epoch = 50
 	newPart := func(endOffset uint64, phase groupstate.Phase, lacksKeys bool) Part {
 		log := groupstate.Log{Phase: phase, LastTime: 9}
-		return Part{&archivepb.Part{LogEpoch: epoch, Log: log.Encode(nil), EndOffset: endOffset, LacksKeys: lacksKeys}, "pack"}
+		return Part{&archivepb.Part{LogEpoch: epoch, Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion), EndOffset: endOffset, LacksKeys: lacksKeys}, "pack"}
 	}
 	bucket := new(objectstore.Memory)
 	requireNoError(t, Create(bucket, testArchiveID))

@@ -13,7 +13,7 @@ import (
 func TestHistoryRefusesAPackAfterMissingKeys(t *testing.T) {
 	type parts = []*archivepb.Part
 	newPart := func(previousKeyTime *int64, log groupstate.Log) *archivepb.Part {
-		return &archivepb.Part{TenantId: testTenant.Id, LogEpoch: 1, Log: log.Encode(nil), PreviousKeyTime: previousKeyTime}
+		return &archivepb.Part{TenantId: testTenant.Id, LogEpoch: 1, Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion), PreviousKeyTime: previousKeyTime}
 	}
 	newFencePart := func(previousKeyTime, lastTime int64) *archivepb.Part {
 		return newPart(&previousKeyTime, groupstate.Log{LastTime: lastTime})
@@ -71,7 +71,7 @@ func TestHistoryRefusesAPackAfterMissingKeys(t *testing.T) {
 func TestUploadAfterARecoveryReplacesAMissingPack(t *testing.T) {
 	newPart := func(logEpoch uint64, previousKeyTime, lastTime int64) Part {
 		log := groupstate.Log{LastTime: lastTime}
-		return Part{&archivepb.Part{LogEpoch: logEpoch, Log: log.Encode(nil), PreviousKeyTime: &previousKeyTime}, GetPackName(1, logEpoch, 1)}
+		return Part{&archivepb.Part{LogEpoch: logEpoch, Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion), PreviousKeyTime: &previousKeyTime}, GetPackName(1, logEpoch, 1)}
 	}
 	chain, _ := putChain(t, new(objectstore.Memory), 0)
 	recovered := &metadatapb.Tenant{Id: testTenant.Id, Epochs: []*metadatapb.LogEpoch{{Id: 2}}}

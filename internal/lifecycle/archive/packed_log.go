@@ -27,7 +27,7 @@ func (a *Archive) FindPackedLog(tenant *metadatapb.Tenant, parts []Part, known g
 	if err != nil || len(h.packed) == 0 {
 		return nil, err
 	}
-	packed := &PackedLog{Log: h.Log.WithAges(h.Ages), PreviousOffset: max(known.End.Offset, h.head.GetEndOffset())}
+	packed := &PackedLog{Log: h.Log, PreviousOffset: max(known.End.Offset, h.head.GetEndOffset())}
 	h.chain.Head, h.extendsReplica = groupstate.SegmentID{}, true
 	for block, err := range h.IterateBlocks(packed.PreviousOffset) {
 		if err == nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
@@ -23,10 +22,9 @@ type Part struct {
 	ObjectName string
 }
 
-// DecodeLog returns the description of the part's log, with the end offset that the part reaches.
+// DecodeLog returns the part's log, detached, with the end offset that the part reaches.
 func (p Part) DecodeLog() *groupstate.Log {
-	reader := codec.NewReader(p.GetLog())
-	log := groupstate.DecodeLog(&reader)
+	log, _ := groupstate.DecodeLog(p.GetLog(), p.GetAges()) // The zero Part has an empty log.
 	log.EndOffset = p.GetEndOffset()
 	return log
 }

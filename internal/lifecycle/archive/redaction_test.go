@@ -218,7 +218,7 @@ func TestBlockOverflowIsNoDamage(t *testing.T) {
 func TestInspectionFindsTheGapOfAnInterruptedDeletion(t *testing.T) {
 	chain, end := putChain(t, new(objectstore.Memory), 4)
 	trimmed := groupstate.Log{Start: end, KeyHorizon: end.PreviousCommitTime + 1}
-	part := &archivepb.Part{TenantId: chain.TenantID, LogEpoch: 1, Log: trimmed.Encode(nil), PreviousOffset: end.Offset, EndOffset: end.Offset}
+	part := &archivepb.Part{TenantId: chain.TenantID, LogEpoch: 1, Log: trimmed.EncodeWithoutAges(groupstate.DescriptorFormatVersion), PreviousOffset: end.Offset, EndOffset: end.Offset}
 	_, err := chain.PutSegment(groupstate.SegmentID{LogEpoch: 1, Sequence: 5}, new(Builder), part, end)
 	requireNoError(t, err)
 	for _, expected := range []ChainCondition{ChainIntact, ChainExpired} {

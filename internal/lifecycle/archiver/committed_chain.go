@@ -7,7 +7,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
 // The bucket does not show whether an entry names a tenant's newest segment. If none does, the chain can continue with
@@ -46,10 +45,10 @@ func (g *Group) fetchCommittedChains(tenantIDs []uint64, done func(map[uint64]co
 			}
 			request := &peerpb.Request{Method: peerpb.Request_DESCRIBE_LOG, GroupId: tenant.GroupId, LogId: tenant.LogId}
 			config.Host.CallLeader(request, config.Loop.Now()+describeLogTimeout, func(_ uint32, response *peerpb.Response) {
-				reader := codec.NewReader(response.Log)
-				if state := groupstate.DecodePeerLog(&reader).GetArchive(); response.Failure != nil {
+				log, err := groupstate.DecodeLog(response.Log, nil)
+				if state := log.GetArchive(); response.Failure != nil {
 					hasFailed[tenant.GroupId] = true
-				} else if reader.Err() == nil {
+				} else if err == nil {
 					chains[tenant.Id] = committedChain{state.Head.LogEpoch, state.Chained}
 				}
 				fetchNext()

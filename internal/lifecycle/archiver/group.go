@@ -22,7 +22,7 @@ type Term interface {
 	AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure))
 	CheckCommitting() *fairlogv1.Failure
 	ConfirmReads(done func(*fairlogv1.Failure))
-	EncodeAges(log *groupstate.Log) []byte
+	DetachLog(log *groupstate.Log) *groupstate.Log
 	GetElapsed() int64
 	GetSpaceLevel() storage.SpaceLevel
 	// IsArchivable reports whether a log is the current one of its tenant, and nothing that ends it has been proposed.

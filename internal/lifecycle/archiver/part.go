@@ -131,11 +131,11 @@ func (p *part) finish(err error) {
 	}
 	// The export lacks the keys that have expired meanwhile.
 	p.log.KeyHorizon, p.log.KeyHorizonDate = p.tracker.log.KeyHorizon, p.tracker.log.KeyHorizonDate
-	p.manifest.Ages = u.group.term.EncodeAges(&p.log)
+	p.manifest.Log, p.manifest.Ages = u.group.term.DetachLog(&p.log).EncodeForArchive(u.config.Metadata.GetFormatVersion())
 	if !p.manifest.LacksKeys {
 		p.progress.KeyHorizon = p.log.KeyHorizon
 	}
-	p.manifest.Log, p.manifest.EndOffset = p.log.Encode(nil), p.progress.End.Offset
+	p.manifest.EndOffset = p.progress.End.Offset
 	p.manifest.KeyCursorHash = p.hashCursor()
 	u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
 }

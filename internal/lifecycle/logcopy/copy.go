@@ -7,7 +7,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -73,11 +72,10 @@ func (c *logCopy) fetch(request *peerpb.Request, handle func(source *groupstate.
 	request.GroupId, request.ReplicaId, request.LogId, request.TenantId = c.GroupID, c.ReplicaID, c.LogID, c.TenantID
 	request.BootId, request.IsRecovery, request.RenewsSnapshot = c.Copy.BootID, c.IsRecovery, c.RenewsSnapshot
 	handleResponse := func(response *peerpb.Response) {
-		reader := codec.NewReader(response.Log)
-		switch source := groupstate.DecodePeerLog(&reader); {
+		switch source, err := groupstate.DecodeLog(response.Log, nil); {
 		case response.Failure.GetReason() == fairlogv1.Reason_THROTTLED:
 			c.Loop.After(response.Failure.RetryAfter.AsDuration(), func() { c.fetch(request, handle) })
-		case response.Failure != nil || reader.Err() != nil:
+		case response.Failure != nil || err != nil:
 			c.done(false, response.Failure == nil && len(response.Log) == 0)
 		default:
 			handle(source, response)

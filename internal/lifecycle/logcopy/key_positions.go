@@ -23,7 +23,7 @@ type keyPositions []keyPosition
 func (g *Group) encodeSnapshotState() []byte {
 	positions := append(g.outgoing.keyPositions, keyPosition{g.member.GetAppliedIndex(), g.Store.Keys.GetPutPosition()})
 	g.outgoing.keyPositions = positions[max(0, len(positions)-maxKeyPositions):]
-	return g.member.GetState().Encode()
+	return g.member.GetState().EncodeForPeer(g.Metadata.GetFormatVersion())
 }
 
 // findFirstMissing returns a position from which a replica that has applied appliedIndex gets all keys that it lacks.

@@ -36,7 +36,7 @@ type localCaller struct {
 
 func (c *localCaller) Call(_ uint32, request *peerpb.Request, _ time.Duration, done func(*peerpb.Response)) {
 	c.readLog(request, c.log, 0, func(response *peerpb.Response, err error) {
-		c.err, response.Log, response.Failure = err, c.log.EncodeForPeer(), c.convertReadError(request.LogId, err)
+		c.err, response.Log, response.Failure = err, c.log.EncodeWithoutAges(groupstate.DescriptorFormatVersion), c.convertReadError(request.LogId, err)
 		c.Loop.Post(func() { done(response) })
 	})
 }

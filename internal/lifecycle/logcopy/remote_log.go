@@ -7,7 +7,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -27,11 +26,10 @@ func (g *Group) DescribeTarget(query LogQuery, replicaID uint64, done func(Copy,
 		TenantId: query.TenantID, LogId: query.LogID, MinLogId: query.MinLogID,
 	}
 	g.Caller.Call(metadata.GetNodeID(replicaID), request, fetchTimeout, func(response *peerpb.Response) {
-		reader := codec.NewReader(response.Log)
-		switch log := groupstate.DecodePeerLog(&reader); {
+		switch log, err := groupstate.DecodeLog(response.Log, nil); {
 		case response.Failure == nil && len(response.Log) == 0:
 			done(Copy{}, nil)
-		case response.Failure != nil || reader.Err() != nil:
+		case response.Failure != nil || err != nil:
 			done(Copy{}, errCopyFailed)
 		default:
 			done(Copy{

@@ -7,7 +7,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -34,9 +33,8 @@ func (g *Group) ListRemoteSources(done func(sources map[uint64][]RemoteSource, f
 		pendingCount++
 		g.Caller.Call(node.Id, &peerpb.Request{Method: peerpb.Request_LIST_SOURCES, Version: g.Metadata.GetVersion()}, fetchTimeout, func(response *peerpb.Response) {
 			defer endCall()
-			logs, reader := groupstate.RetainedLogs{}, codec.NewReader(response.Data)
-			logs.Decode(&reader)
-			if logs.DecodeMetadataVersions(&reader); response.Failure != nil || reader.Err() != nil {
+			logs := groupstate.RetainedLogs{}
+			if response.Failure != nil || logs.Decode(response.Data) != nil {
 				failedNodeIDs = append(failedNodeIDs, node.Id)
 				return
 			}
@@ -68,7 +66,7 @@ func (s *Service) ServeSourceFetch(request *peerpb.Request, findLog func() *grou
 		if log, failure := findLog(), c.convertReadError(request.LogId, err); log == nil || failure != nil {
 			respond(nil, failure)
 		} else {
-			response.Log = log.EncodeForPeer()
+			response.Log = log.EncodeWithoutAges(c.Metadata.GetFormatVersion())
 			respond(response, nil)
 		}
 	})

@@ -64,7 +64,7 @@ func (g *Group) serveLog(callerID uint32, request *peerpb.Request, respond Respo
 		case readFailure != nil:
 			respond(nil, readFailure)
 		default:
-			response.Log = log.EncodeForPeer()
+			response.Log = log.EncodeWithoutAges(g.Metadata.GetFormatVersion())
 			respond(response, nil)
 		}
 	})

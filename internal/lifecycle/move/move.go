@@ -13,7 +13,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
-	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -145,9 +144,8 @@ func (m *move) runRound() {
 		Version: current.SurvivingVersion,
 	}
 	host.CallLeader(request, loop.Now()+prepareTimeout, func(_ uint32, response *peerpb.Response) {
-		reader := codec.NewReader(response.Log)
-		source := groupstate.DecodePeerLog(&reader)
-		if response.Failure != nil || reader.Err() != nil {
+		source, err := groupstate.DecodeLog(response.Log, response.Timeline)
+		if response.Failure != nil || err != nil {
 			m.retryRound()
 			return
 		}
@@ -171,7 +169,7 @@ func (m *move) runRound() {
 			if m.copiedTime = copiedTime; isResumed {
 				m.runRound()
 			} else {
-				m.finishRound(source, response.Timeline, loop.Now()-startedAt)
+				m.finishRound(source, loop.Now()-startedAt)
 			}
 		})
 	})
@@ -195,13 +193,13 @@ func (m *move) endRedirection() {
 	})
 }
 
-func (m *move) finishRound(source *groupstate.Log, ages []byte, elapsed time.Duration) {
+func (m *move) finishRound(source *groupstate.Log, elapsed time.Duration) {
 	if source.Phase != groupstate.Sealed {
 		m.saveKeyProgress()
 		m.prepareNextRound(elapsed)
 		return
 	}
-	m.target.Activate(source, ages, func(ok bool) {
+	m.target.Activate(groupstate.Move, source, func(ok bool) {
 		if ok {
 			m.runRound()
 		} else {

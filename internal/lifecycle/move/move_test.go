@@ -29,7 +29,7 @@ func (m *mockSource) CallLeader(request *peerpb.Request, _ time.Duration, done f
 		}
 		m.log.Phase = groupstate.Sealed
 	}
-	done(2, &peerpb.Response{Log: m.log.Encode(nil)})
+	done(2, &peerpb.Response{Log: m.log.EncodeWithoutAges(groupstate.DescriptorFormatVersion)})
 }
 
 func (m *mockSource) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {

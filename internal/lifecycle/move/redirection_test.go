@@ -69,7 +69,7 @@ func TestRedirectedTargetServesAndArchivesFromItsAppliedActivation(t *testing.T)
 	record := commitMove(f, metadata.FormatVersion3)
 	target := f.Leadership.OpenImport(record)
 	f.Commit()
-	target.Activate(&groupstate.Log{}, nil, func(bool) {})
+	target.Activate(groupstate.Move, &groupstate.Log{}, func(bool) {})
 	if f.Loop.RunUntilIdle(); !target.IsActivated() {
 		t.Fatal("the activation has not been proposed")
 	}

@@ -278,6 +278,9 @@ func (l *logSalvage) mergeTimes(archived *groupstate.Log) {
 	log := &l.log
 	// After a clock fault, commit times give neither the ages nor the date of the key horizon.
 	isAhead := archived.LastTime > log.LastTime || archived.KeyHorizon > log.KeyHorizon
+	if isAhead {
+		log.CopyKeptFields(groupstate.Recovery, archived)
+	}
 	if isAhead && !archived.Timeline.IsEmpty() && l.State.Elapsed != 0 {
 		l.State.AdoptAges(log, archived)
 	}

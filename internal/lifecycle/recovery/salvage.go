@@ -69,7 +69,7 @@ func (s *Salvage) Run(done func(error)) {
 			continue
 		}
 		if log == nil {
-			log = &groupstate.Log{TenantID: tenant.Id, KeyHasher: metadata.NewKeyHasher(tenant)}
+			log = &groupstate.Log{TenantID: tenant.Id, KeyHasher: metadata.NewKeyHasher(tenant), FirstEpochAlias: tenant.FirstEpochAlias}
 		}
 		logs[tenant.LogId] = log
 	}
@@ -230,7 +230,7 @@ func (l *logSalvage) discardLaterKeys(cursor []byte) {
 // putFences omits the fences whose keys have an append, and ends the log's salvage.
 func (l *logSalvage) putFences(fences []groupstate.DeferredFence) {
 	if len(fences) == 0 {
-		l.log.Phase = groupstate.Active
+		l.log.ResetFields(groupstate.Recovery)
 		l.log.RecordFence(l.log.LastTime)
 		l.results[l.id] = &l.log
 		l.done(nil)

@@ -230,7 +230,7 @@ func (t *tenantRestore) runAttempt(ctx context.Context) error {
 	response, err := stream.receiveResponse(stream.sendRequest(&fairlogv1.RestoreLogRequest{TenantId: t.result.TenantID}))
 	if err == nil && !response.Complete {
 		t.result.EndOffset = response.EndOffset
-		response, err = stream.receiveResponse(t.sendHistory(ctx, stream, t.state.history))
+		response, err = stream.receiveResponse(t.sendHistory(ctx, stream, t.state.history, response.FormatVersion))
 	}
 	if err != nil {
 		return err
@@ -288,7 +288,7 @@ func (t *tenantRestore) checkRedaction(redaction archive.Redaction) error {
 	return err
 }
 
-func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, history *archive.History) error {
+func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, history *archive.History, formatVersion uint32) error {
 	offset := t.result.EndOffset
 	for finished := range t.startDownloads(ctx, history, offset) {
 		d := <-finished
@@ -316,5 +316,6 @@ func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, histo
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return stream.sendRequest(&fairlogv1.RestoreLogRequest{Log: history.Log.Encode(nil), Ages: history.Ages})
+	description, ages := history.Log.Encode(formatVersion)
+	return stream.sendRequest(&fairlogv1.RestoreLogRequest{Log: description, Ages: ages})
 }

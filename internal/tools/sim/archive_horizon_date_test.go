@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -32,8 +31,8 @@ func TestPartHasTheDateOfItsKeyHorizon(t *testing.T) {
 				if part.DecodeLog().KeyHorizon != expected.KeyHorizon {
 					return false
 				}
-				actual, _ := binary.Uvarint(part.Ages)
-				s.assertTrue(int64(actual) == expected.KeyHorizonDate, "KeyHorizonDate = %d, expected %d", actual, expected.KeyHorizonDate)
+				actual := part.DecodeLog().KeyHorizonDate
+				s.assertTrue(actual == expected.KeyHorizonDate, "KeyHorizonDate = %d, expected %d", actual, expected.KeyHorizonDate)
 				return true
 			})
 		})

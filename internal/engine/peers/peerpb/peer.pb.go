@@ -1030,7 +1030,7 @@ type Response struct {
 	BootId uint64 `protobuf:"varint,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// DESCRIBE_TARGET: the ID of log.
 	LogId uint64 `protobuf:"varint,21,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// PREPARE_MOVE: the groupstate.Timeline of log, relative to the time of the response.
+	// PREPARE_MOVE below format version 4: the groupstate.Timeline of log, relative to the time of the response.
 	Timeline []byte `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The result of FIND_CHALLENGE.
 	HasChallenge bool      `protobuf:"varint,40,opt,name=has_challenge,json=hasChallenge,proto3" json:"has_challenge,omitempty"`

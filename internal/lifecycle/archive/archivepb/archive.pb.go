@@ -99,7 +99,7 @@ type Part struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	LogEpoch uint64                 `protobuf:"varint,2,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
-	// The log's description and its ages, when the part was started.
+	// The log's descriptor when the part was started. In an object of version 1 its ages are separate.
 	Log  []byte `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
 	Ages []byte `protobuf:"bytes,4,opt,name=ages,proto3" json:"ages,omitempty"`
 	// Earlier parts reach previous_offset, and this one reaches end_offset. Trimmed appends are left out.

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66\x61irlog/v1/archive.proto\x12\nfairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe7\x01\n\rArchiveReport\x12\x13\n\x0blag_seconds\x18\x01 \x01(\x01\x12\x18\n\x10unarchived_bytes\x18\x02 \x01(\x04\x12\r\n\x05\x65rror\x18\x03 \x01(\t\x12\x13\n\x0b\x65rror_count\x18\x04 \x01(\x04\x12\x16\n\x0euploaded_bytes\x18\x05 \x01(\x04\x12\x1d\n\x15uploaded_object_count\x18\x06 \x01(\x04\x12\x18\n\x10\x64ownloaded_bytes\x18\x07 \x01(\x04\x12\x18\n\x10interval_seconds\x18\x08 \x01(\x01\x12\x18\n\x10\x65rasure_obstacle\x18\t \x01(\t\"N\n\x14RestoreTenantRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\x0c\x12\x0f\n\x07next_id\x18\x02 \x01(\x04\x12\x15\n\rcluster_state\x18\x03 \x01(\x0c\"d\n\x11RestoreLogRequest\x12\x11\n\ttenant_id\x18\x01 \x01(\x04\x12\x0f\n\x07\x61ppends\x18\x02 \x01(\x0c\x12\x10\n\x08key_page\x18\x03 \x01(\x0c\x12\x0b\n\x03log\x18\x04 \x01(\x0c\x12\x0c\n\x04\x61ges\x18\x05 \x01(\x0c\":\n\x12RestoreLogResponse\x12\x12\n\nend_offset\x18\x01 \x01(\x04\x12\x10\n\x08\x63omplete\x18\x02 \x01(\x08\"8\n\x14ListDeletionsRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\npage_token\x18\x02 \x01(\t\"Y\n\x15ListDeletionsResponse\x12\'\n\tdeletions\x18\x01 \x03(\x0b\x32\x14.fairlog.v1.Deletion\x12\x17\n\x0fnext_page_token\x18\x02 \x01(\t\"\xd9\x01\n\x08\x44\x65letion\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\ttenant_id\x18\x02 \x01(\x04\x12/\n\x0b\x64\x65lete_time\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12.\n\nerase_time\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x18\n\x10pending_node_ids\x18\x05 \x03(\r\x12\x17\n\x0f\x61rchive_pending\x18\x06 \x01(\x08\x12\x18\n\x10\x61rchive_obstacle\x18\x07 \x01(\tBU\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66\x61irlog/v1/archive.proto\x12\nfairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe7\x01\n\rArchiveReport\x12\x13\n\x0blag_seconds\x18\x01 \x01(\x01\x12\x18\n\x10unarchived_bytes\x18\x02 \x01(\x04\x12\r\n\x05\x65rror\x18\x03 \x01(\t\x12\x13\n\x0b\x65rror_count\x18\x04 \x01(\x04\x12\x16\n\x0euploaded_bytes\x18\x05 \x01(\x04\x12\x1d\n\x15uploaded_object_count\x18\x06 \x01(\x04\x12\x18\n\x10\x64ownloaded_bytes\x18\x07 \x01(\x04\x12\x18\n\x10interval_seconds\x18\x08 \x01(\x01\x12\x18\n\x10\x65rasure_obstacle\x18\t \x01(\t\"N\n\x14RestoreTenantRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\x0c\x12\x0f\n\x07next_id\x18\x02 \x01(\x04\x12\x15\n\rcluster_state\x18\x03 \x01(\x0c\"d\n\x11RestoreLogRequest\x12\x11\n\ttenant_id\x18\x01 \x01(\x04\x12\x0f\n\x07\x61ppends\x18\x02 \x01(\x0c\x12\x10\n\x08key_page\x18\x03 \x01(\x0c\x12\x0b\n\x03log\x18\x04 \x01(\x0c\x12\x0c\n\x04\x61ges\x18\x05 \x01(\x0c\"R\n\x12RestoreLogResponse\x12\x12\n\nend_offset\x18\x01 \x01(\x04\x12\x10\n\x08\x63omplete\x18\x02 \x01(\x08\x12\x16\n\x0e\x66ormat_version\x18\x03 \x01(\r\"8\n\x14ListDeletionsRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\npage_token\x18\x02 \x01(\t\"Y\n\x15ListDeletionsResponse\x12\'\n\tdeletions\x18\x01 \x03(\x0b\x32\x14.fairlog.v1.Deletion\x12\x17\n\x0fnext_page_token\x18\x02 \x01(\t\"\xd9\x01\n\x08\x44\x65letion\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\ttenant_id\x18\x02 \x01(\x04\x12/\n\x0b\x64\x65lete_time\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12.\n\nerase_time\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x18\n\x10pending_node_ids\x18\x05 \x03(\r\x12\x17\n\x0f\x61rchive_pending\x18\x06 \x01(\x08\x12\x18\n\x10\x61rchive_obstacle\x18\x07 \x01(\tBU\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -30,11 +30,11 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_RESTORELOGREQUEST']._serialized_start=387
   _globals['_RESTORELOGREQUEST']._serialized_end=487
   _globals['_RESTORELOGRESPONSE']._serialized_start=489
-  _globals['_RESTORELOGRESPONSE']._serialized_end=547
-  _globals['_LISTDELETIONSREQUEST']._serialized_start=549
-  _globals['_LISTDELETIONSREQUEST']._serialized_end=605
-  _globals['_LISTDELETIONSRESPONSE']._serialized_start=607
-  _globals['_LISTDELETIONSRESPONSE']._serialized_end=696
-  _globals['_DELETION']._serialized_start=699
-  _globals['_DELETION']._serialized_end=916
+  _globals['_RESTORELOGRESPONSE']._serialized_end=571
+  _globals['_LISTDELETIONSREQUEST']._serialized_start=573
+  _globals['_LISTDELETIONSREQUEST']._serialized_end=629
+  _globals['_LISTDELETIONSRESPONSE']._serialized_start=631
+  _globals['_LISTDELETIONSRESPONSE']._serialized_end=720
+  _globals['_DELETION']._serialized_start=723
+  _globals['_DELETION']._serialized_end=940
 # @@protoc_insertion_point(module_scope)

@@ -53,12 +53,14 @@ class RestoreLogRequest(_message.Message):
     def __init__(self, tenant_id: _Optional[int] = ..., appends: _Optional[bytes] = ..., key_page: _Optional[bytes] = ..., log: _Optional[bytes] = ..., ages: _Optional[bytes] = ...) -> None: ...
 
 class RestoreLogResponse(_message.Message):
-    __slots__ = ("end_offset", "complete")
+    __slots__ = ("end_offset", "complete", "format_version")
     END_OFFSET_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
     end_offset: int
     complete: bool
-    def __init__(self, end_offset: _Optional[int] = ..., complete: bool = ...) -> None: ...
+    format_version: int
+    def __init__(self, end_offset: _Optional[int] = ..., complete: bool = ..., format_version: _Optional[int] = ...) -> None: ...
 
 class ListDeletionsRequest(_message.Message):
     __slots__ = ("name", "page_token")
