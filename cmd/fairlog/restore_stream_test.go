@@ -61,7 +61,7 @@ func TestRestoreLogAcceptsGapsBetweenAppends(t *testing.T) {
 func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 	type request = fairlogv1.RestoreLogRequest
 	c, sendRequests := startRestoreOfOneTenant(t)
-	valid, log := encodeRestoredAppend(0, 1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).Encode(nil)
+	valid, log := encodeRestoredAppend(0, 1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).EncodeWithoutAges(groupstate.DescriptorFormatVersion)
 	for description, requests := range map[string][]*request{
 		"wrong record count":  {{Appends: encodeRestoredAppend(0, 2)}},
 		"repeated offset":     {{Appends: bytes.Repeat(valid, 2)}},
@@ -71,7 +71,7 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 		"commands after ages": {{Log: log, Ages: []byte{0, 0, 99}}},
 		"offset that overflows": {{Log: (&groupstate.Log{
 			Start: logstore.Boundary{Offset: math.MaxUint64, Byte: 100}, EndOffset: math.MaxUint64,
-		}).Encode(nil)}},
+		}).EncodeWithoutAges(groupstate.DescriptorFormatVersion)}},
 		"append offset that overflows": {{Appends: encodeRestoredAppend(math.MaxUint64, 1)}, {Log: log}},
 	} {
 		c.checkReason(description, sendRequests(requests...), fairlogv1.Reason_INVALID_ARGUMENT)

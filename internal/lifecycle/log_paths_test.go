@@ -234,7 +234,7 @@ func TestMoveFollowsTheRuleOfEveryField(t *testing.T) {
 
 // archiveLog uploads a segment for each of formatVersions. Only the last has source; the others have an empty log.
 func archiveLog(t *testing.T, tenant *metadatapb.Tenant, source *groupstate.Log, formatVersions ...uint32) *archive.Archive {
-	bucket := objectstore.NewMemory()
+	bucket := new(objectstore.Memory)
 	if err := archive.Create(bucket, archiveID); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
+)
+
+// runPreviousCLI runs commandLine with the program of format version 3, and returns its output.
+func (c *processCluster) runPreviousCLI(commandLine string) (string, error) {
+	process := exec.CommandContext(c.newContext(), getReleaseBinary(c.t, metadata.FormatVersion3), strings.Fields(commandLine)...)
+	process.Dir, process.Env = c.directory, c.environment
+	output, err := process.CombinedOutput()
+	return string(output), err
+}
+
+// transferLeadership also waits for the replica on nodeID to catch up.
+func (c *processCluster) transferLeadership(groupID, nodeID uint32) {
+	commandLine := fmt.Sprintf("group transfer-leader %d %d", groupID, nodeID)
+	c.waitUntil(c.newContext(), commandLine, func() bool { return c.newProcess(commandLine).Run() == nil })
+}
+
+// Node 1 runs this release and leads group 1. Node 2 runs the previous release and leads group 2.
+func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
+	archiveURL := "file://" + t.TempDir()
+	c := startProcessCluster(t, localcluster.Options{
+		Binary: getReleaseBinary(t, metadata.FormatVersion3), NodeCount: 3, GroupCount: 2,
+		ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=100ms"},
+	})
+	expectedRecords := ""
+	checkPayments := func(c *processCluster) {
+		t.Helper()
+		c.checkStdout("read payments", expectedRecords)
+		c.checkCommand("lookup payments trimmed", "", 0, "")
+	}
+	appendPayment := func(record string) {
+		t.Helper()
+		c.checkCommand("append payments", record+"\n", 0, "")
+		expectedRecords += record + "\n"
+		checkPayments(c)
+		c.waitForUploads()
+	}
+	movePayments := func(groupID uint32) {
+		t.Helper()
+		c.transferLeadership(1, 1)
+		c.transferLeadership(2, 2)
+		c.checkCommand(fmt.Sprint("tenant move payments ", groupID), "", 0, "")
+	}
+	c.checkCommand("tenant create payments --group 2", "", 0, "")
+	_, err := c.appendWithKey("payments", "trimmed", []byte("trimmed"))
+	c.requireNoError(err)
+	c.checkCommand("trim payments 1 --yes", "", 0, "")
+	appendPayment("previous release")
+
+	c.applyToNodes(c.Terminate, 1)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 1)
+	movePayments(1)
+	appendPayment("moved to this release")
+	c.applyToNodes(c.Terminate, 3)
+	c.requireNoError(errors.Join(c.Wipe(3), c.Restart(3)))
+	c.transferLeadership(1, 3)
+	appendPayment("snapshot to the previous release")
+	movePayments(2)
+	appendPayment("moved to the previous release")
+	c.waitForOutput("node safe-to-stop 1", "is safe to stop")
+	c.applyToNodes(c.Terminate, 1)
+	c.requireNoError(errors.Join(c.Wipe(1), c.Restart(1)))
+	c.transferLeadership(2, 1)
+	appendPayment("snapshot to this release")
+
+	restoreCommand := "restore --archive-url " + archiveURL
+	restoreWithThisCLI := func(formatVersion uint32) {
+		t.Helper()
+		target := startRelease(t, formatVersion, 1)
+		target.checkCommand(restoreCommand, "", 0, "")
+		checkPayments(target)
+	}
+	restoreWithThisCLI(metadata.FormatVersion3)
+	target := startRestoreTarget(t)
+	if output, err := target.runPreviousCLI(restoreCommand); err != nil {
+		t.Fatalf("the previous release's restore of format version 3: %v: %s", err, output)
+	}
+	checkPayments(target)
+
+	c.applyToNodes(c.Terminate, 2, 3)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 2, 3)
+	c.waitForUpgrade()
+	movePayments(1)
+	appendPayment("format version 4")
+	restoreWithThisCLI(metadata.FormatVersion3)
+	restoreWithThisCLI(metadata.MaxFormatVersion)
+	target = startRestoreTarget(t)
+	if output, err := target.runPreviousCLI(restoreCommand); err == nil || !strings.Contains(output, "has format version 2, expected 1") {
+		t.Errorf("the previous release's restore of format version 4: error = %v, output = %q, expected a refusal of the version", err, output)
+	}
+}
