@@ -63,12 +63,14 @@ func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
 	c, sendRequests := startRestoreOfOneTenant(t)
 	valid, log := encodeRestoredAppend(0, 1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).EncodeWithoutAges(groupstate.DescriptorFormatVersion)
 	for description, requests := range map[string][]*request{
-		"wrong record count":  {{Appends: encodeRestoredAppend(0, 2)}},
-		"repeated offset":     {{Appends: bytes.Repeat(valid, 2)}},
-		"no envelope":         {{Appends: make([]byte, 100_000)}},
-		"truncated append":    {{Appends: valid[:len(valid)-1]}, {Log: log}},
-		"malformed key page":  {{KeyPage: []byte("page")}},
-		"commands after ages": {{Log: log, Ages: []byte{0, 0, 99}}},
+		"wrong record count":       {{Appends: encodeRestoredAppend(0, 2)}},
+		"repeated offset":          {{Appends: bytes.Repeat(valid, 2)}},
+		"no envelope":              {{Appends: make([]byte, 100_000)}},
+		"truncated append":         {{Appends: valid[:len(valid)-1]}, {Log: log}},
+		"malformed key page":       {{KeyPage: []byte("page")}},
+		"commands after ages":      {{Log: new(groupstate.Log).EncodeWithoutAges(3), Ages: []byte{0, 0, 99}}},
+		"ages beside a descriptor": {{Log: log, Ages: []byte{0, 0}}},
+		"truncated descriptor":     {{Log: log[:len(log)-1]}},
 		"offset that overflows": {{Log: (&groupstate.Log{
 			Start: logstore.Boundary{Offset: math.MaxUint64, Byte: 100}, EndOffset: math.MaxUint64,
 		}).EncodeWithoutAges(groupstate.DescriptorFormatVersion)}},

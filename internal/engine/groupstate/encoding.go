@@ -104,6 +104,9 @@ func DecodeLog(description, ages []byte) (*Log, error) {
 	if !HasMessagePrefix(description) {
 		return decodeFormat3Log(description, ages)
 	}
+	if len(ages) > 0 {
+		return &Log{}, fmt.Errorf("ages has %d bytes, expected none beside a descriptor", len(ages))
+	}
 	return decodeDescriptor(description[len(messagePrefix):], 0)
 }
 
