@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
@@ -27,5 +28,5 @@ func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
 	stopAppends()
 
 	c.checkCommand("cluster update --point-capacity 100MB --latency-target 35ms", "", 0, "")
-	c.waitForOutput("status", "format version 3, point capacity 100 MB/s, latency target 35 ms")
+	c.waitForOutput("status", fmt.Sprintf("format version %d, point capacity 100 MB/s, latency target 35 ms", metadata.MaxFormatVersion))
 }

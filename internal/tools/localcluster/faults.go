@@ -7,11 +7,16 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/prometheus/procfs"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
+
+const pauseTimeout = 30 * time.Second
 
 // Kill sends SIGKILL to a node and waits until it is down. It does nothing to a node that is down.
 func (c *Cluster) Kill(nodeID uint32) error {
@@ -31,7 +36,7 @@ func (c *Cluster) Terminate(nodeID uint32) error {
 	return err
 }
 
-// Pause sends SIGSTOP to a running node.
+// Pause sends SIGSTOP to a running node, and returns once its threads have stopped.
 func (c *Cluster) Pause(nodeID uint32) error { return c.setPaused(nodeID, true, syscall.SIGSTOP) }
 
 // Resume sends SIGCONT to a running node.
@@ -48,7 +53,25 @@ func (c *Cluster) setPaused(nodeID uint32, isPaused bool, signal syscall.Signal)
 		return fmt.Errorf("node %d is not running", nodeID)
 	}
 	n.process.isPaused = isPaused
-	return syscall.Kill(-n.process.pid, signal)
+	if err := syscall.Kill(-n.process.pid, signal); err != nil {
+		return err
+	}
+	// On a busy machine, threads go on for milliseconds until one of them has handled the signal.
+	for deadline := time.Now().Add(pauseTimeout); isPaused && hasActiveThread(n.process.pid); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("node %d still runs %v after SIGSTOP", nodeID, pauseTimeout)
+		}
+	}
+	return nil
+}
+
+// hasActiveThread reports whether a thread of the process runs or can be woken. It is false without /proc.
+func hasActiveThread(pid int) bool {
+	threads, _ := procfs.AllThreads(pid)
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "R" || stat.State == "S")
+	})
 }
 
 // Wipe kills a node and empties its data directory. Restart starts it again.
