@@ -28,6 +28,8 @@ It guards one fix: a recovery that rebuilt a log from the archive, without a sur
 `SetDescriptor` names its path, because a restored log is archived while it is imported and must keep its own `Archive`, while a moved log takes its source's.
 A test compares its result with that of the earlier commands for 2,000 random imports. Those commands' code is unchanged.
 
+Fuzzing found that the positional decoders accepted logs, such as one with phase 48, whose descriptor would then be refused. Both now refuse them.
+
 ## Cost
 
 `BenchmarkCheckpoint`: 100,000 logs in 64 groups, on one core of a machine with a load average above 60, three alternating runs. The positional encoder is the earlier code, moved.

@@ -411,3 +411,8 @@ No second model has checked these yet.
 | `TestCanceledWatchIsNotNotified` | `Subscribe` has [replaced](live-tail.md) `Watch` | `TestSubscriberReceivesItsTenantsAppendsOnceTheyCommit`: a canceled subscription gets no call, and one without an epoch ends once, as a watch did |
 | The simulator's watches | The same | Its subscriptions have the same checks, and each delivered append is compared with the model |
 | `TestRefusedWatchIsNotRepeatedAtEachPoll` | A forwarded position now watches only if it has no relay | The same test, in which the leader also refuses the relay |
+
+## The log descriptor
+
+No test was removed. Tests that built a log's bytes now call the new encoders, with the same assertions.
+The archive's and the move's unit tests encode descriptors; `internal/lifecycle/log_paths_test.go` and `cmd/fairlog/upgrade_log_copy_test.go` cover the earlier encoding.

@@ -99,3 +99,23 @@ func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
 		t.Errorf("the previous release's restore of format version 4: error = %v, output = %q, expected a refusal of the version", err, output)
 	}
 }
+
+func TestUpgradeRestoresTheArchiveOfEachRelease(t *testing.T) {
+	for _, formatVersion := range []uint32{metadata.FormatVersion2, metadata.FormatVersion3} { // The first release has no archive.
+		t.Run(fmt.Sprint("formatVersion=", formatVersion), func(t *testing.T) {
+			archiveURL := "file://" + t.TempDir()
+			c := startProcessCluster(t, localcluster.Options{
+				Binary: getReleaseBinary(t, formatVersion), NodeCount: 1, GroupCount: 1,
+				ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=100ms"},
+			})
+			c.checkCommand("tenant create payments", "", 0, "")
+			_, err := c.appendWithKey("payments", "first", []byte("a"), []byte("b"))
+			c.requireNoError(err)
+			c.waitForUploads()
+			target := startRestoreTarget(t)
+			target.checkCommand("restore --archive-url "+archiveURL, "", 0, "")
+			target.checkStdout("read payments", "a\nb\n")
+			target.checkCommand("lookup payments first", "", 0, "")
+		})
+	}
+}

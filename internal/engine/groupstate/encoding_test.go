@@ -76,12 +76,11 @@ func FuzzDecodeLog(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, description, ages []byte) {
 		_, _ = RetainedLogs{}.Decode(description), RetainedLogs{}.DecodeActivated(description) // Must not panic.
-		decoded, err := DecodeLog(description, ages)
+		expected, err := DecodeLog(description, ages)
 		if err != nil {
 			return
 		}
-		expected := decoded.Detach(0)
-		if actual, err := DecodeLog(decoded.Encode(DescriptorFormatVersion)); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := DecodeLog(expected.Encode(DescriptorFormatVersion)); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("log after encoding = %+v, error = %v, expected %+v", actual, err, expected)
 		}
 	})

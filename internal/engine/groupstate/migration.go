@@ -35,7 +35,19 @@ func decodeFormat3Log(description, ages []byte) (*Log, error) {
 	if reader.Len() > 0 {
 		log.decodeExtension(&reader)
 	}
-	return log, cmp.Or(reader.Err(), log.decodeDetachedAges(ages))
+	return log, cmp.Or(reader.Err(), log.decodeDetachedAges(ages), log.finishMigration())
+}
+
+// finishMigration refuses a log that no release writes and whose descriptor would be invalid.
+func (l *Log) finishMigration() error {
+	if l.Timeline.IsEmpty() {
+		l.Timeline = Timeline{}
+	}
+	if l.Phase > Sealed || len(l.Timeline.earlier) > maxEarlierSpanCount {
+		return fmt.Errorf("the log has phase %d and %d spans, expected at most %d and %d",
+			l.Phase, len(l.Timeline.earlier)+1, Sealed, maxEarlierSpanCount+1)
+	}
+	return nil
 }
 
 // endFormat3Import is EndImport with the commands that each set some fields.
@@ -78,7 +90,7 @@ func (l *Log) decodeDetachedAges(ages []byte) error {
 		return nil
 	}
 	reader := codec.NewReader(ages)
-	if l.decodeAges(&reader, 0); reader.Err() != nil || reader.Len() > 0 || len(l.Timeline.earlier) > maxEarlierSpanCount {
+	if l.decodeAges(&reader, 0); reader.Err() != nil || reader.Len() > 0 {
 		l.KeyHorizonDate, l.Timeline = 0, Timeline{}
 		return errMalformedAges
 	}
@@ -222,7 +234,11 @@ func (s *State) decodeFormat3(data []byte) error {
 	if s.ForgetDrops(); reader.Len() > 0 {
 		s.decodeDrops(&reader)
 	}
-	return reader.Err()
+	err := reader.Err()
+	for _, log := range s.Logs {
+		err = cmp.Or(err, log.finishMigration())
+	}
+	return err
 }
 
 func (s *State) encodeDrops(buffer []byte) []byte {
@@ -264,7 +280,7 @@ func (r RetainedLogs) DecodeFormat3Logs(reader *codec.Reader) error {
 	for range reader.ReadCount() {
 		logID, log := reader.ReadUvarint(), decodeBase(reader)
 		log.decodeExtension(reader)
-		if err := log.decodeDetachedAges(reader.ReadBytes()); err != nil {
+		if err := cmp.Or(log.decodeDetachedAges(reader.ReadBytes()), log.finishMigration()); err != nil {
 			return fmt.Errorf("retained log %d: %w", logID, err)
 		}
 		r[logID] = &DetachedLog{Log: *log}

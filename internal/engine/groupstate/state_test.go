@@ -31,6 +31,8 @@ func FuzzDecode(f *testing.F) {
 		f.Fatalf("decoded state = %+v, error = %v, expected %+v", decoded, err, state)
 	}
 	f.Add(state.Encode())
+	f.Add(newTestState(2, true).Encode())
+	f.Add(newTestState(2, true).EncodeForPeer(3))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, err := Decode(data)
 		if err != nil {
