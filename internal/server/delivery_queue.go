@@ -17,9 +17,6 @@ const (
 	// maxQueuedChunkCount bounds a deliveryQueue, and maxBatchBytes what its sender takes at once.
 	maxQueuedChunkCount = 256
 	maxBatchBytes       = 512 << 10
-	// busyBatchInterval is the least time between the batches of a stream that gets several appends for each.
-	// A write costs as much as 20 records in it. See journal/live-tail.md.
-	busyBatchInterval = 2 * time.Millisecond
 	// stallTimeout is how long a batch may be unsent before its queue is discarded.
 	stallTimeout = time.Second
 )
@@ -32,10 +29,6 @@ type deliveryQueue struct {
 	account    *tenantlimit.Account
 	wakeup     chan struct{}
 	stallTimer *time.Timer
-
-	// Used by the sender only.
-	nextBatchTime    time.Time
-	lastSubscription *subscription
 
 	mutex      sync.Mutex
 	chunks     []*deliveryChunk
@@ -150,7 +143,6 @@ func (q *deliveryQueue) findSpace(sizeBytes int) *deliveryChunk {
 
 // awaitBatch returns false if canceled is closed first. Otherwise the sender calls takeBatch, releaseBatch and finishBatch in turn.
 func (q *deliveryQueue) awaitBatch(canceled <-chan struct{}) bool {
-	time.Sleep(time.Until(q.nextBatchTime))
 	select {
 	case <-q.wakeup:
 	case <-canceled:
@@ -174,12 +166,6 @@ func (q *deliveryQueue) takeBatch() []*deliveryChunk {
 	q.batch = append(q.batch[:0], q.chunks[:count]...)
 	if q.chunks = slices.Delete(q.chunks, 0, count); len(q.chunks) > 0 {
 		signalWakeup(q.wakeup)
-	} else if count > 0 {
-		deliveries := q.batch[0].deliveries
-		if len(deliveries) > 1 || deliveries[0].subscription != q.lastSubscription {
-			q.nextBatchTime = time.Now().Add(busyBatchInterval)
-		}
-		q.lastSubscription = deliveries[0].subscription
 	}
 	return q.batch
 }
