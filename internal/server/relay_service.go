@@ -21,10 +21,11 @@ type relayService struct {
 
 // relayStream is one Relay call. Each of its subscriptions holds one of tenantlimit.TailPositions.
 type relayStream struct {
-	server        *Server
-	caller        *caller
-	deliveries    *deliveryQueue
-	subscriptions *subscriptionSet
+	server         *Server
+	caller         *caller
+	deliveries     *deliveryQueue
+	subscriptions  *subscriptionSet
+	checkedVersion uint64 // The metadata version of the last listRevokedIDs.
 
 	mutex    sync.Mutex
 	byID     map[uint64]*relayedSubscription // Nil once the call has ended.
@@ -106,7 +107,10 @@ func (r *relayStream) handleRequest(ctx context.Context, request *relaypb.RelayR
 			return failure
 		}
 	}
-	r.endSubscriptions(r.listRevokedIDs())
+	if version := r.server.metadata.GetVersion(); version != r.checkedVersion {
+		r.checkedVersion = version
+		r.endSubscriptions(r.listRevokedIDs())
+	}
 	signalWakeup(r.deliveries.wakeup)
 	return nil
 }
@@ -126,6 +130,10 @@ func (r *relayStream) addSubscription(requested *relaypb.RelayRequest_Subscripti
 		return failure
 	}
 	added.payer.ChargeWork(tenantlimit.MessageWork)
+	if r.server.checkRevocation(added.tokenID) != nil {
+		added.EndSubscription()
+		return nil
+	}
 	r.subscriptions.addSubscription(added.inbox, added.payer, added.id, nodeapi.SubscribeRequest{
 		TenantID: requested.TenantId, LogEpoch: requested.LogEpoch, Offset: requested.Offset, MaxBacklogBytes: int(requested.MaxBacklogBytes),
 	}, &added.subscription)

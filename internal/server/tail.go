@@ -76,9 +76,10 @@ type tailPosition struct {
 	readBytes uint32
 
 	// The sender of deliveries uses these.
-	payer          *tenantlimit.Account
-	isNameReused   bool
-	lastPageNumber int // The 1-based index in batchBuilder.pages, or 0.
+	payer           *tenantlimit.Account
+	metadataVersion uint64 // Of isNameReused.
+	isNameReused    bool
+	lastPageNumber  int // The 1-based index in batchBuilder.pages, or 0.
 }
 
 func (p *tailPosition) newResponse(failure *fairlogv1.Failure) *fairlogv1.TailResponse {

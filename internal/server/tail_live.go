@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/server/relaypb"
@@ -35,7 +36,6 @@ func (t *tailStream) subscribePosition(position *tailPosition) bool {
 		request.MaxBacklogBytes, position.hasReadToEnd = maxBacklogBytes, false
 	}
 	position.payer = s.limiter.GetAccount(position.tenantID)
-	position.isNameReused = s.metadata.GetTenant(position.tenantID).GetAmbiguousEndOffset() > 0
 	added := &subscription{queue: t.deliveries, owner: position, onEnd: func() { t.markReady(position) }}
 	if !position.isRemote {
 		t.subscriptions.addSubscription(s.limiter.FindTenantInbox(request.TenantID), account, request.TenantID, request, added)
@@ -50,6 +50,18 @@ func (t *tailStream) subscribePosition(position *tailPosition) bool {
 		TenantId: request.TenantID, LogEpoch: request.LogEpoch, Offset: request.Offset,
 		MaxBacklogBytes: uint32(request.MaxBacklogBytes), TokenId: t.caller.getClientTokenID(),
 	}, added)
+}
+
+// refreshTenant updates isNameReused, and reports whether the tenant exists. It takes no lock while state is unchanged.
+func (p *tailPosition) refreshTenant(state *metadata.State) bool {
+	if version := state.GetVersion(); version != p.metadataVersion {
+		tenant := state.GetTenant(p.tenantID)
+		if tenant == nil {
+			return false
+		}
+		p.metadataVersion, p.isNameReused = version, tenant.AmbiguousEndOffset > 0
+	}
+	return true
 }
 
 // sendDeliveries returns when the stream ends.
@@ -98,7 +110,8 @@ func (t *tailStream) encodeBatch(reservation *page) (buffer *bufferpool.Buffer, 
 	builder := batchBuilderPool.Get().(*batchBuilder)
 	defer t.deliveries.releaseBatch()
 	defer builder.release()
-	builder.addChunks(t.deliveries.takeBatch(), int(t.maxBytes))
+	builder.metadata, builder.maxPageBytes = t.server.metadata, int(t.maxBytes)
+	builder.addChunks(t.deliveries.takeBatch())
 	if len(builder.pages) == 0 || !reservation.tryReserve(builder.sizeBytes) {
 		for _, unsent := range builder.pages {
 			unsent.subscription.EndSubscription()
@@ -132,6 +145,9 @@ func (t *tailStream) advancePositions(builder *batchBuilder) {
 
 // batchBuilder converts deliveries to responses, each with consecutive appends of one tenant. It reuses its messages.
 type batchBuilder struct {
+	metadata     *metadata.State
+	maxPageBytes int
+
 	pages     []livePage
 	sizeBytes int // An upper bound of their encoding.
 
@@ -164,7 +180,7 @@ func (a *messageArena[Message]) allocateMessage() *Message {
 }
 
 // addChunks ends each subscription of which it cannot add every append.
-func (b *batchBuilder) addChunks(chunks []*deliveryChunk, maxPageBytes int) {
+func (b *batchBuilder) addChunks(chunks []*deliveryChunk) {
 	for _, chunk := range chunks {
 		for index := range chunk.deliveries {
 			delivered := &chunk.deliveries[index]
@@ -172,7 +188,7 @@ func (b *batchBuilder) addChunks(chunks []*deliveryChunk, maxPageBytes int) {
 			b.appends, err = record.AppendVerified(b.appends[:0], delivered.stored)
 			isAdded := err == nil
 			for next := 0; next < len(b.appends) && isAdded; next++ {
-				isAdded = b.addAppend(delivered.subscription, &b.appends[next], delivered.timeCuts, maxPageBytes)
+				isAdded = b.addAppend(delivered.subscription, &b.appends[next], delivered.timeCuts)
 			}
 			if clear(b.appends); !isAdded {
 				delivered.subscription.EndSubscription()
@@ -181,8 +197,8 @@ func (b *batchBuilder) addChunks(chunks []*deliveryChunk, maxPageBytes int) {
 	}
 }
 
-// addAppend returns false if stored does not fit, or follows an append that was not added.
-func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, timeCuts groupstate.TimeCuts, maxPageBytes int) bool {
+// addAppend returns false if stored does not fit, follows an append that was not added, or has outlasted its tenant in the queue.
+func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, timeCuts groupstate.TimeCuts) bool {
 	position, appendBytes := source.owner.(*tailPosition), estimateEncodedBytes(stored)
 	nextOffset, envelopeBytes := position.offset, recordOverheadBytes+len(position.name)
 	var target *livePage
@@ -190,10 +206,10 @@ func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, ti
 		target = &b.pages[position.lastPageNumber-1]
 		nextOffset = target.response.NextOffset
 	}
-	if stored.FirstOffset != nextOffset || b.sizeBytes+envelopeBytes+appendBytes > maxEncodedBatchBytes {
+	if stored.FirstOffset != nextOffset || b.sizeBytes+envelopeBytes+appendBytes > maxEncodedBatchBytes || !position.refreshTenant(b.metadata) {
 		return false
 	}
-	if target == nil || target.sizeBytes+appendBytes > maxPageBytes {
+	if target == nil || target.sizeBytes+appendBytes > b.maxPageBytes {
 		response := b.responses.allocateMessage()
 		response.Tenant, response.TenantId, response.LogEpoch, response.Records = position.name, position.tenantID, position.logEpoch, response.Records[:0]
 		b.pages, b.sizeBytes = append(b.pages, livePage{source, position, response, envelopeBytes}), b.sizeBytes+envelopeBytes

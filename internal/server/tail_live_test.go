@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -165,4 +167,27 @@ func checkStalledLiveTail(t *testing.T, selectNode func(*fixture) *testNode) {
 	l.cancel()
 	l.waitForSubscriptions(0)
 	l.waitUntilReleased()
+}
+
+func TestQueuedAppendOfADeletedTenantIsNotSent(t *testing.T) {
+	var isDeleted atomic.Bool
+	f := startFixtureWithReadHook(t, func(_ *fixture, _ nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		if isDeleted.Load() {
+			done(nodeapi.ReadResult{}, fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "the tenant does not exist"))
+		}
+		return isDeleted.Load()
+	})
+	tenantID := f.leader.metadata.GetTenantByName("alpha").Id
+	tail := must(f.leader.log.Tail(f.admin, &fairlogv1.TailRequest{Positions: []*fairlogv1.TailPosition{{Tenant: "alpha", TenantId: tenantID, LogEpoch: mockLogEpoch}}}))
+	(&liveTail{fixture: f}).waitForSubscriptions(1)
+	f.runOnLoop(func() {
+		subscribers := slices.Collect(maps.Keys(f.cluster.subscriptions))
+		clear(f.cluster.subscriptions)
+		isDeleted.Store(f.recreateTenant("alpha") != nil)
+		stored := record.Append{RecordCount: 1, BodyBytes: 1}
+		subscribers[0].AcceptAppends(append(stored.EncodeEnvelope(nil), 0), nil)
+	})
+	if response := must(tail.Recv()); response.Failure.GetReason() != fairlogv1.Reason_TENANT_NOT_FOUND {
+		t.Errorf("response = %v, expected TENANT_NOT_FOUND", response)
+	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -187,5 +188,24 @@ func TestReadsAtTheTrimEdgeAndTheSizeLimitSkipNoRecord(t *testing.T) {
 			trim.expectSuccess()
 			s.readFrom(s.a, edge).expectReason(fairlogv1.Reason_OFFSET_TRIMMED)
 		}
+	})
+}
+
+// Each subscription compares what it receives with the model.
+func TestSubscriptionDeliversEachAppendUntilItsLeaderIsReplaced(t *testing.T) {
+	runScript(t, func(s *script) {
+		p, isEnded, live := s.a.process, false, (*subscription)(nil)
+		p.Post(func() {
+			request := nodeapi.SubscribeRequest{LogEpoch: p.getLogEpoch(s.tenant), Offset: s.tenant.endOffset}
+			live = p.startSubscription(s.tenant, request, math.MaxInt, func() { isEnded = true })
+		})
+		for range 20 {
+			s.store(s.newWrite(s.tenant, 3, 3000))
+		}
+		committedOffset := s.tenant.endOffset
+		s.assertTrue(live.offset == committedOffset && !isEnded, "offset = %d and isEnded = %t, expected %d and false", live.offset, isEnded, committedOffset)
+		s.a.setIsolated(true)
+		s.waitFor("the subscription's end", func() bool { return isEnded })
+		s.assertTrue(live.offset == committedOffset, "offset at the replaced leader = %d, expected %d", live.offset, committedOffset)
 	})
 }
