@@ -13,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/server/relaypb"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -182,6 +183,7 @@ func (a *messageArena[Message]) allocateMessage() *Message {
 // addChunks ends each subscription of which it cannot add every append.
 func (b *batchBuilder) addChunks(chunks []*deliveryChunk) {
 	for _, chunk := range chunks {
+		prefetchDeliveries(chunk.deliveries)
 		for index := range chunk.deliveries {
 			delivered := &chunk.deliveries[index]
 			var err error
@@ -194,6 +196,19 @@ func (b *batchBuilder) addChunks(chunks []*deliveryChunk) {
 				delivered.subscription.EndSubscription()
 			}
 		}
+	}
+}
+
+// prefetchDeliveries works in passes, so that the cache misses of different deliveries overlap.
+func prefetchDeliveries(deliveries []delivery) {
+	const envelopeBytes = 128
+	for index := range deliveries {
+		delivered := &deliveries[index]
+		cpucache.PrefetchValue(delivered.subscription)
+		cpucache.PrefetchSlice(delivered.stored[:min(len(delivered.stored), envelopeBytes)])
+	}
+	for index := range deliveries {
+		cpucache.PrefetchValue(deliveries[index].subscription.owner.(*tailPosition))
 	}
 }
 
