@@ -1,4 +1,63 @@
 # Live tails
 
-A tail that kept up cost more than the appends that it delivered. Nearly each record was its own page, with a watch, a read, five goroutine hand-offs and a message.
-The leader now passes each append to its subscribers as it applies the entry, and one goroutine of each stream encodes the records of all its tenants.
+A tail that kept up cost more than the appends that it delivered: 20 to 40 µs for each record, 8 to 11 of them on the event loop. Nearly each record was its own page,
+with a watch, a read, several goroutine hand-offs and a message. A forwarded position also held a call at the leader, which it renewed every 2 s with a read, or polled.
+The limit is 0.8 µs: a copy, a checksum, AES-GCM and the socket, if many tenants share a write.
+
+## Design
+
+The leader passes each point append to its tenant's subscribers as it applies the entry. One goroutine of the stream encodes what has arrived, for all tenants.
+**Everything else ends the subscription**, and the position continues with the reads that existed before. So trims, moves, epochs, deletions, the archive, bulk appends,
+the 100 ms rule and debts of processor time have no second implementation. For that reason the change deletes less of `tail.go` than it adds beside it.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Copy on the loop, or retain the entry | Copy into chunks of 32 KiB: 0.5 to 0.6 µs on the loop in all | A reference to 1 KB pins an entry of up to 256 KiB, so a stalled stream would need a second goroutine that copies. Not built |
+| Many tails of one tenant | Eight get copies, and the others read | 1,000 streams could take 32 MB of copies in one event. Reads wait in the tenant's share |
+| Memory | One free chunk, then `response_bytes` while half is free, up to 8 MiB. A batch that is unsent for 1 s discards the queue | Without the discard, an idle stalled stream keeps its reservation until a reader has waited for its eviction |
+| Rejoining | After a read, the shard supplies up to 256 KiB that have committed since, from memory | Without it, a tenant that commits in each round of the loop is never at its end when the subscription arrives. Reasoned, not measured alone |
+| Forwarding | One relay stream for each pair of nodes, whose receiver feeds the same queues and never blocks | A `Tail` at the leader for each client needs a call and a window of 4 MiB for each, and cannot add a position |
+| Encoding | The generated code, on reused messages | A hand-written encoder could save a part of 0.45 µs |
+
+The relay keeps two checks of the forwarded read. The leader ends the subscriptions of a revoked token, so a node with stale metadata learns of it.
+A probe passes each of the leader's loops twice a second, and 2 s of silence end the relay. Watches remain for a leader of c141ecf, one that refuses the relay, and the wait for a leader.
+
+## Measurements
+
+Three nodes and the generator shared five cores, with TLS and data on tmpfs. Other work kept the machine's load between 25 and 115 on 32 cores, which made everything up to 1.7 times slower.
+`node_cpu_us_per_tailed_record` then varied from −3 to 13 µs between equal runs. So the figures are the profiles' samples in the tail's code, gRPC's transport and the engine's
+reads or deliveries, for each received record. They omit the scheduler and the collector. Runs alternate, and each is listed.
+
+| Load, and build | Nodes, µs | Of that on the loops | SDK, µs |
+|---|---|---|---|
+| `live-tail.yaml --variant saturated`, before | 11.7, 12.1, 11.0 | 4.8, 4.9, 3.9 | 10.9, 5.2, 4.6 |
+| Subscriptions alone, with the earlier SDK | 4.6, 5.3, 4.2 | 0.7, 0.8, 0.5 | 5.0, 5.6, 4.8 |
+| With batched responses | 4.8, 4.9, 3.9 | 0.7, 1.3, 0.6 | 3.4, 2.7, 2.3 |
+| A later series: that build | 5.8, 5.3, 3.9 | 1.0, 1.5, 0.7 | 4.4, 3.9, 2.5 |
+| With prefetches in the sender | 4.4, 3.2, 3.1 | 0.6, 0.6, 0.5 | 3.1, 2.9, 2.4 |
+| One pair at a load of 25, before; with batches | 9.1; 2.7 | 2.9; 0.5 | 4.4; 1.6 |
+| 20,000/s, modelled fsync and round trip of 1 ms, before (one run) | 39.7 | 10.8 | 22.6 |
+| With batches | 16.6, 15.6, 14.5 | 2.2, 2.4, 2.1 | 16.4, 17.2, 11.6 |
+| `dense.yaml` at 20,000/s from 900 clients, before | 34.0, 33.3, 20.0 | 10.7, 10.5, 5.8 | 14.7, 16.1, 7.8 |
+| With batches | 12.2, 7.4, 9.3 | 2.0, 1.4, 1.2 | 11.6, 5.4, 6.0 |
+| Forwarded, without batches, at 5,000/s with those delays, before | 363, 371, 358 | 12, 14, 15 | |
+| With the relay | 60, 70, 96 | 6, 6, 8 | |
+
+- Before, a saturated tail was cheaper than 20 µs only because it lagged, with a p99 of 0.5 to 3 s in the first series. With batches it was 60, 487 and 38 ms.
+- Batched responses save the client half, and the node nothing measurable: gRPC already joins queued messages into one write.
+- The prefetches halve the conversion of appends to messages: from 0.40, 0.58 and 0.48 of the time of gRPC's writer to 0.23, 0.33 and 0.24. That is about 0.4 µs. The rest of that row's gain is the machine.
+- The forwarded tail's p99 fell from 44, 72 and 63 ms to 6, 9 and 10. An idle one makes no read, and its node sends two probes a second to each leader.
+- `dense.yaml` missed its p99 of 20 ms in every run on these cores: 173, 61 and 1,286 ms before, and 31, 91 and 317 after.
+
+**Below saturation the cost is that of a write**, with its wake-ups and system call, shared by the few records of one entry. It falls as the load rises.
+
+## What failed
+
+A minimum interval between the batches of a busy stream should have made those writes rarer. With 1 ms the nodes needed 17.1, 15.2 and 12.2 µs at 20,000/s, and with 2 ms 17.3, 11.5 and 11.2,
+against 16.6, 15.6 and 14.5. A version that also paced alternating tenants needed 12.6 and 14.4 against 12.9 and 12.2, on a busier machine. The median latency rose by up to 1 ms.
+The commit "Try a minimum interval between the batches of a busy tail" has that version. It may be worth another trial on an idle machine.
+
+## What remains
+
+Of 2.7 µs, gRPC's writer has 0.9, the sender 1.2 and the loop 0.5. More than half of the writer's part is `write`, because crypto/tls makes a system call for each record of 16 KiB.
+A ninth tail of one tenant, and a tail whose commits take over 100 ms, cost as much as before.
