@@ -47,6 +47,8 @@ func newPeerClient(options Options) (*peerClient, error) {
 	return &peerClient{metadata: options.Metadata, nodeID: options.NodeID, config: sdk.Config{
 		Token: token, TLS: options.ClientTLS,
 		Retry: sdk.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
+		// HTTPS_PROXY is meant for the bucket. Peer connections and append streams do not use it either.
+		DialOptions: []grpc.DialOption{grpc.WithNoProxy()},
 	}}, err
 }
 
