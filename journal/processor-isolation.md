@@ -77,6 +77,31 @@ A surge of 16 KB records got payments throttled. Hundreds of tenants leave `appe
 probably because windows are granted while the pool is empty. The last quarter of the pool is now for guaranteed bursts. No payment was refused in 15 runs, although the pool refused others in each. The earlier build did not
 fail in the 15 runs between them either, so only the unit test shows the difference.
 
+## False saturation
+
+One tenant got 6,000 unary appends/s of the 8,800 that its limit allows, while half of the cores were idle. A timer releases about ten of its waiters each millisecond, and each then counted the others as busy goroutines.
+On two cores the higher price applied almost always. A node is now saturated only if no sample has found an idle processor for 5 ms, as CoDel tells a standing queue from a burst.
+
+| Option | Result |
+|---|---|
+| Sample before the waiters run | About half of the gain, in an earlier prototype. One unlucky sample still sets the price |
+| The process's CPU time | Not built. Linux adds other threads' time at its ticks, so it needs a window of about 20 ms, and it omits other processes on the same cores |
+| **No idle processor for 5 ms** | 8,800/s in three runs |
+| For 2 ms | 2% less, and no better for the payer |
+
+The false signal also protected the payer. `neighbor -connections 32`, with the leader on two cores, both followers on a third and both clients on a fourth; two runs of 4 s, in ms.
+"After" includes [the lower price of an append](request-paths.md#one-tenants-rate).
+
+| Behavior | The neighbor's rate | The payer's append p99, before; after | Its worst call, before; after |
+|---|---|---|---|
+| `append` | 5 times | 7.6, 3.5; 5.4, 5.7 | 10, 6.6; 9.9, 9.1 |
+| `http-append` | 4 times | 3.9, 3.9; 6.4, 5.5 | 6.4, 7.0; 8.7, 9.2 |
+| `stream-headers` | Not reported | 2.8, 3.5; 3.4, 2.7 | 5.4, 6.0; 4.8, 4.0 |
+| `append-and-resolve` | 3 times | 5.6, 5.0; 12, 14, 11, 5.8 | 11, 7.7; 18, **21**, **21**, 8.8 |
+
+The misses are forwarded calls, which pass the followers' shared core. While other processes used the same cores, more runs missed 20 ms after the change than before it.
+With 2,000 connections and everything on four cores, both builds missed. The full series with `-node-cores 2` has not been run again.
+
 ## What remains
 
 - [Performance](../docs/performance.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.

@@ -131,6 +131,93 @@ The SDK was the first suspect, but its old and new versions are equally slow. Th
 is stable. The credit windows were then 530 to 840 KB with 56 to 86 KB outstanding, so their size is not the limit.
 [credits.md](credits.md#two-smaller-cases) has the cause and the fix, which doubled its rate on another machine.
 
+## The cost of a unary call
+
+A unary append cost three times an unbatched append of the SDK's protocol. The figures are CPU per call on all three nodes in `unary.yaml --tls`, with 4 scored seconds, on four cores of a host
+with a load average of 20 to 60. Equal runs differed by 30%, so each percentage is from two or three clusters that ran at once on those cores. Equal builds then differ by about 3%.
+
+| Change, alone | Result, for each run | Verdict |
+|---|---|---|
+| A cache of verified tokens | gRPC −12, −12, −13%; HTTP −11, −11, −6% | Kept |
+| 512 stream workers in grpc-go | gRPC −7, −7, 0, −4, 0, −11, −3% | Kept |
+| Growing the stack at the start of the handler instead | gRPC −5, −4, +3%. Stack growth only fell from 4.2 to 3.3% of the profile | Failed: the cost does not follow the depth |
+| Small requests are read in place; one receiver for each call; no chunks for a point append | gRPC −2, −17, −1, −5%. Three earlier runs gave +3 to +7%, against a build of another base | Kept |
+| No goroutine to end an HTTP call, one parse of the query, short responses without reflection | HTTP 0, −3, −7% | Kept |
+| A stream's sender waits on one channel; its reader reuses the receiver and the message | Unbatched −1, 0, +4, 0, +1, +3%. `dense.yaml` with 1,000 tenants at 6,000/s: +2, −1, −1%, and the same p99 | No gain in time. Kept, because it removes four of the server's five allocations per append |
+| All of them, with the other changes of the same half hour | gRPC −17, −17, −6%; HTTP −7, −12, −16%; `Read` −12, −6, −14%; `LookupKey` −14, −12, −11%; unbatched −5, −6, +4% | |
+
+The token cache is the node's, and is keyed by the token's SHA-256. One entry for each connection would miss on every call of a proxy, and on the first of each new connection.
+It holds only what the signature proves. Expiry is checked at each hit, and `checkToken` follows as before. A new `Verifier` starts without entries, which is all that a change of keys needs.
+
+**The targets are missed.** Alone on the four cores, gRPC reached 64, 54 and 51% of the unbatched rate, and HTTP 59, 56 and 50%, against a target of 70%. The generator shares those cores,
+so the ratio of CPU is lower: about 50%. An unbatched append took 43 µs in the quietest run and 50 to 78 in others, against 40. System calls are 30% of it.
+
+Leaner use of the libraries cannot close the gap. Of 93 allocations for each gRPC append, 15 are the server's own, and of 88 by HTTP also 15. In the profile after the token cache:
+
+| Path | The library, without sockets and TLS | The server's handler and accounting | Sockets and TLS | Engine, storage, peers and runtime |
+|---|---|---|---|---|
+| gRPC, 95 µs | About 25%: headers, the stream, its context and timer, and two more goroutines | About 20% | 21% | The rest |
+| HTTP, 85 µs | About 15%: headers, and a goroutine that reads in the background | About 30%, a quarter of it JSON | 25% | The rest |
+
+No single function of the handlers has more than 1%. Their time is mostly cache misses on objects that one goroutine creates and another uses.
+
+### One tenant's rate
+
+A tenant may use a quarter of the cores, at estimated prices. `unary.yaml --variant one-tenant`, on nodes that count four cores, in appends/s:
+
+| Build | gRPC, three runs | HTTP, one run |
+|---|---|---|
+| With the token cache | 5,770, 6,190, 6,040 | 3,870 without the cache |
+| [Saturation needs a standing queue](processor-isolation.md#false-saturation) | 8,800, 8,830, 8,810 | |
+| `AppendCallWork` of 50 µs instead of 100 | 15,800, 15,770, 15,830 | 16,050 |
+
+Both later rates are what the prices allow: 113 and 63 µs of one core. Nodes of 8 cores should therefore allow 31,600/s, which has not been run.
+With a connection for each call, an append is charged 88 µs by gRPC, and the profile has about 60 off the event loop. Only an append that is stored gets the lower price,
+because its share limits it too, and the other calls were not all measured again.
+
+### The direct path, not built
+
+A prototype that bypassed both libraries, and omitted forwarding, deadlines, failure details and all other methods, took 54 µs by gRPC beside 50 for the SDK's protocol, and halved HTTP.
+Against today's code that is a gain of about 45% for gRPC and 40% for HTTP, and 85 to 90% of the unbatched rate. It is the only known way to the target.
+The gain comes from having no goroutine, context, timer or map entry for a call, so the design must not create one for an append that succeeds.
+
+1. **One fallback.** The direct path takes only a complete point append with a cached token of one tenant, at the node that leads it. Everything else, and every error of syntax, goes unchanged to the library.
+   A call that was taken and then needs to wait or to be forwarded gets a goroutine, which runs `appendRecords`. So limits, messages and outcomes keep one implementation.
+2. **Submission.** A connection gets an `appendStream` for its token at the first such call, with `admitCall` once, as a framed stream has. `appendSubmitter` already checks the token for each message.
+   Give it an entry for one decoded append, with the HTTP/2 stream ID as `RequestID` and nine tenths of the call's timeout as `Timeout`. Replace `messageSink` by an interface that takes results, because the prototype encoded and decoded each.
+   Count each append in `Calls`. The stream must end when it is idle, or it holds a call for each connection. A stream's key checks wait less than a unary append's, so `THROTTLED` without the lookup takes the fallback too.
+3. **gRPC input.** `streamTable` already sees each frame. It must own the connection's `hpack.Decoder`, since every header block changes the dynamic table, and encode the blocks that it passes on again, without indexing.
+   It holds a `HEADERS` frame of `Append` only while the rest of the call is in its read buffer, and otherwise passes it on: grpc-go refuses a stream ID below an earlier one, so a held call cannot be passed on after a later one.
+   Measure first how often real clients send headers and data in one segment. If it is rare, hold the call until the next `HEADERS` frame.
+4. **gRPC flow control.** Diverted `DATA` uses the connection's receive window, so the table sends its own `WINDOW_UPDATE`. Responses use the client's connection window, of which grpc-go does not know:
+   withhold a few KiB from the client's `WINDOW_UPDATE` frames as the table's own credit, and divert nothing while that or `SETTINGS_INITIAL_WINDOW_SIZE` is too small for a response.
+5. **gRPC output.** Write headers, data and trailers in one buffer, under a mutex shared with `streamTable.Write`, and only between grpc-go's frames and header blocks, which `frameScanner` knows. Use no dynamic table.
+   Take failures from `newStatusError`. Drop the result after `RST_STREAM`. grpc-go's `GOAWAY` names its own last stream, so a client would repeat a diverted call above it as unprocessed: raise that ID, and stop diverting.
+   `Shutdown` must wait for diverted calls, as for framed streams. The engine answers by the timeout, and a client ends a call at its own deadline, so no timer is needed.
+6. **HTTP.** Wrap the connection below `net/http`. Between requests, peek at the buffer, and take a request only if it is complete, has the append's request line, a `Content-Length`, and only known headers.
+   Otherwise return exactly that request's bytes to `net/http`, whose `StateIdle` callback tells when it has answered. Its idle deadline must be renewed for diverted requests. Fuzz this parser against `http.ReadRequest`:
+   a difference in where a request ends is request smuggling behind a proxy. `unmarshalAppendJSON` is then the largest cost.
+7. **`Read` and `LookupKey`** use the same diversion, with `Inbox.Post` and a callback that queues the response. A page above `smallResponseBytes` takes the fallback. Their gain is smaller, because the engine's read allocates as much as grpc-go.
+8. **Tests.** Run the server's tests with and without diversion. Add a model test of both windows, and calls from real Go, Python, Node.js and curl clients that mix diverted and other calls on one connection. Then run `neighbor`, and measure the prices again.
+
+HTTP is the smaller job, and shares steps 1 and 2, so build it first.
+
+## Forwarding to a silent leader
+
+The forwarding client has one attempt, and the SDK lets a last attempt wait at a silent node. So an append waited until its connection was replaced. A forwarded call now uses the SDK's
+watch for a new leader, and is sent again within its attempt. It stays `UNKNOWN` unless that succeeds. Seconds for one HTTP call through a follower, after SIGSTOP of the leader:
+
+| Call | Before | After |
+|---|---|---|
+| Append | 2.50, 2.41, 2.40 | 0.25 to 0.30 in 18 runs |
+| `Read` | 0.54, 0.53, 0.54 | 0.29, 0.28, 0.30 |
+| `LookupKey` | 0.54, 0.54, 0.54 | 0.26, 0.30, 0.28 |
+| `ResolveKey` | 2.58 and status 504, three times | 0.29, 0.27, 0.26 |
+
+Within a second of the cluster's start, three appends took 0.46 to 0.59 s, and 4 s later none did. The cause is probably a slower election, and was not traced.
+A notification from the node's own replica was not built: on 12 nodes, most forwarding nodes have no replica of the group, and the watch polls every 10 ms.
+A trim is not repeated, because the second response would hide from the audit log what the first has deleted. It still waits 2.4 s.
+
 ## Gaps that remain
 
 - `fairlog read` of short lines takes 0.15 µs per record, a third longer than their import. Each record repeats its append's key and time on the wire.
