@@ -61,3 +61,10 @@ The commit "Try a minimum interval between the batches of a busy tail" has that 
 
 Of 2.7 µs, gRPC's writer has 0.9, the sender 1.2 and the loop 0.5. More than half of the writer's part is `write`, because crypto/tls makes a system call for each record of 16 KiB.
 A ninth tail of one tenant, and a tail whose commits take over 100 ms, cost as much as before.
+
+## Review
+
+A separate load on real processes, at `--memory-limit 256MiB`, compared every tailed byte, header and offset at each node through kills, pauses, partitions, transfers and moves, beside slow and stalled tails.
+It also ran with the race detector, and with one node of c141ecf. It found no gap, repeat or wrong byte. Deletion with re-creation, revocation and expiry ended idle tails before the next record, and a trim did not.
+With 400 stalled tails on each node, the peak RSS was 250 MiB, and 248 at c141ecf. A tenant's 80 stalled tails delayed its own other tails by up to 15 s in both versions, while they waited for `response_bytes`;
+a tenant without any, on the same relays, never waited 2 s. Not tried: recoveries, restores, archived logs, time cuts through a relay, and thousands of tenants.

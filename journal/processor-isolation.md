@@ -102,6 +102,16 @@ The false signal also protected the payer. `neighbor -connections 32`, with the 
 The misses are forwarded calls, which pass the followers' shared core. While other processes used the same cores, more runs missed 20 ms after the change than before it.
 With 2,000 connections and everything on four cores, both builds missed. The full series with `-node-cores 2` has not been run again.
 
+**Review, with several neighbors.** One node on three cores of a busy machine had six tenants with 128 unary appends in flight each. A separate generator sent 600 payments/s. The runs alternated.
+
+| Node | The neighbors' appends/s | The payments' p50, ms | Their p99, ms |
+|---|---|---|---|
+| c141ecf | 19,300, 23,100, 24,700 | 1.2, 14.2, 13.9 | 45, 55, 44 |
+| With the new signal, price and paths | 38,000, 44,400, 40,100 | 8.6, 7.5, 6.9 | 34, 29, 33 |
+
+Both [miss the target](bugs/saturated-processors-miss-latency.md). In runs with one generator for both, whose own lag reached 9 ms, the payments' p50 was instead 0.5 ms at c141ecf, where the neighbors got under 10,000/s, and 3 to 8 ms now.
+The new signal alone raised their p99 in 5 of 7 pairs, but in only one by more than 10 ms. An idle machine and nodes of eight cores were not tried.
+
 ## What remains
 
 - [Performance](../docs/performance.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.

@@ -62,6 +62,10 @@ Histories through the driver passed with kills, pauses, partitions, moves and tr
 The planted defect, a client that forgets its unanswered sends, violates `refusal`. Seven mutations of the outcome rule, the window, the writer's chain,
 its tenant ID and token rotation each failed a test.
 
+A review ran the README's examples from an installed package, and a blocking writer of 75,696 appends with a resumed tail through pauses, moves and token rotation; the order was exact. A history also passed with full disks, stalled fsyncs, rolling restarts and re-created tenants.
+It found that grpc.aio discards received results when a write fails on a stream that the node has ended. The outcome stays right only because grpc.aio then replaces the node's `NOT_STORED` status by `INTERNAL`:
+it did in all 158 such streams of 1,786, with grpcio 1.62 and 1.83. No test covers that. Forks and proxies were not tried.
+
 ## `go doc` and the Go SDK's aliases
 
 `go doc` does not follow an alias. Distinct types in `client` convert for free, but each callback would need an adapter, which is an allocation for each append.

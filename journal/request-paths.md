@@ -218,6 +218,12 @@ Within a second of the cluster's start, three appends took 0.46 to 0.59 s, and 4
 A notification from the node's own replica was not built: on 12 nodes, most forwarding nodes have no replica of the group, and the watch polls every 10 ms.
 A trim is not repeated, because the second response would hide from the audit log what the first has deleted. It still waits 2.4 s.
 
+### Review of the unary paths and of forwarding
+
+`fairlog check --tls` passed twice on nodes with the race detector, which reported nothing. Of about 150,000 unary appends through every node, with deadlines of 0.45 to 5 s and with kills, pauses and partitions, none was lost or stored twice,
+and none with `NOT_STORED` was stored; only 6 had that outcome. A cached token was refused after its revocation and its expiry. HTTP bodies around 16 KiB read back unchanged, chunked or not, the `timeout` parameter and the 1 minute limit of a body fired,
+and 600 abandoned requests kept no call. Not tried: the send timeouts of gRPC on real processes, and more tokens than the cache holds.
+
 ## Gaps that remain
 
 - `fairlog read` of short lines takes 0.15 µs per record, a third longer than their import. Each record repeats its append's key and time on the wire.
