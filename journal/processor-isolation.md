@@ -110,7 +110,7 @@ With 2,000 connections and everything on four cores, both builds missed. The ful
 | With the new signal, price and paths | 38,000, 44,400, 40,100 | 8.6, 7.5, 6.9 | 34, 29, 33 |
 
 Both [miss the target](bugs/saturated-processors-miss-latency.md). In runs with one generator for both, whose own lag reached 9 ms, the payments' p50 was instead 0.5 ms at c141ecf, where the neighbors got under 10,000/s, and 3 to 8 ms now.
-The new signal alone raised their p99 in 5 of 7 pairs, but in only one by more than 10 ms. An idle machine and nodes of eight cores were not tried.
+The new signal alone raised their p99 in 4 of 7 pairs, by up to 16 ms. On three nodes of one core each, their worst 5 s had a p99 of 18, 40 and 18 ms with the old signal, and 26, 31 and 46 with the new. An idle machine and nodes of eight cores were not tried.
 
 ## What remains
 
