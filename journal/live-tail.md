@@ -12,7 +12,7 @@ the 100 ms rule and debts of processor time have no second implementation. For t
 
 | Question | Choice | Alternative, and why not |
 |---|---|---|
-| Copy on the loop, or retain the entry | Copy into chunks of 32 KiB: 0.5 to 0.6 µs on the loop in all | A reference to 1 KB pins an entry of up to 256 KiB, so a stalled stream would need a second goroutine that copies. Not built |
+| Copy on the loop, or retain the entry | Copy into chunks of 32 KiB: 0.5 to 0.8 µs on the loop in all | A reference to 1 KB pins an entry of up to 256 KiB, so a stalled stream would need a second goroutine that copies. Not built |
 | Many tails of one tenant | Eight get copies, and the others read | 1,000 streams could take 32 MB of copies in one event. Reads wait in the tenant's share |
 | Memory | One free chunk, then `response_bytes` while half is free, up to 8 MiB. A batch that is unsent for 1 s discards the queue | Without the discard, an idle stalled stream keeps its reservation until a reader has waited for its eviction |
 | Rejoining | After a read, the shard supplies up to 256 KiB that have committed since, from memory | Without it, a tenant that commits in each round of the loop is never at its end when the subscription arrives. Reasoned, not measured alone |
@@ -35,6 +35,8 @@ reads or deliveries, for each received record. They omit the scheduler and the c
 | With batched responses | 4.8, 4.9, 3.9 | 0.7, 1.3, 0.6 | 3.4, 2.7, 2.3 |
 | A later series: that build | 5.8, 5.3, 3.9 | 1.0, 1.5, 0.7 | 4.4, 3.9, 2.5 |
 | With prefetches in the sender | 4.4, 3.2, 3.1 | 0.6, 0.6, 0.5 | 3.1, 2.9, 2.4 |
+| A last series at a load of 35 to 45, before | 10.8, 9.4, 11.9 | 2.8, 3.0, 5.3 | 3.8, 3.7, 4.4 |
+| With all changes | 3.8, 3.9, 3.6 | 0.8, 0.8, 0.7 | 2.6, 3.0, 2.4 |
 | One pair at a load of 25, before; with batches | 9.1; 2.7 | 2.9; 0.5 | 4.4; 1.6 |
 | 20,000/s, modelled fsync and round trip of 1 ms, before (one run) | 39.7 | 10.8 | 22.6 |
 | With batches | 16.6, 15.6, 14.5 | 2.2, 2.4, 2.1 | 16.4, 17.2, 11.6 |
@@ -43,11 +45,14 @@ reads or deliveries, for each received record. They omit the scheduler and the c
 | Forwarded, without batches, at 5,000/s with those delays, before | 363, 371, 358 | 12, 14, 15 | |
 | With the relay | 60, 70, 96 | 6, 6, 8 | |
 
+- In the last series, `node_cpu_us_per_tailed_record` was 10.5, 12.9 and 14.0 before, and 4.5, 5.6 and 6.7 after. So by that figure the target of 4 µs is not met on this machine.
 - Before, a saturated tail was cheaper than 20 µs only because it lagged, with a p99 of 0.5 to 3 s in the first series. With batches it was 60, 487 and 38 ms.
 - Batched responses save the client half, and the node nothing measurable: gRPC already joins queued messages into one write.
 - The prefetches halve the conversion of appends to messages: from 0.40, 0.58 and 0.48 of the time of gRPC's writer to 0.23, 0.33 and 0.24. That is about 0.4 µs. The rest of that row's gain is the machine.
 - The forwarded tail's p99 fell from 44, 72 and 63 ms to 6, 9 and 10. An idle one makes no read, and its node sends two probes a second to each leader.
 - `dense.yaml` missed its p99 of 20 ms in every run on these cores: 173, 61 and 1,286 ms before, and 31, 91 and 317 after.
+- `neighbor -node-cores 1` with 2,000 connections: the worst p99 beside `tails-unread` was 18, 20, 36 and 44 ms before, and 45, 20, 22 and 71 after, so both builds fail.
+  The later build also has other changes, and admitted 40% more of those calls. In one run each, `tails-and-write` went from 21 to 9 ms, and `forwarded-tails` from 36 to 11. With 32 connections both builds pass all three.
 
 **Below saturation the cost is that of a write**, with its wake-ups and system call, shared by the few records of one entry. It falls as the load rises.
 
