@@ -17,7 +17,7 @@ func (n *Node) GetGroupState(groupID uint32) *groupstate.State {
 
 // Audit walks the state of every shard. Its cost grows with the number of tenants.
 func (n *Node) Audit() shard.Audit {
-	audit := shard.Audit{UnsyncedBytes: int(n.store.WAL.GetEndPosition() - n.store.WAL.GetDurablePosition())}
+	audit := shard.Audit{UnsyncedBytes: int(n.store.WAL.GetUnsyncedBytes())}
 	for _, s := range n.shards {
 		s.AddToAudit(&audit)
 	}

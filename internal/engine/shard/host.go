@@ -28,6 +28,7 @@ type WAL interface {
 	GetCacheStart() uint64
 	GetDurablePosition() uint64
 	GetEndPosition() uint64
+	GetUnsyncedBytes() uint64
 	GetDelay() time.Duration
 }
 

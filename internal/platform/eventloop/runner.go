@@ -23,7 +23,7 @@ const maxInlineBatches = 2
 // Post never blocks, so each source of events bounds how many it has in the queue.
 type Runner struct {
 	startTime     time.Time
-	clockOffset   atomic.Int64
+	clockOffset   *atomic.Int64
 	timers        timerHeap
 	batchHook     func()
 	workerGroup   sync.WaitGroup
@@ -41,8 +41,13 @@ type Runner struct {
 }
 
 // NewRunner returns a Runner whose clock starts now.
-func NewRunner() *Runner {
-	return &Runner{startTime: time.Now(),
+func NewRunner() *Runner { return newRunner(time.Now(), new(atomic.Int64)) }
+
+// NewSibling returns another loop with the clocks of r.
+func (r *Runner) NewSibling() *Runner { return newRunner(r.startTime, r.clockOffset) }
+
+func newRunner(startTime time.Time, clockOffset *atomic.Int64) *Runner {
+	return &Runner{startTime: startTime, clockOffset: clockOffset,
 		alarm: precisetimer.New(), alarmDeadline: math.MaxInt64,
 		handoff: make(chan struct{}, 1), stopped: make(chan struct{})}
 }

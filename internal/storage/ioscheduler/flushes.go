@@ -11,6 +11,12 @@ const idleTimeout = 100 * time.Millisecond
 
 // SetLatencyTarget sets the commit latency of which background jobs may take a part.
 func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setLatencyTarget(latencyTarget)
+}
+
+func (s *Scheduler) setLatencyTarget(latencyTarget time.Duration) {
 	s.window.delayTarget = latencyTarget / delayTargetDivisor
 	s.budget.burstTime = s.window.delayTarget
 }
@@ -18,7 +24,9 @@ func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) {
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
 // flush waits for a whole operation, and each job waits for a turn of the event loop.
 func (s *Scheduler) GetJobBytes() int {
-	if s.IsIdle() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isIdle() {
 		return maxJobCount * OperationBytes
 	}
 	sizeBytes := int(s.writeRate * min(s.window.delayTarget, idleTimeout).Seconds())
@@ -29,24 +37,42 @@ func (s *Scheduler) GetJobBytes() int {
 }
 
 // GetFlushInterval returns the least time between the starts of two small WAL flushes. It is 0 unless operations are scarce.
-func (s *Scheduler) GetFlushInterval() time.Duration { return s.bucket.getFlushInterval(s.loop.Now()) }
+func (s *Scheduler) GetFlushInterval() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.bucket.getFlushInterval(s.loop.Now())
+}
 
 // IsIdle reports whether the WAL has not flushed recently, so that jobs delay nothing.
-func (s *Scheduler) IsIdle() bool { return s.loop.Now() >= s.busyUntil }
+func (s *Scheduler) IsIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isIdle()
+}
+
+func (s *Scheduler) isIdle() bool { return s.loop.Now() >= s.busyUntil }
 
 // IsCongested reports whether the disk has so little room that sorts do not keep up with the WAL.
 func (s *Scheduler) IsCongested() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	writeTime := divideByRate(OperationBytes, s.getReferenceRate())
-	return !s.IsIdle() && s.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
+	return !s.isIdle() && s.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
 }
 
 // HasJobs reports whether a job of priority is queued or running.
 func (s *Scheduler) HasJobs(priority Priority) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.classes[priority].runningCount+len(s.classes[priority].queue) > 0
 }
 
 // IsContended reports whether jobs wait for a disk that has no room for more, so that fewer WAL flushes would help them.
-func (s *Scheduler) IsContended() bool { return s.window.size < 1 && s.isWindowFull() }
+func (s *Scheduler) IsContended() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.window.size < 1 && s.isWindowFull()
+}
 
 func (s *Scheduler) isWindowFull() bool {
 	return slices.ContainsFunc(s.classes[:], func(class class) bool { return s.isBlockedByWindow(&class) })
@@ -62,6 +88,8 @@ type Flush struct {
 
 // RecordFlush adjusts the limits to flush.
 func (s *Scheduler) RecordFlush(flush Flush) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	now, sizeBytes, flushTime := s.loop.Now(), flush.SizeBytes, flush.DeviceTime
 	elapsed := now - s.lastFlush
 	s.lastFlush, s.busyUntil = now, now+idleTimeout+2*flushTime

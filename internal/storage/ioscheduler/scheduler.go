@@ -10,6 +10,7 @@ package ioscheduler
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -77,6 +78,8 @@ type Job struct {
 	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
 	Prepare    func()
 	Work, Done func()
+
+	submitter *Scheduler
 }
 
 type class struct {
@@ -86,9 +89,16 @@ type class struct {
 	nextStart    time.Duration // When the class's rate has paid for the jobs that have started.
 }
 
-// Scheduler schedules the background jobs of one disk. All methods run on the loop.
+// Scheduler is one event loop's handle of the schedule of a disk. Its methods must be called on that loop. Its
+// unexported methods require the mutex.
 type Scheduler struct {
-	loop    eventloop.Loop
+	*schedule
+	loop eventloop.Loop
+}
+
+// schedule is the state that all handles share.
+type schedule struct {
+	mutex   sync.Mutex // Protects all fields. No function of a Job runs with it.
 	classes [priorityCount]class
 	window  window
 	bucket  tokenBucket
@@ -106,9 +116,14 @@ type Scheduler struct {
 
 // New returns a Scheduler that runs its jobs on loop.
 func New(loop eventloop.Loop) *Scheduler {
-	s := &Scheduler{loop: loop, window: window{size: 1}, bucket: newTokenBucket()}
-	s.SetLatencyTarget(diskmonitor.DefaultLatencyTarget)
+	s := &Scheduler{loop: loop, schedule: &schedule{window: window{size: 1}, bucket: newTokenBucket()}}
+	s.setLatencyTarget(diskmonitor.DefaultLatencyTarget)
 	return s
+}
+
+// ForLoop returns a handle for another loop of the same node, on which the Prepare and Done of its jobs run.
+func (s *Scheduler) ForLoop(loop eventloop.Loop) *Scheduler {
+	return &Scheduler{schedule: s.schedule, loop: loop}
 }
 
 // Go is like eventloop.Loop.Go, but starts work when the disk has room. costBytes estimates the
@@ -119,14 +134,23 @@ func (s *Scheduler) Go(priority Priority, costBytes int, work, done func()) {
 
 // Submit is Go with the options of Job.
 func (s *Scheduler) Submit(priority Priority, job Job) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	job.submitter = s
 	s.classes[priority].queue = append(s.classes[priority].queue, job)
 	s.startJobs()
 }
 
 // Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
 func (s *Scheduler) Charge(priority Priority, cost Cost) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.charge(priority, cost)
+}
+
+func (s *Scheduler) charge(priority Priority, cost Cost) {
 	s.budget.chargeJob(s.loop.Now(), priority, cost, s.countActiveClasses())
-	if s.IsIdle() {
+	if s.isIdle() {
 		return
 	}
 	class, now := &s.classes[priority], s.loop.Now()
@@ -180,7 +204,7 @@ func (s *Scheduler) getWindowBytes() float64 {
 
 // isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
 func (s *Scheduler) isBlockedByWindow(class *class) bool {
-	if len(class.queue) == 0 || class.runningCount == 0 || s.IsIdle() {
+	if len(class.queue) == 0 || class.runningCount == 0 || s.isIdle() {
 		return false
 	}
 	addedBytes := class.queue[0].Cost.getQueuedBytes()
@@ -215,8 +239,15 @@ func (s *Scheduler) hasUsedLess(first, second Priority) bool {
 	) < 0
 }
 
+func (s *Scheduler) lockAndStartJobs() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startJobs()
+}
+
 func (s *Scheduler) startJobs() {
-	for now := s.loop.Now(); ; {
+	for {
+		now := s.loop.Now()
 		priority, start, found := s.selectPriority(now)
 		if !found {
 			return
@@ -224,7 +255,7 @@ func (s *Scheduler) startJobs() {
 		if start > now {
 			if s.timerEnd <= now || start < s.timerEnd {
 				s.timerEnd = start
-				s.loop.After(start-now, s.startJobs)
+				s.loop.After(start-now, s.lockAndStartJobs)
 			}
 			return
 		}
@@ -241,15 +272,29 @@ func (s *Scheduler) startJob(priority Priority) {
 	class.runningCount++
 	class.queuedBytes += queuedBytes
 	s.queuedBytes += queuedBytes
-	s.Charge(priority, next.Cost)
-	if next.Prepare != nil {
-		next.Prepare()
-	}
-	s.loop.Go(next.Work, func() {
+	s.charge(priority, next.Cost)
+	loop := next.submitter.loop
+	finish := func() {
+		s.mutex.Lock()
 		class.runningCount--
 		class.queuedBytes -= queuedBytes
 		s.queuedBytes -= queuedBytes
+		s.mutex.Unlock()
 		next.Done()
-		s.startJobs()
-	})
+		next.submitter.lockAndStartJobs()
+	}
+	switch {
+	case next.Prepare == nil:
+		loop.Go(next.Work, finish)
+	case loop == s.loop:
+		s.mutex.Unlock()
+		defer s.mutex.Lock()
+		next.Prepare()
+		loop.Go(next.Work, finish)
+	default:
+		loop.Post(func() {
+			next.Prepare()
+			loop.Go(next.Work, finish)
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -41,20 +40,32 @@ type buffer struct {
 // bufferList is ordered by position.
 type bufferList []*buffer
 
-// findBytes returns the bytes of location, or false if no buffer holds them.
-func (l bufferList) findBytes(location Location) ([]byte, bool) {
+// findBuffer returns the buffer that holds location, or nil.
+func (l bufferList) findBuffer(location Location) *buffer {
 	index := sort.Search(len(l), func(index int) bool { return l[index].position > location.Position }) - 1
 	if index < 0 || location.End()-l[index].position > uint64(len(l[index].data)) {
-		return nil, false
+		return nil
 	}
-	l[index].completeCopies(location.End())
-	return l[index].data[location.Position-l[index].position:][:location.Length], true
+	return l[index]
+}
+
+// findBytes returns the bytes of location, or false if no buffer holds them.
+func (l bufferList) findBytes(location Location) ([]byte, bool) {
+	if found := l.findBuffer(location); found != nil {
+		return found.getBytes(location), true
+	}
+	return nil, false
+}
+
+func (b *buffer) getBytes(location Location) []byte {
+	b.completeCopies(location.End())
+	return b.data[location.Position-b.position:][:location.Length]
 }
 
 // cache holds every buffer with unsynced records, and the newest synced ones. Append writes into
 // the buffer that goes to the disk, so a payload is copied once.
 type cache struct {
-	loop        eventloop.Loop
+	loop        lockingLoop
 	bufferBytes uint64
 	targetBytes int
 	// Synced buffers stay until the cache has limitBytes if isKept, or from pinnedPosition on.
@@ -72,7 +83,7 @@ type cache struct {
 	isRefilling  bool
 }
 
-func newCache(loop eventloop.Loop, segmentBytes uint64) cache {
+func newCache(loop lockingLoop, segmentBytes uint64) cache {
 	targetBytes := min(maxCacheBytes, int(segmentBytes/2))
 	return cache{
 		loop:           loop,
@@ -203,13 +214,23 @@ func (c *cache) scheduleTrim() {
 	})
 }
 
-// SetCacheLimit sets the size up to which KeepCache and PinCache keep synced records in memory.
-func (w *WAL) SetCacheLimit(limitBytes int) { w.cache.limitBytes = limitBytes }
+// SetCacheLimit sets the handle's part of the size up to which KeepCache and PinCache keep synced records in memory.
+func (w *WAL) SetCacheLimit(limitBytes int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.cacheLimitBytes, w.cache.limitBytes = limitBytes, 0
+	for _, handle := range w.handles {
+		w.cache.limitBytes += handle.cacheLimitBytes
+	}
+}
 
-// KeepCache keeps the newest records in memory, up to the cache's limit, while isKept is true.
+// KeepCache keeps the newest records in memory, up to the cache's limit, while isKept is true for any handle.
 func (w *WAL) KeepCache(isKept bool) {
-	w.cache.isKept = isKept
-	w.cache.evictBuffers(w.durablePosition)
+	w.runOnFlushLoop(func() {
+		w.keepsCache = isKept
+		w.cache.isKept = slices.ContainsFunc(w.handles, func(handle *WAL) bool { return handle.keepsCache })
+		w.cache.evictBuffers(w.durablePosition.Load())
+	})
 }
 
 // CacheView gives jobs the records that were in memory when it was created. The zero value has none.
@@ -217,7 +238,13 @@ type CacheView struct{ buffers bufferList }
 
 // AcquireView returns a view of the cached records from position on. Their memory stays until ReleaseView.
 func (w *WAL) AcquireView(position uint64) CacheView {
-	buffers := w.cache.buffers
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.cache.acquireView(position)
+}
+
+func (c *cache) acquireView(position uint64) CacheView {
+	buffers := c.buffers
 	first := sort.Search(len(buffers), func(index int) bool { return buffers[index].end > position })
 	for _, acquired := range buffers[first:] {
 		acquired.pinCount++
@@ -227,8 +254,9 @@ func (w *WAL) AcquireView(position uint64) CacheView {
 
 // ReleaseView empties view. No job may use it or its bytes any longer.
 func (w *WAL) ReleaseView(view *CacheView) {
-	w.cache.releaseBuffers(view.buffers)
+	buffers := view.buffers
 	view.buffers = nil
+	w.runOnFlushLoop(func() { w.cache.releaseBuffers(buffers) })
 }
 
 // FindBytes returns the read-only bytes of location, which must have been appended before the view was
@@ -237,28 +265,45 @@ func (v CacheView) FindBytes(location Location) ([]byte, bool) { return v.buffer
 
 // PinCache keeps the records from position on in memory, up to the cache's limit, so that a follower which
 // returns after a few seconds catches up without disk reads. math.MaxUint64 pins nothing.
-func (w *WAL) PinCache(position uint64) { w.cache.pinnedPosition = position }
+func (w *WAL) PinCache(position uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.cache.pinnedPosition = position
+}
 
 // GetCacheStart returns the position from which all records are in memory.
 func (w *WAL) GetCacheStart() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if len(w.cache.buffers) == 0 {
-		return w.endPosition
+		return w.endPosition.Load()
 	}
 	return w.cache.buffers[0].position
 }
 
-// GetCached returns the bytes of location if they are in memory, which includes all that is not
-// durable. The result is read-only and valid until the current loop event ends.
-func (w *WAL) GetCached(location Location) ([]byte, bool) {
-	if location.End() > w.endPosition {
-		return nil, false
+// ReadCached copies location to destination if it is in memory, which includes all that is not durable.
+// Other loops do not wait for the copy.
+func (w *WAL) ReadCached(location Location, destination []byte) bool {
+	pinned := w.pinBuffer(location)
+	if pinned == nil {
+		return false
 	}
-	return w.cache.buffers.findBytes(location)
+	copy(destination[:location.Length], pinned.getBytes(location))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	pinned.pinCount--
+	w.cache.recycleIfUnused(pinned)
+	return true
 }
 
-// ReadCached copies location to destination if it is in memory.
-func (w *WAL) ReadCached(location Location, destination []byte) bool {
-	data, isCached := w.GetCached(location)
-	copy(destination[:len(data)], data)
-	return isCached
+// pinBuffer returns nil if location is not in memory.
+func (w *WAL) pinBuffer(location Location) *buffer {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	found := w.cache.buffers.findBuffer(location)
+	if found == nil || location.End() > w.endPosition.Load() {
+		return nil
+	}
+	found.pinCount++
+	return found
 }

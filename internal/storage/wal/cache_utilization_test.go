@@ -9,7 +9,7 @@ import (
 // A sort needs its whole run in a cache of 1.5 times that size.
 func TestSmallFramesFillSevenEighthsOfTheirBuffers(t *testing.T) {
 	const segmentBytes = 32 << 20
-	c := newCache(nil, segmentBytes)
+	c := newCache(lockingLoop{}, segmentBytes)
 	c.isRefilling = true // So that it starts no job.
 	for position := uint64(0); position < segmentBytes; position += vfs.BlockBytes {
 		c.getBuffer(position, 1000, segmentBytes-1)

@@ -5,7 +5,9 @@ import "time"
 // GetDelay returns the age of the oldest unsynced record. On a slow disk, which is probed while it is idle, it
 // returns at least the time of the last flush.
 func (w *WAL) GetDelay() (delay time.Duration) {
-	if w.IsSlow() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isSlow() {
 		delay = w.lastFlushTime
 	}
 	for _, frames := range [][]frame{w.rewrite.frames, w.sealedFrames, {w.openFrame}} {

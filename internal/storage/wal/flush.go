@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
 const (
@@ -27,41 +29,59 @@ const (
 // Flush requests that all appended records become durable. If a flush is running, the next one
 // starts when it ends, or earlier under the conditions at maxFlushCount.
 func (w *WAL) Flush() {
-	w.requestedPosition = w.endPosition
-	w.startJobs()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.requestFlush()
+}
+
+// requestFlush requires the mutex.
+func (w *WAL) requestFlush() {
+	w.requestedPosition = w.endPosition.Load()
+	if w.isOnFlushLoop() {
+		w.startJobs()
+	} else if !w.isStartPosted && w.requestedPosition > w.submittedPosition {
+		w.isStartPosted = true
+		w.options.Loop.Post(w.loop.lockEvent(func() {
+			w.isStartPosted = false
+			w.startJobs()
+		}))
+	}
 }
 
 type durableWaiter struct {
 	position uint64
+	loop     eventloop.Loop
 	done     func()
 }
 
 // FlushAndNotify is like Flush, and calls done in a later event once the records appended so far
 // are durable. The caller bounds the number of its outstanding calls.
 func (w *WAL) FlushAndNotify(done func()) {
-	w.waiters = append(w.waiters, durableWaiter{w.endPosition, done})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.waiters = append(w.waiters, durableWaiter{w.endPosition.Load(), w.callerLoop, done})
 	w.notifyWaiters()
-	w.Flush()
+	w.requestFlush()
 }
 
-func (w *WAL) notifyWaiters() {
-	for len(w.waiters) > 0 && w.waiters[0].position <= w.durablePosition {
-		w.loop.Post(w.waiters[0].done)
+func (w *sharedLog) notifyWaiters() {
+	for len(w.waiters) > 0 && w.waiters[0].position <= w.durablePosition.Load() {
+		w.waiters[0].loop.Post(w.waiters[0].done)
 		w.waiters = slices.Delete(w.waiters, 0, 1)
 	}
 }
 
 // startJobs starts a flush or a write-ahead job if one is due. A flush waits for the write-ahead
 // job, because a sync covers only completed writes.
-func (w *WAL) startJobs() {
+func (w *sharedLog) startJobs() {
 	switch {
-	case w.isStopped || w.isWritingAhead || w.rewrite.isNeeded || w.requestedPosition <= w.durablePosition:
+	case w.isStopped || w.isWritingAhead || w.rewrite.isNeeded || w.requestedPosition <= w.durablePosition.Load():
 	case w.isFlushTooEarly():
 		w.scheduleSpacedFlush()
 	case len(w.flushes) == 0:
 		w.startFlush()
 	case len(w.flushes) < maxFlushCount:
-		pendingBytes := w.endPosition - min(w.submittedPosition, w.endPosition)
+		pendingBytes := w.endPosition.Load() - min(w.submittedPosition, w.endPosition.Load())
 		last := w.flushes[len(w.flushes)-1]
 		age := w.loop.Now() - last.start
 		isOverdue := w.health.monitor.GetBaseline() >= overlapDelay && age >= overlapDelay
@@ -70,7 +90,7 @@ func (w *WAL) startJobs() {
 		if !isWritingBacklog && (isLarge || pendingBytes > 0 && isOverdue) {
 			w.startFlush()
 		}
-	case w.endPosition-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
+	case w.endPosition.Load()-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
 		w.startWriteAhead()
 	}
 }
@@ -88,7 +108,7 @@ type flush struct {
 
 // takeFrames removes and returns the oldest unsubmitted frames that can be written: at least one,
 // and otherwise at most maxBytes. It marks their segments dirty.
-func (w *WAL) takeFrames(maxBytes uint64) (frames []frame, totalBytes uint64) {
+func (w *sharedLog) takeFrames(maxBytes uint64) (frames []frame, totalBytes uint64) {
 	for {
 		next := w.openFrame
 		if len(w.sealedFrames) > 0 {
@@ -116,13 +136,13 @@ func (w *WAL) takeFrames(maxBytes uint64) (frames []frame, totalBytes uint64) {
 
 // startFlush writes the pending frames and syncs each dirty segment in a job of its own, so a
 // flush that spans a rollover takes the time of one sync.
-func (w *WAL) startFlush() {
+func (w *sharedLog) startFlush() {
 	frames, totalBytes := w.takeFrames(maxFlushBytes)
 	w.prepareSegments()
 	if len(w.flushes) > 0 && len(frames) == 0 {
 		return
 	}
-	if w.submittedPosition == w.durablePosition {
+	if w.submittedPosition == w.durablePosition.Load() {
 		w.recordStall()
 		return
 	}
@@ -137,11 +157,11 @@ func (w *WAL) startFlush() {
 }
 
 // startProbe syncs the current segment without writing, to measure an idle disk.
-func (w *WAL) startProbe() {
-	w.startSyncJob(w.addFlush(w.durablePosition, 0, true), w.segments.writable[0], nil)
+func (w *sharedLog) startProbe() {
+	w.startSyncJob(w.addFlush(w.durablePosition.Load(), 0, true), w.segments.writable[0], nil)
 }
 
-func (w *WAL) addFlush(position, writeBytes uint64, isProbe bool) *flush {
+func (w *sharedLog) addFlush(position, writeBytes uint64, isProbe bool) *flush {
 	added := &flush{position: position, writeBytes: writeBytes, queuedBytes: writeBytes, start: w.loop.Now()}
 	for _, running := range w.flushes {
 		added.queuedBytes += running.writeBytes
@@ -152,9 +172,9 @@ func (w *WAL) addFlush(position, writeBytes uint64, isProbe bool) *flush {
 	return added
 }
 
-func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
+func (w *sharedLog) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 	owner.jobCount++
-	syncedPosition, targetPosition := w.durablePosition, owner.position
+	syncedPosition, targetPosition := w.durablePosition.Load(), owner.position
 	var err error
 	var deviceTime time.Duration
 	w.loop.Go(func() {
@@ -175,20 +195,21 @@ func (w *WAL) startSyncJob(owner *flush, segment *segmentFile, frames []frame) {
 	})
 }
 
-func (w *WAL) finishEndedFlushes() {
+func (w *sharedLog) finishEndedFlushes() {
 	for len(w.flushes) > 0 && w.flushes[0].jobCount == 0 && !w.isStopped && !w.rewrite.isNeeded {
 		w.finishFlush()
 	}
 }
 
 // finishFlush ends the oldest flush.
-func (w *WAL) finishFlush() {
+func (w *sharedLog) finishFlush() {
 	ended, position := w.flushes[0], w.flushes[0].position
 	w.lastFlushTime = w.loop.Now() - w.flushes[0].start
-	sizeBytes := int(position - w.durablePosition)
-	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
+	previousPosition := w.durablePosition.Swap(position)
+	w.flushes = slices.Delete(w.flushes, 0, 1)
+	w.wakeAppenders(previousPosition)
 	w.rewrite.discardFrames(position)
-	w.recordFlushEnd(ended, sizeBytes)
+	w.recordFlushEnd(ended, int(position-previousPosition))
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
 	}
@@ -198,14 +219,14 @@ func (w *WAL) finishFlush() {
 	w.closeSyncedSegments()
 }
 
-func (w *WAL) startWriteAhead() {
+func (w *sharedLog) startWriteAhead() {
 	frames, _ := w.takeFrames(maxWriteAheadBytes)
 	w.prepareSegments()
 	if len(frames) == 0 {
 		return
 	}
 	w.isWritingAhead = true
-	segments, syncedPosition := slices.Clone(w.segments.writable), w.durablePosition
+	segments, syncedPosition := slices.Clone(w.segments.writable), w.durablePosition.Load()
 	var err error
 	w.loop.Go(func() {
 		for _, segment := range segments {
@@ -221,7 +242,7 @@ func (w *WAL) startWriteAhead() {
 }
 
 // writeFrames writes those of frames that lie in segment. It runs in a job.
-func (w *WAL) writeFrames(segment *segmentFile, frames []frame, syncedPosition uint64) error {
+func (w *sharedLog) writeFrames(segment *segmentFile, frames []frame, syncedPosition uint64) error {
 	for _, frame := range frames {
 		if w.layout.getNumber(frame.position) != segment.number {
 			continue

@@ -38,15 +38,25 @@ type healthState struct {
 
 // SetLatencyTarget sets the commit latency by which flushes count as slow, and background jobs as delaying them.
 func (w *WAL) SetLatencyTarget(latencyTarget time.Duration) {
-	w.health.monitor.SetLatencyTarget(latencyTarget)
 	w.options.IOScheduler.SetLatencyTarget(latencyTarget)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.health.monitor.SetLatencyTarget(latencyTarget)
 }
 
 // IsSlow reports whether a flush exceeds the slow threshold now, or did recently.
-func (w *WAL) IsSlow() bool { return w.health.monitor.IsSlow(w.loop.Now()) }
+func (w *WAL) IsSlow() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isSlow()
+}
+
+func (w *sharedLog) isSlow() bool { return w.health.monitor.IsSlow(w.loop.Now()) }
 
 // GetHealth returns the current Health. The percentiles are up to 250 ms old.
 func (w *WAL) GetHealth() Health {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	health, now := &w.health, w.loop.Now()
 	if count := min(health.flushCount, flushSampleCount); count > 0 && now >= health.percentileExpiry {
 		sorted := health.samples
@@ -56,7 +66,7 @@ func (w *WAL) GetHealth() Health {
 	return Health{
 		OldestFlushAge: health.monitor.GetFlushAge(now),
 		FlushCount:     health.flushCount,
-		UnsyncedBytes:  w.endPosition - w.durablePosition,
+		UnsyncedBytes:  w.GetUnsyncedBytes(),
 		Slow:           health.monitor.IsSlow(now),
 		FlushP50:       health.p50,
 		FlushP99:       health.p99,
@@ -64,15 +74,15 @@ func (w *WAL) GetHealth() Health {
 }
 
 // recordStall counts the wait for a segment as part of the next flush.
-func (w *WAL) recordStall() { w.recordFlushStart(w.loop.Now(), 0, false) }
+func (w *sharedLog) recordStall() { w.recordFlushStart(w.loop.Now(), 0, false) }
 
-func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe bool) {
+func (w *sharedLog) recordFlushStart(start time.Duration, writeBytes uint64, isProbe bool) {
 	w.health.monitor.RecordFlushStart(start, writeBytes)
 	w.health.isProbe = isProbe
 	w.scheduleHealthCheck()
 }
 
-func (w *WAL) recordFlushEnd(ended *flush, sizeBytes int) {
+func (w *sharedLog) recordFlushEnd(ended *flush, sizeBytes int) {
 	health := &w.health
 	flushTime := health.monitor.RecordFlushEnd(w.loop.Now(), !health.isProbe)
 	w.scheduleHealthCheck()
@@ -81,17 +91,18 @@ func (w *WAL) recordFlushEnd(ended *flush, sizeBytes int) {
 	}
 	health.samples[health.flushCount%flushSampleCount] = flushTime
 	health.flushCount++
-	w.options.IOScheduler.RecordFlush(ioscheduler.Flush{
+	sample := ioscheduler.Flush{
 		SizeBytes: sizeBytes, DeviceTime: ended.deviceTime, HandoffTime: ended.handoffTime, Baseline: health.monitor.GetBaseline(),
-	})
+	}
+	w.callUnlocked(func() { w.options.IOScheduler.RecordFlush(sample) })
 }
 
 // scheduleHealthCheck wakes the loop when the running flush becomes slow, and probes a slow disk
 // that is idle.
-func (w *WAL) scheduleHealthCheck() {
+func (w *sharedLog) scheduleHealthCheck() {
 	health := &w.health
 	deadline, isFlushing := health.monitor.GetDeadline()
-	if health.hasTimer || w.isStopped || w.IsSlow() == isFlushing {
+	if health.hasTimer || w.isStopped || w.isSlow() == isFlushing {
 		return
 	}
 	delay := health.monitor.GetRecoveryTime() / probesPerRecovery
@@ -101,7 +112,7 @@ func (w *WAL) scheduleHealthCheck() {
 	health.hasTimer = true
 	w.loop.After(delay, func() {
 		health.hasTimer = false
-		if _, isFlushing := health.monitor.GetDeadline(); !isFlushing && w.IsSlow() && !w.isWritingAhead && !w.isStopped {
+		if _, isFlushing := health.monitor.GetDeadline(); !isFlushing && w.isSlow() && !w.isWritingAhead && !w.isStopped {
 			w.startProbe()
 		}
 		w.scheduleHealthCheck()

@@ -25,23 +25,28 @@ type Reader struct {
 
 // NewReader returns a Reader. Until its Release, no segment that it can read is recycled.
 func (w *WAL) NewReader() *Reader {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	reader := &Reader{
 		wal:         w,
 		generation:  w.segments.generations[len(w.segments.generations)-1],
 		numbers:     w.segments.numbers,
-		buffers:     w.AcquireView(w.durablePosition).buffers,
-		endPosition: w.endPosition,
+		buffers:     w.cache.acquireView(w.durablePosition.Load()).buffers,
+		endPosition: w.endPosition.Load(),
 	}
 	reader.generation.readerCount++
 	return reader
 }
 
-// Release ends the use of r. It runs on the loop, once, after the last read has returned.
+// Release ends the use of r. It runs on the loop of its handle, once, after the last read has returned.
 func (r *Reader) Release() {
-	r.wal.cache.releaseBuffers(r.buffers)
-	r.generation.readerCount--
+	w, generation, buffers := r.wal, r.generation, r.buffers
 	r.generation, r.buffers = nil, nil
-	r.wal.recycleFreedSegments()
+	w.runOnFlushLoop(func() {
+		w.cache.releaseBuffers(buffers)
+		generation.readerCount--
+		w.recycleFreedSegments()
+	})
 }
 
 // Read copies location to destination.
@@ -148,7 +153,7 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 		}
 	}
 	if len(coldRanges) == 0 {
-		w.loop.Post(func() { done(records, nil) })
+		w.callerLoop.Post(func() { done(records, nil) })
 		return
 	}
 	reader := w.NewReader()
@@ -157,7 +162,7 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 	finish := func() {
 		reader.Release()
 		if errors.Is(err, vfs.ErrCorrupt) {
-			w.stopWithError(err)
+			w.runOnFlushLoop(func() { w.stopWithError(err) })
 		}
 		if err != nil {
 			records = nil
@@ -165,15 +170,15 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 		done(records, err)
 	}
 	if isUrgent {
-		w.options.IOScheduler.ChargeUrgent(w.getReadCost(coldRanges))
-		w.loop.Go(read, finish)
+		w.scheduler.ChargeUrgent(w.getReadCost(coldRanges))
+		w.callerLoop.Go(read, finish)
 	} else {
-		w.options.IOScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})
+		w.scheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})
 	}
 }
 
 // getReadCost returns the disk reads that a Reader takes for the ascending locations.
-func (w *WAL) getReadCost(locations []Location) (cost ioscheduler.Cost) {
+func (w *sharedLog) getReadCost(locations []Location) (cost ioscheduler.Cost) {
 	var start, end uint64
 	for index, location := range locations {
 		for position := max(location.Position, end); position < location.End(); position = end {

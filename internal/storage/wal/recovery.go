@@ -54,17 +54,18 @@ func Open(options Options) (*WAL, error) {
 	if err != nil {
 		return nil, errors.Join(err, closeSegments(writable))
 	}
-	return &WAL{
+	shared := &sharedLog{
 		options:           options,
-		loop:              options.Loop,
 		layout:            layout,
 		epochs:            append(epochs, Epoch{Salt: options.Salt, StartPosition: start, EndPosition: start}),
-		endPosition:       start,
 		submittedPosition: start,
-		durablePosition:   start,
-		cache:             newCache(options.Loop, layout.segmentBytes),
 		segments:          segmentSet{numbers: numbers[:index+1], writable: writable, generations: []*readerGeneration{{}}},
-	}, nil
+	}
+	shared.loop = lockingLoop{options.Loop, &shared.mutex}
+	shared.cache = newCache(shared.loop, layout.segmentBytes)
+	shared.endPosition.Store(start)
+	shared.durablePosition.Store(start)
+	return shared.addHandle(options.Loop), nil
 }
 
 // GetEpochs returns Options.Epochs, with the recovered end of the last one, and the new epoch.

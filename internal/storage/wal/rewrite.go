@@ -21,7 +21,7 @@ func (r *rewriteState) discardFrames(durablePosition uint64) {
 }
 
 // recordJobResult handles the error of a job that wrote or synced frames, and has been counted as ended.
-func (w *WAL) recordJobResult(err error) {
+func (w *sharedLog) recordJobResult(err error) {
 	if vfs.IsNoSpace(err) {
 		w.rewrite.isNeeded = true
 	} else if err != nil {
@@ -37,18 +37,18 @@ func (w *WAL) recordJobResult(err error) {
 	w.loop.After(noSpaceRetryDelay, w.startRewrite)
 }
 
-func (w *WAL) reportNoSpace(isStalled bool) {
+func (w *sharedLog) reportNoSpace(isStalled bool) {
 	if w.options.OnNoSpace != nil {
-		w.options.OnNoSpace(isStalled)
+		w.callUnlocked(func() { w.options.OnNoSpace(isStalled) })
 	}
 }
 
-func (w *WAL) startRewrite() {
+func (w *sharedLog) startRewrite() {
 	if w.isStopped {
 		return
 	}
 	count := w.layout.getNumber(w.submittedPosition) - w.segments.writable[0].number + 1
-	segments, frames, syncedPosition := slices.Clone(w.segments.writable[:count]), w.rewrite.frames, w.durablePosition
+	segments, frames, syncedPosition := slices.Clone(w.segments.writable[:count]), w.rewrite.frames, w.durablePosition.Load()
 	var reopened []*segmentFile
 	var err error
 	w.loop.Go(func() {
@@ -72,7 +72,7 @@ func (w *WAL) startRewrite() {
 }
 
 // rewriteFrames opens segments again, and writes and syncs frames. It runs in a job.
-func (w *WAL) rewriteFrames(segments []*segmentFile, frames []frame, syncedPosition uint64) ([]*segmentFile, error) {
+func (w *sharedLog) rewriteFrames(segments []*segmentFile, frames []frame, syncedPosition uint64) ([]*segmentFile, error) {
 	var reopened []*segmentFile
 	for _, failed := range segments {
 		segment, err := w.layout.openSegment(failed.number)

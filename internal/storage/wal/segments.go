@@ -85,8 +85,8 @@ func (s *segmentSet) findWritable(number uint64) *segmentFile {
 	return nil
 }
 
-func (w *WAL) closeSyncedSegments() {
-	count := w.layout.getNumber(w.durablePosition) - w.segments.writable[0].number
+func (w *sharedLog) closeSyncedSegments() {
+	count := w.layout.getNumber(w.durablePosition.Load()) - w.segments.writable[0].number
 	if count == 0 {
 		return
 	}
@@ -97,6 +97,8 @@ func (w *WAL) closeSyncedSegments() {
 
 // GetFirstPosition returns a position from which no segment has been reclaimed.
 func (w *WAL) GetFirstPosition() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	numbers := w.segments.numbers
 	low, high := 0, len(numbers)-1
 	for last := high; low < high; {
@@ -109,12 +111,18 @@ func (w *WAL) GetFirstPosition() uint64 {
 	return w.layout.getStart(numbers[low])
 }
 
+func (w *WAL) listSegmentNumbers() []uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.segments.numbers
+}
+
 // IterateMissingRanges yields the start and end of each range of positions below
 // GetFirstPosition that has no segment.
 func (w *WAL) IterateMissingRanges() iter.Seq2[uint64, uint64] {
 	return func(yield func(start, end uint64) bool) {
 		expected := uint64(firstSegmentNumber)
-		for _, number := range w.segments.numbers {
+		for _, number := range w.listSegmentNumbers() {
 			if number > expected && !yield(w.layout.getStart(expected), w.layout.getStart(number)) {
 				return
 			}
@@ -125,9 +133,11 @@ func (w *WAL) IterateMissingRanges() iter.Seq2[uint64, uint64] {
 
 // GetDiskBytes returns the size of all segments, including prepared and spare ones.
 func (w *WAL) GetDiskBytes() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	count := uint64(len(w.segments.numbers) + len(w.spares.paths))
 	if writable := w.segments.writable; len(writable) > 0 {
-		current := w.layout.getNumber(w.endPosition)
+		current := w.layout.getNumber(w.endPosition.Load())
 		count += max(writable[len(writable)-1].number, current) - current
 	}
 	return count * w.layout.segmentBytes
@@ -136,26 +146,26 @@ func (w *WAL) GetDiskBytes() uint64 {
 // Reclaim frees each durable segment that ends by retainPosition and for whose positions
 // [start, end) isLive returns false. Existing readers can still read the freed segments.
 func (w *WAL) Reclaim(retainPosition uint64, isLive func(start, end uint64) bool) {
-	limit := w.layout.getNumber(min(retainPosition, w.durablePosition))
-	var freed []uint64
-	kept := slices.DeleteFunc(slices.Clone(w.segments.numbers), func(number uint64) bool {
-		if number >= limit || isLive(w.layout.getStart(number), w.layout.getStart(number+1)) {
-			return false
-		}
-		freed = append(freed, number)
-		return true
+	limit := w.layout.getNumber(min(retainPosition, w.durablePosition.Load()))
+	freed := slices.DeleteFunc(slices.Clone(w.listSegmentNumbers()), func(number uint64) bool {
+		return number >= limit || isLive(w.layout.getStart(number), w.layout.getStart(number+1))
 	})
 	if len(freed) == 0 {
 		return
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	segments := &w.segments
-	segments.numbers = kept
+	segments.numbers = slices.DeleteFunc(slices.Clone(segments.numbers), func(number uint64) bool {
+		_, isFreed := slices.BinarySearch(freed, number)
+		return isFreed
+	})
 	segments.generations[len(segments.generations)-1].freedNumbers = freed
 	segments.generations = append(segments.generations, &readerGeneration{})
 	w.recycleFreedSegments()
 }
 
-func (w *WAL) recycleFreedSegments() {
+func (w *sharedLog) recycleFreedSegments() {
 	segments := &w.segments
 	for len(segments.generations) > 1 && segments.generations[0].readerCount == 0 {
 		for _, number := range segments.generations[0].freedNumbers {

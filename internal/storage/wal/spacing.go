@@ -18,27 +18,27 @@ type spacingState struct {
 }
 
 // chargeFlush counts the flush that is starting, with what has been written ahead of it.
-func (w *WAL) chargeFlush() {
-	now, sizeBytes := w.loop.Now(), vfs.AlignUp(w.submittedPosition-max(w.spacing.chargedPosition, w.durablePosition))
+func (w *sharedLog) chargeFlush() {
+	now, sizeBytes := w.loop.Now(), vfs.AlignUp(w.submittedPosition-max(w.spacing.chargedPosition, w.durablePosition.Load()))
 	hasNewBlocks := slices.ContainsFunc(w.segments.writable, func(segment *segmentFile) bool { return segment.isDirty && !segment.isRecycled })
 	w.spacing.chargedPosition = w.submittedPosition
 	w.spacing.nextStart = now + w.options.IOScheduler.StartFlush(int(sizeBytes), hasNewBlocks)
 	w.spacing.nextSmallStart = now + w.options.IOScheduler.GetFlushInterval()
 }
 
-func (w *WAL) getNextFlushTime() time.Duration {
-	if w.endPosition-w.submittedPosition < ioscheduler.OperationBytes {
+func (w *sharedLog) getNextFlushTime() time.Duration {
+	if w.endPosition.Load()-w.submittedPosition < ioscheduler.OperationBytes {
 		return max(w.spacing.nextStart, w.spacing.nextSmallStart)
 	}
 	return w.spacing.nextStart
 }
 
 // isFlushTooEarly reports whether waiting would save operations that the disk lacks.
-func (w *WAL) isFlushTooEarly() bool {
+func (w *sharedLog) isFlushTooEarly() bool {
 	return w.loop.Now() < w.getNextFlushTime()
 }
 
-func (w *WAL) scheduleSpacedFlush() {
+func (w *sharedLog) scheduleSpacedFlush() {
 	if w.spacing.hasTimer {
 		return
 	}

@@ -77,20 +77,30 @@ func (p *sparePool) takeSpares(count int) []string {
 }
 
 // Start begins to prepare segments. Otherwise the first Flush does, and waits for them.
-func (w *WAL) Start() { w.prepareSegments() }
+func (w *WAL) Start() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.prepareSegments()
+}
 
 // SetSpaceLow makes the WAL keep as few spare and prepared segments as possible.
 func (w *WAL) SetSpaceLow(isLow bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.spares.isSpaceLow = isLow
 	w.removeExcessSpares()
 }
 
 // SetSpaceFull makes the WAL allocate a segment only if it cannot write without one, which leaves the
 // last free space to checkpoints.
-func (w *WAL) SetSpaceFull(isFull bool) { w.spares.isSpaceFull = isFull }
+func (w *WAL) SetSpaceFull(isFull bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.spares.isSpaceFull = isFull
+}
 
 // prepareSegments starts the jobs that bring the number of prepared segments to its target.
-func (w *WAL) prepareSegments() {
+func (w *sharedLog) prepareSegments() {
 	spares := &w.spares
 	if w.isStopped || spares.isBackingOff {
 		return
@@ -100,7 +110,7 @@ func (w *WAL) prepareSegments() {
 	missingCount := spares.getPreparedTarget(w.loop.Now()) - preparedCount
 	neededCount := missingCount
 	if spares.isSpaceFull {
-		neededCount = int(w.layout.getNumber(w.endPosition)-w.layout.getNumber(w.submittedPosition)) + 1 - preparedCount
+		neededCount = int(w.layout.getNumber(w.endPosition.Load())-w.layout.getNumber(w.submittedPosition)) + 1 - preparedCount
 		neededCount = min(neededCount, missingCount)
 	}
 	for len(spares.paths)+spares.allocatingCount < neededCount && spares.allocatingCount < maxAllocationJobs {
@@ -111,7 +121,7 @@ func (w *WAL) prepareSegments() {
 	}
 }
 
-func (w *WAL) allocateSpare() {
+func (w *sharedLog) allocateSpare() {
 	w.spares.allocatingCount++
 	w.spares.lastSpareNumber++
 	path := w.layout.getPath(w.spares.lastSpareNumber, spareSuffix)
@@ -126,7 +136,7 @@ func (w *WAL) allocateSpare() {
 }
 
 // renameSpares makes the spares of unsyncedCount, and then paths, the segments from firstNumber on.
-func (w *WAL) renameSpares(paths []string, firstNumber uint64) {
+func (w *sharedLog) renameSpares(paths []string, firstNumber uint64) {
 	spares, namedCount := &w.spares, w.spares.unsyncedCount
 	spares.renamingCount, spares.unsyncedCount = namedCount+len(paths), 0
 	var prepared []*segmentFile
@@ -169,7 +179,7 @@ func (l layout) openNamedSegments(firstNumber uint64, count int) (opened []*segm
 	return opened, l.fs.SyncDirectory(l.directory)
 }
 
-func (w *WAL) finishPreparation(err error) {
+func (w *sharedLog) finishPreparation(err error) {
 	switch {
 	case w.isStopped:
 	case err == nil:
@@ -182,12 +192,12 @@ func (w *WAL) finishPreparation(err error) {
 			w.spares.isBackingOff = false
 			w.prepareSegments()
 		})
-		w.reportNoSpace(w.requestedPosition > w.durablePosition && len(w.flushes) == 0)
+		w.reportNoSpace(w.requestedPosition > w.durablePosition.Load() && len(w.flushes) == 0)
 	}
 }
 
 // removeExcessSpares removes, one at a time, the spares that are expired or above the pool's bound.
-func (w *WAL) removeExcessSpares() {
+func (w *sharedLog) removeExcessSpares() {
 	spares := &w.spares
 	if w.isStopped || spares.isRemoving || len(spares.paths) == 0 {
 		return
@@ -208,7 +218,7 @@ func (w *WAL) removeExcessSpares() {
 		w.loop.After(busyRemovalInterval, w.removeExcessSpares)
 	}
 	spares.isRemoving = true
-	w.options.IOScheduler.RemoveFile(w.layout.fs, spares.takeSpares(1)[0], func(err error) {
+	w.removeFile(spares.takeSpares(1)[0], func(err error) {
 		if err != nil {
 			w.stopWithError(fmt.Errorf("remove spare WAL segment: %w", err))
 		}
@@ -217,12 +227,19 @@ func (w *WAL) removeExcessSpares() {
 	})
 }
 
+// removeFile calls done with the mutex, in a later event.
+func (w *sharedLog) removeFile(path string, done func(error)) {
+	w.callUnlocked(func() {
+		w.options.IOScheduler.RemoveFile(w.layout.fs, path, func(err error) { w.loop.lockEvent(func() { done(err) })() })
+	})
+}
+
 // isBusy reports whether the WAL has filled a segment within busyWindow.
-func (w *WAL) isBusy() bool {
+func (w *sharedLog) isBusy() bool {
 	return w.loop.Now() < w.spares.busyUntil
 }
 
-func (w *WAL) scheduleSpareExpiry() {
+func (w *sharedLog) scheduleSpareExpiry() {
 	spares := &w.spares
 	if spares.hasExpiryTimer {
 		return

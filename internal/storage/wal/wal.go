@@ -25,13 +25,15 @@
 // at the first invalid frame. That is a torn tail unless a later header or the checkpoint shows a
 // greater synced position, in which case it is corruption. See docs/formats/wal.md.
 //
-// All methods of WAL run on the event loop.
+// Several event loops can share one log. See WAL.ForLoop.
 package wal
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
@@ -105,19 +107,23 @@ type Options struct {
 	OnNoSpace func(isStalled bool)
 }
 
-// WAL is an open log.
-type WAL struct {
-	options   Options
-	loop      eventloop.Loop
-	layout    layout
-	epochs    []Epoch
-	isStopped bool // Closed or failed.
+// sharedLog is the state of an open log. Its methods require mutex, unless they run in a job.
+type sharedLog struct {
+	options Options // Call its functions, and methods of its IOScheduler that can start a job, only through callUnlocked.
+	loop    lockingLoop
+	layout  layout
+
+	mutex         sync.Mutex // Protects all below. The atomic positions can be read without it.
+	handles       []*WAL     // The first is that of options.Loop.
+	isStartPosted bool       // A Flush of another loop has posted startJobs.
+	epochs        []Epoch
+	isStopped     bool // Closed or failed.
 
 	// Invariant: durablePosition <= submittedPosition <= endPosition.
-	endPosition       uint64
+	endPosition       atomic.Uint64
 	requestedPosition uint64 // endPosition at the last Flush.
 	submittedPosition uint64 // End of the last frame given to a job.
-	durablePosition   uint64
+	durablePosition   atomic.Uint64
 
 	openFrame    frame // Receives appends. Its buffer is nil if there is none.
 	sealedFrames []frame
@@ -142,19 +148,35 @@ type WAL struct {
 func (w *WAL) GetSegmentBytes() uint64 { return w.layout.segmentBytes }
 
 // GetMaxRecordBytes returns the size limit of Append.
-func (w *WAL) GetMaxRecordBytes() int {
-	return int(w.layout.segmentBytes) - frameHeaderBytes - recordHeaderBytes - 1
+func (w *WAL) GetMaxRecordBytes() int { return w.layout.getMaxRecordBytes() }
+
+func (l layout) getMaxRecordBytes() int {
+	return int(l.segmentBytes) - frameHeaderBytes - recordHeaderBytes - 1
 }
 
 // GetEndPosition returns the end of the last record, or the start of the current epoch.
-func (w *WAL) GetEndPosition() uint64 { return w.endPosition }
+func (w *WAL) GetEndPosition() uint64 { return w.endPosition.Load() }
 
 // GetDurablePosition returns the position up to which all records are synced.
-func (w *WAL) GetDurablePosition() uint64 { return w.durablePosition }
+func (w *WAL) GetDurablePosition() uint64 { return w.durablePosition.Load() }
+
+// GetUnsyncedBytes returns the distance from the durable position to the end.
+func (w *WAL) GetUnsyncedBytes() uint64 {
+	durablePosition := w.durablePosition.Load() // First, because it can pass an earlier end position.
+	return w.endPosition.Load() - durablePosition
+}
 
 // Append copies the concatenation of parts as one record, which a later Flush writes. It never
-// blocks or fails; the caller bounds GetEndPosition() - GetDurablePosition().
+// blocks or fails; the caller bounds GetUnsyncedBytes.
 func (w *WAL) Append(parts ...[]byte) Location {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	location := w.copyRecord(parts...)
+	w.appendedPosition = location.End()
+	return location
+}
+
+func (w *sharedLog) copyRecord(parts ...[]byte) Location {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
@@ -175,7 +197,10 @@ func (w *WAL) AppendShared(header, payload []byte, source *bufferpool.Buffer) Lo
 	if source == nil {
 		return w.Append(header, payload)
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	location := w.reserveRecord(len(header) + len(payload))
+	w.appendedPosition = location.End()
 	w.header = binary.LittleEndian.AppendUint64(w.header[:0], uint64(location.Length)) // The length, and room for the checksum.
 	w.header = append(w.header, header...)
 	w.openFrame.buffer.deferCopy(location.Position-recordHeaderBytes, w.header, payload, source)
@@ -183,66 +208,69 @@ func (w *WAL) AppendShared(header, payload []byte, source *bufferpool.Buffer) Lo
 }
 
 // reserveRecord adds a record of length bytes to the open frame, and writes none of them.
-func (w *WAL) reserveRecord(length int) Location {
+func (w *sharedLog) reserveRecord(length int) Location {
 	recordBytes := uint64(recordHeaderBytes + length)
 	if w.openFrame.buffer == nil || w.openFrame.end+recordBytes > w.openFrame.buffer.limit {
-		if length > w.GetMaxRecordBytes() {
-			panic(fmt.Sprintf("WAL record of %d bytes exceeds the limit of %d", length, w.GetMaxRecordBytes()))
+		if length > w.layout.getMaxRecordBytes() {
+			panic(fmt.Sprintf("WAL record of %d bytes exceeds the limit of %d", length, w.layout.getMaxRecordBytes()))
 		}
 		w.startFrame(recordBytes)
 	}
 	frame := &w.openFrame
 	location := Location{frame.end + recordHeaderBytes, uint32(length)}
 	frame.end += recordBytes
-	frame.buffer.end, w.endPosition = frame.end, frame.end
+	frame.buffer.end = frame.end
+	w.endPosition.Store(frame.end)
 	return location
 }
 
 // startFrame opens a frame with room for a record of recordBytes. No frame includes the last byte
 // of a segment, so an end position always lies in the segment of its record.
-func (w *WAL) startFrame(recordBytes uint64) {
-	position := vfs.AlignUp(w.endPosition)
-	if nextSegment := w.layout.getNextStart(w.endPosition); position+frameHeaderBytes+recordBytes >= nextSegment {
+func (w *sharedLog) startFrame(recordBytes uint64) {
+	position := vfs.AlignUp(w.endPosition.Load())
+	if nextSegment := w.layout.getNextStart(w.endPosition.Load()); position+frameHeaderBytes+recordBytes >= nextSegment {
 		position = nextSegment
 		w.spares.recordRollover(w.loop.Now())
 	}
 	w.startFrameAt(position, recordBytes)
 }
 
-func (w *WAL) startFrameAt(position, recordBytes uint64) {
+func (w *sharedLog) startFrameAt(position, recordBytes uint64) {
 	w.sealFrame()
 	frameBytes := frameHeaderBytes + recordBytes
-	if number := w.layout.getNumber(position); number != w.layout.getNumber(w.endPosition) {
+	if number := w.layout.getNumber(position); number != w.layout.getNumber(w.endPosition.Load()) {
 		w.segments.numbers = append(w.segments.numbers, number)
 	}
 	w.openFrame = frame{
 		openedAt:    w.loop.Now(),
 		buffer:      w.cache.getBuffer(position, frameBytes, w.layout.getNextStart(position)-1),
 		position:    position,
-		previousEnd: w.endPosition,
+		previousEnd: w.endPosition.Load(),
 		end:         position + frameHeaderBytes,
 	}
 }
 
-func (w *WAL) sealFrame() {
+func (w *sharedLog) sealFrame() {
 	if w.openFrame.buffer != nil {
 		w.sealedFrames = append(w.sealedFrames, w.openFrame)
 		w.openFrame = frame{}
 	}
 }
 
-func (w *WAL) stopWithError(err error) {
+func (w *sharedLog) stopWithError(err error) {
 	if w.isStopped {
 		return
 	}
 	w.isStopped = true
 	if w.options.OnFatal != nil {
-		w.options.OnFatal(err)
+		w.callUnlocked(func() { w.options.OnFatal(err) })
 	}
 }
 
 // Close closes the segment files without flushing. No job starts afterwards.
 func (w *WAL) Close() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.isStopped = true
 	err := closeSegments(w.segments.writable)
 	w.segments.writable = nil

@@ -87,7 +87,7 @@ func TestOverlappingFlushWaitsForTheEarlierOne(t *testing.T) {
 			if firstSyncErr == nil {
 				expected = end
 			} else {
-				f.stopWithError(firstSyncErr)
+				f.runOnFlushLoop(func() { f.stopWithError(firstSyncErr) })
 			}
 			if f.loop.Advance(2 * time.Second); f.GetDurablePosition() != expected {
 				t.Fatalf("durable position after the first sync = %d, expected %d", f.GetDurablePosition(), expected)
