@@ -70,6 +70,9 @@ func (s *Clearance) describeWait(m *member) (kind, cause string) {
 	silent := slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), s.hasReturnedMark)
 	lacksWitnesses := diskState == Current && m.quorumSince != 0 && !s.hasWitnesses(m)
 	if diskState == Current && !lacksWitnesses || s.isOperatorConfirmed(m) {
+		if m.stage == waiting && s.hasQuorum(m, s.hasReturnedMark) { // It starts within minorityTimeout.
+			return "", ""
+		}
 		return KindUnconfirmed, fmt.Sprintf("it waits for a majority, and has not heard from %s. "+
 			"If their disks are lost for good, run 'fairlog node recover %d'",
 			formatNodes(silent), s.NodeID)

@@ -460,3 +460,17 @@ func TestDataGroupStartsOnlyFromTheMinimumFormatVersion(t *testing.T) {
 		t.Fatal("the data replica has not started at format version 3")
 	}
 }
+
+// A replica waits until the next tick after a raise of the format version, and for minorityTimeout beside a silent node.
+func TestNoRecoveryIsAdvisedOnceAMajorityHasAnswered(t *testing.T) {
+	f := newFixture(t, 1, 2, 3)
+	f.set.Mark.SetDiskState(0, 1, Current)
+	f.expectProblem("fairlog node recover")
+	for _, nodeID := range []uint32{2, 3} {
+		f.observations[nodeID] = PeerObservation{DiskID: 1}
+		if problems := f.set.ListProblems(); len(problems) != 0 {
+			t.Fatalf("problems after the mark of node %d = %v, expected none", nodeID, problems)
+		}
+	}
+	f.expectStarted(true)
+}
