@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/tools/checker/history"
 )
 
 // loseQuorum wipes zones A and C, and recovers from zone B. C is killed first, so that B has every
@@ -17,6 +18,8 @@ func (i *injector) loseQuorum(ctx context.Context) error {
 	zones := i.listOtherZones(doomedID)
 	lostZones := []string{i.describeNode(doomedID).Zone, zones[0]}
 	firstIDs, secondIDs := i.listZoneNodes(lostZones[0]), i.listZoneNodes(lostZones[1])
+	i.logFault(history.QuorumLossMessage)
+	i.awaitsRefill = true
 	err := i.killNodes(firstIDs...)
 	sleepFor(ctx, electionTime)
 	err = errors.Join(err, i.killNodes(secondIDs...))

@@ -88,6 +88,8 @@ type injector struct {
 	damagedID uint32
 	// drainingID is a node to remove once it is drained, or 0.
 	drainingID uint32
+	// awaitsRefill is set from a loss of the quorum until the cluster is next found healthy.
+	awaitsRefill bool
 }
 
 func startInjector(ctx context.Context, s *session) (*injector, error) {
@@ -156,6 +158,10 @@ func (i *injector) runEpisode(ctx context.Context, episode []fault) error {
 			}
 			if _, err := i.waitUntilHealthy(ctx); err != nil {
 				return err
+			}
+			if i.awaitsRefill {
+				i.awaitsRefill = false
+				i.logFault(history.RefillMessage)
 			}
 		}
 		if len(i.impairedIDs) == len(i.memberIDs) {

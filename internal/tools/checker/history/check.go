@@ -66,10 +66,12 @@ func Check(operations []*Operation) *Report {
 	operations = slices.Clone(operations)
 	slices.SortStableFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 	operationsByTenant := map[string][]*Operation{}
+	var faults []*Operation
 	for _, operation := range operations {
 		report.OperationCounts[describeResult(operation)]++
 		switch operation.Kind {
 		case Fault:
+			faults = append(faults, operation)
 		case Error:
 			report.addViolation(CheckRecovery, nil, "at %v: %s", operation.End, operation.Message)
 		case Rest:
@@ -88,7 +90,7 @@ func Check(operations []*Operation) *Report {
 		report.addViolation(CheckRecovery, nil, "the history has no acknowledged append")
 	}
 	for _, name := range slices.Sorted(maps.Keys(operationsByTenant)) {
-		log := &tenantLog{Report: report, tenant: name, operations: operationsByTenant[name]}
+		log := &tenantLog{Report: report, tenant: name, operations: operationsByTenant[name], faults: faults}
 		log.mayCorrectDates = operations[len(operations)-1].End >= minDateCorrectionDelay
 		log.checkResponses()
 		log.reconstructEntries()

@@ -84,6 +84,23 @@ func TestValidHistoryPasses(t *testing.T) {
 	}
 }
 
+func TestRefusalOfASingleVoterIsAcceptedOnlyBeforeTheRefill(t *testing.T) {
+	const never = time.Hour
+	for _, test := range []struct {
+		lossDelay, refillDelay time.Duration // After the start of the refused call.
+		isAccepted             bool
+	}{{-2, never, true}, {-2, 1, true}, {1, never, true}, {-2, -1, false}, {never, 2 * never, false}} {
+		h := makeValidHistory()
+		refused := h["throttled5"]
+		refused.Reason, refused.Message = "FAILED_PRECONDITION", "group 1 has one voter after a recovery"
+		h.add("loss", refused.Start+test.lossDelay, Operation{Kind: Fault, Response: Response{Message: QuorumLossMessage}})
+		h.add("refill", refused.Start+test.refillDelay, Operation{Kind: Fault, Response: Response{Message: RefillMessage}})
+		if report := Check(h.listOperations()); (report.ViolationCounts[CheckResponse] == 0) != test.isAccepted {
+			t.Errorf("violations of %+v = %+v", test, report.Violations)
+		}
+	}
+}
+
 func TestEachCheckFailsOnAlteredHistory(t *testing.T) {
 	notFound := Response{Outcome: Succeeded, KeyState: "NOT_FOUND"}
 	for _, test := range []struct {

@@ -13,6 +13,7 @@ type tenantLog struct {
 	*Report
 	tenant     string
 	operations []*Operation // In the order of End.
+	faults     []*Operation // Of the whole history, in the same order.
 	// mayCorrectDates is set if the history is long enough for the cluster to correct future commit times.
 	mayCorrectDates bool
 

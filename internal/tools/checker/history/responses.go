@@ -1,6 +1,15 @@
 package history
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
+
+// The messages of the Fault operations between which a recovered group can have one voter.
+const (
+	QuorumLossMessage = "lose the quorum"
+	RefillMessage     = "the recovered groups are refilled"
+)
 
 // checkResponses applies the rules that need only one operation.
 func (l *tenantLog) checkResponses() {
@@ -14,7 +23,7 @@ func (l *tenantLog) checkResponses() {
 		}
 		switch {
 		case operation.Outcome != Succeeded:
-			if !isFailureExpected(operation) {
+			if !l.isFailureExpected(operation) {
 				l.addViolation(CheckResponse, evidence, "a valid %s failed with reason %q", operation.Kind, operation.Reason)
 			}
 			if operation.isRefusedWith("THROTTLED") && operation.RetryAfter <= 0 {
@@ -36,14 +45,15 @@ func (o *Operation) isRefusedWith(reason string) bool {
 }
 
 // isFailureExpected reports whether a fault or the log's state can explain the failure of a valid request.
-func isFailureExpected(o *Operation) bool {
+func (l *tenantLog) isFailureExpected(o *Operation) bool {
 	switch o.Reason {
 	case "THROTTLED", "NOT_LEADER", "UNAVAILABLE", "TENANT_MOVING", "TIMEOUT", "LEADERSHIP_LOST", "CONNECTION_LOST":
 		return o.Kind != Tail // The SDK resumes a tail after each of these.
 	case "DISK_FULL", "KEY_CONFLICT", "KEY_FENCED":
 		return o.Kind == Append
 	case "FAILED_PRECONDITION": // Of a recovered group before its refill.
-		return (o.Kind == Append || o.Kind == Resolve || o.Kind == Trim) && strings.Contains(o.Message, "has one voter after a recovery")
+		return (o.Kind == Append || o.Kind == Resolve || o.Kind == Trim) && strings.Contains(o.Message, "has one voter after a recovery") &&
+			l.overlapsRecovery(o)
 	case "OFFSET_MISMATCH":
 		return o.ExpectedOffset != nil && (o.Outcome == Unknown || *o.ExpectedOffset != o.EndOffset)
 	case "POSITION_DISCARDED": // Of a retry after a recovery. The checker repeats a refused request with the epoch.
@@ -86,4 +96,17 @@ func (l *tenantLog) checkRecords(operation *Operation) {
 		l.addViolation(CheckResponse, evidence, "offsets %d to %d contradict start_offset=%d and end_offset=%d",
 			operation.Offset, nextOffset, operation.StartOffset, operation.EndOffset)
 	}
+}
+
+// overlapsRecovery reports whether a part of o lies between a QuorumLossMessage and the next RefillMessage.
+func (l *tenantLog) overlapsRecovery(o *Operation) bool {
+	for _, fault := range slices.Backward(l.faults) {
+		switch {
+		case fault.Message == QuorumLossMessage && fault.Start <= o.End:
+			return true
+		case fault.Message == RefillMessage && fault.Start < o.Start:
+			return false
+		}
+	}
+	return false
 }
