@@ -33,6 +33,11 @@ the disks of those nodes are given up. Power them off first. The other flags the
 		if request.LostNodeIds, err = flags.parseLostNodeIDs(); err != nil {
 			return err
 		}
+		if request.AcceptDataLoss { // The recovery runs on whichever node has the newest log.
+			if err = checkRecoveryRelease(command.Context(), connection, 0); err != nil {
+				return err
+			}
+		}
 		response, err := connection.Cluster().ConfirmDisk(command.Context(), request)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"cmp"
 	"errors"
 	"fmt"
@@ -39,6 +40,18 @@ func (f *recoveryFlags) parseLostNodeIDs() (nodeIDs []uint32, _ error) {
 	return nodeIDs, nil
 }
 
+// checkRecoveryRelease refuses a node of c141ecf, which would ignore recoveryFlags, rebuild the metadata beside nodes that are
+// down, and acknowledge writes on one disk. nodeID 0 means every running node.
+func checkRecoveryRelease(ctx context.Context, connection *client.Client, nodeID uint32) error {
+	status, _ := connection.Cluster().GetStatus(ctx, &fairlogv1.GetStatusRequest{}) // The recovery has the same failure, and audits it.
+	for _, node := range status.GetNodes() {
+		if (nodeID == 0 || node.Id == nodeID) && node.Report != nil && node.Report.MaxFormatVersion < metadata.FormatVersion4 {
+			return fmt.Errorf("node %d runs an earlier release, whose recovery can lose more writes: restart it with this release first", node.Id)
+		}
+	}
+	return nil
+}
+
 func newNodeRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover NODE",
@@ -61,6 +74,9 @@ the offsets of the earlier recoveries again.`,
 	return setNodeAction(command, func(connection *client.Client, nodeID uint32) (err error) {
 		request.NodeId, request.LostZones, request.AllowSingleVoter = nodeID, flags.lostZones, flags.allowsSingleVoter
 		if request.LostNodeIds, err = flags.parseLostNodeIDs(); err != nil {
+			return err
+		}
+		if err = checkRecoveryRelease(command.Context(), connection, nodeID); err != nil {
 			return err
 		}
 		response, err := connection.Cluster().RecoverNode(command.Context(), request)

@@ -235,3 +235,21 @@ func TestMoveOfTheArchiveDuringAnUpgradeWaitsForTheFormatVersion(t *testing.T) {
 	target.checkCommand("restore --archive-url file://"+copied, "", 0, "")
 	target.checkStdout("read payments", "a\nb\n")
 }
+
+// c141ecf would ignore the flags, and acknowledge writes on one disk although the command says otherwise.
+func TestRecoveryNeedsAnUpgradeOfTheSurvivor(t *testing.T) {
+	c := startRelease(t, metadata.FormatVersion3, 3)
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.applyToNodes(c.Kill, 1)
+	c.checkCommand("append payments", "kept\n", 0, "")
+	c.applyToNodes(c.Kill, 2)
+	c.waitForOutput("status", "is lost: node 1 is down, node 2 is down")
+	for _, command := range []string{"recover", "confirm-disk"} {
+		c.checkCommand("node "+command+" 3 --accept-data-loss", "", exitFailure, "node 3 runs an earlier release")
+	}
+	c.applyToNodes(c.Kill, 3)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 3)
+	c.waitForOutput("node recover 3 --accept-data-loss", "Rebuilt groups [0 1 2 3 4]")
+	c.checkStdout("read payments", "kept\n")
+	c.checkCommand("append payments", "refused\n", exitFailure, "has one voter after a recovery")
+}

@@ -127,3 +127,24 @@ func TestRecoveryUnderLoadWithoutSingleVoters(t *testing.T) {
 		})
 	}
 }
+
+func TestSealedTenantMovesIntoARecoveredGroupAndServesOnlyReads(t *testing.T) {
+	runLastRound(t, func(s *script) {
+		s.waitForSeal()
+		members := s.listMemberMachines(moveTargetID)
+		expected := s.tenant.endOffset
+		for _, m := range members {
+			m.stopNode(false)
+		}
+		s.assertTrue(s.getRecord(s.tenant).GroupId == moveSourceID, "the move has ended before the loss of its target")
+		members[2].restartNode()
+		s.recoverReadOnly(members[0], members[1])
+		s.waitForCompletion()
+		s.advance(time.Second)
+		s.assertTrue(s.tenant.endOffset == expected, "end offset after the move = %d, expected %d", s.tenant.endOffset, expected)
+		s.expectReadable(0, expected)
+		s.submitTo(members[2], s.newPayment()).expectReadOnlyRefusal()
+		members[0].restartNode()
+		s.appendRecords(1)
+	})
+}
