@@ -176,7 +176,7 @@ func (m *machine) findLog(groupID uint32, logID uint64) *groupstate.Log {
 func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 	a, w := stored.attempt, stored.attempt.write
 	voterCount := min(placement.ReplicaCount, s.settings.nodeCount)
-	if s.mayCommitOnOneDisk(s.model.applyingGroupID) {
+	if s.mayCommitOnOneDisk(s.model.applyingGroupID, a) {
 		voterCount = 1
 	}
 	switch name := w.key.name; {

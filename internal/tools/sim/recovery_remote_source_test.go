@@ -357,7 +357,7 @@ func TestRecoveryWaitsUntilTheLastNodeWithASourceKnowsTheMove(t *testing.T) {
 func (s *script) recoverOnCWithoutLoss() {
 	s.model.hasQuorumRecovery = true
 	plan, _ := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{})
-	s.model.soleVoters.recordRecovery(plan.Command)
+	s.model.recordRecovery(plan.Command)
 	p, result := s.c.process, &answer{script: s}
 	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
 	result.expectSuccess()

@@ -46,7 +46,7 @@ func (s *simulation) recoverLostGroups() {
 // discardLostHistory removes from the model what the survivor m has not indexed.
 func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverGroups) {
 	s.model.hasQuorumRecovery = true
-	s.model.soleVoters.recordRecovery(command)
+	s.model.recordRecovery(command)
 	if (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID) {
 		s.model.salvagedArchiveID = m.process.engine.SalvageMetadata(command.MaxLogId).GetArchiveID()
 	}

@@ -340,7 +340,7 @@ func (s *simulation) recoverUnfoundedGroups() {
 	}
 	source := s.getMachine(lostGroups[0].GetSourceNodeID())
 	if command, p := s.planRecovery(source), source.process; command != nil {
-		s.model.soleVoters.recordRecovery(command)
+		s.model.recordRecovery(command)
 		s.recordEvent("recovery without a founder", source.id)
 		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
@@ -11,14 +12,21 @@ type soleVoterHistory map[uint32]*soleVoterPeriod
 
 type soleVoterPeriod struct {
 	nodeID uint32
+	// attemptIDLimit exceeds the ID of every attempt that may commit on one disk. Without --allow-single-voter, those are the
+	// earlier ones, which the survivor can have in its log.
+	attemptIDLimit uint64
 	// endTime is when the node applied the promotion of a second voter, or 0 before that. The entries that it applies in the
 	// same instant were committed before that.
 	endTime time.Duration
 }
 
-func (h soleVoterHistory) recordRecovery(command *metadatapb.RecoverGroups) {
+func (m *model) recordRecovery(command *metadatapb.RecoverGroups) {
+	attemptIDLimit := uint64(len(m.attempts))
+	if command.AllowSingleVoter {
+		attemptIDLimit = math.MaxUint64
+	}
 	for _, group := range command.Groups {
-		h[group.Id] = &soleVoterPeriod{nodeID: command.NodeId}
+		m.soleVoters[group.Id] = &soleVoterPeriod{nodeID: command.NodeId, attemptIDLimit: attemptIDLimit}
 	}
 }
 
@@ -37,7 +45,8 @@ func (s *simulation) detectPromotion(groupID uint32) {
 	}
 }
 
-func (s *simulation) mayCommitOnOneDisk(groupID uint32) bool {
+func (s *simulation) mayCommitOnOneDisk(groupID uint32, a *attempt) bool {
 	period := s.model.soleVoters[groupID]
-	return period != nil && (period.endTime == 0 || period.endTime == s.now)
+	return period != nil && (period.endTime == 0 || period.endTime == s.now) &&
+		a.syncedNodes&(1<<period.nodeID) != 0 && a.id < period.attemptIDLimit
 }
