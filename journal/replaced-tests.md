@@ -338,7 +338,8 @@ with a file that lacks its final newline. It added `TestFileNeedsNoFinalNewline`
 
 ## The end of support for live nodes and clients of cd4b575 and 77f9a9b
 
-[The decision](supported-upgrades.md) makes these states unreachable. No second model has checked this table.
+[The decision](supported-upgrades.md) makes these states unreachable. A second model read this table, the scripts' diffs and the changed tests of holds, ages and imports, but not the deleted tests.
+Its verdicts are model-labelled: as strict where a trigger is still reachable. `upgrade-move-resets-ages` is **looser**, as its row says, and cannot be tightened without a live old node.
 
 | Removed or changed | Reason | Replacement |
 |---|---|---|
@@ -385,7 +386,9 @@ A second model read these four: each is at least as strict. It also checked two 
 A second model read these. The first is as strict, and it added the third row. The second was **looser**, because it computed no rate at version 4. It now does so for every case.
 ## The stricter defaults of `node recover`
 
-No second model has checked these yet.
+A second model read these. Its verdicts are model-labelled: as strict, except for `fairlog check` in the next table.
+`TestLastRoundScansNoCopiedKeysOfAnIdleTenant` fails if each round scans all keys. The scripts differ only by the flag.
+No test is left for what a recovery by c141ecf loses in the six replaced expected failures.
 
 | Test or script | Change |
 |---|---|
@@ -403,6 +406,9 @@ No second model has checked these yet.
 | `TestGroupElectsALeaderAfterADiskLossAtTheEndOfAJointConfiguration` | An allowed failure that ran one random seed, whose schedule changes with each new fault. It passed with [the fix](bugs/outgoing-voter-blocks-election.md) | `TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit` builds that state, and requires an election and a commit |
 | `TestHoldWaitsForALeaderOfAnEarlierRelease` | An expected failure | `TestHoldIsNotConfirmedByTheLeadersRefusal`: the same steps, and the hold must end as `TIMEOUT` |
 | `fairlog check` | It accepts `FAILED_PRECONDITION` for a write only with the message of a group that has one voter. `lose-quorum` names the lost zones, and requires each rebuilt data group to report `read_only` |
+
+A second model read these three. The first two are as strict. The third was **looser:** it accepted that refusal at any time, also in a run without a recovery.
+It now does so only from `lose-quorum` until the cluster is next found healthy.
 
 ## Subscriptions instead of watches
 

@@ -24,3 +24,6 @@ The metadata group stays writable: the refill and the repeated revocations need 
 So a move sends that request, and then waits unless its source is sealed. A sealed tenant would be unavailable even for reads, so that move ends. The source's nodes retain it for up to 6 hours.
 
 **Tests.** `recovery_single_voter_test.go`. The simulator's earlier recovery tests pass `--allow-single-voter`, because they append while the lost nodes are down.
+
+**Review.** On processes, a restore into a read-only group was refused, and was complete after the refill. `TestSealedTenantMovesIntoARecoveredGroupAndServesOnlyReads` adds the sealed source.
+The simulator's model did not check the refusal. It now does: without the refusal, all 8 seeds of `TestRecoveryUnderLoadWithoutSingleVoters` fail. Not tried: the loss of the target's only disk after a sealed move.

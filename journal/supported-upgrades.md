@@ -26,3 +26,8 @@ them, three known losses needed such a node, and each change had to be right und
 The version of the `boots` file had to rise to 4 too: otherwise c141ecf would open an upgraded directory, and drop the fields that it does not know.
 
 The raise lists the silent node in `node_ids`, so `Apply` is unchanged, and c141ecf gets the same result.
+
+**Review.** Killed clusters were upgraded under load: from cd4b575 just after the start of a move, and from 77f9a9b with an archive and a move, also 5, 20 and 55 ms into a `node recover`. Every acknowledged append was read back.
+Not tried: a restore from that archive, and a recovery that is certain to be half done.
+The status advised `node recover` until the tick after the raise, and for 300 ms at any restart beside a silent node. It no longer does once a majority has answered (`TestNoRecoveryIsAdvisedOnceAMajorityHasAnswered`). Polling did not catch that window on processes.
+The remaining version checks serve stored data or the time before the raise, except one in `assignAppendTime`, with which three tests write the equal commit times of older logs.

@@ -25,3 +25,5 @@ So objects that are copied later, under the same URL or with `--old-bucket-lost`
 
 **Tests.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`, and the random fault "start from an unsynced copy", with which 11 of 100 seeds failed without the sync.
 The real filesystem was checked by hand, with ext4 images whose unsynced writes are dropped.
+
+**Review.** The code was read, and no gap was found. No power loss was tried: the restarts of the review ran on tmpfs.

@@ -20,3 +20,6 @@ A voter in a joint configuration now takes a commit index from a pre-vote, as a 
 Both replicas need this release.
 
 **Test.** `TestGroupElectsALeaderWhenOnlyTheRemovedVoterKnowsOfTheJointExit` builds the state step by step, and fails without the fix. The seed passed with it.
+
+**Review,** by reading only. The argument holds. The removed replica is deleted only after `settleMembers` has committed an entry that carries the exit's commit index, so a remaining voter then knows it.
+If that replica and the leader are both down before that, the outgoing half has lost its majority, and the group waits for one of them. An announcement can make a voter with a higher ID yield one pre-vote.

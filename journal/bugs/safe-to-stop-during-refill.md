@@ -12,3 +12,6 @@ The other causes needed no change. An uncleared replica and a learner report tho
 A ready node's peer can still be in the joint configuration. It [learns the exit](outgoing-voter-blocks-election.md) from a pre-vote.
 
 **Tests.** `TestStopIsUnsafeUntilAnotherNodesRefillHasEnded`, `TestGroupSurvivesTheNextStopOnceARefilledNodeIsReady`, `TestStatusNamesARefillingNodeAndItsGroupOnce`.
+
+**Review.** Disks were replaced in turn on processes under light load: 58 times gated only by `safe-to-stop`, 34 only by `/readyz`, 52 beside a node of c141ecf, and 15 on six nodes from the start of a drain.
+No quorum was lost, and all 41,960 acknowledged appends were read back. Not tried: long refills, and asking the node of c141ecf.

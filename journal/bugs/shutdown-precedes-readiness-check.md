@@ -10,3 +10,5 @@ A stopping node is now visible for seconds, so its report says so, and `safe-to-
 **Rejected.** A delay only after recent readiness checks. Scripts poll the same path, so the time of a stop would be hard to predict.
 
 **Tests.** `TestStoppingNodeServesForTheShutdownDelay`, `TestStoppingNodeDoesNotCountTowardAQuorum`.
+
+**Review.** Under load, a stopping process answered `/readyz` with 503, stored an append, made another node unsafe to stop, and closed its ports after 5.0 s. No load balancer was tried.

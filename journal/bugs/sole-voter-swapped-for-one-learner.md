@@ -13,3 +13,6 @@ Replicating the refusal to the successor would have needed a new format, and wou
 That instant is included because the entries behind the promotion can be committed with it, which random seed 2592478 had shown.
 
 **Tests.** `TestLeavingSoleVoterIsReplacedByAtLeastTwoVoters`, and the `durability` check in `TestRecoveryUnderLoad` and its variants.
+
+**Review,** by reading. With one returned node the group stays read-only and answers `UNAVAILABLE`, although it has two disks. A second node or `--allow-single-voter` ends that. Promoting the learner beside the leaving voter was not tried.
+The model was looser in one case: a founding recovery exempted any node's disk, even if it was refused. It now accepts only the survivor's disk. The archive ID of seed 467 only adds expected records.

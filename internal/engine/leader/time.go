@@ -127,7 +127,7 @@ func (t *tenant) assignCommitTime() int64 {
 // append, so that a key horizon, which is a commit time, can follow a trim between any two.
 func (t *tenant) assignAppendTime() int64 {
 	t.assignCommitTime()
-	if t.clock.hasAppend && t.set.metadata.HasFormatVersion(metadata.FormatVersion3) {
+	if t.clock.hasAppend && t.set.metadata.HasFormatVersion(metadata.FormatVersion3) { // Only tests run below it, to write the logs of earlier releases.
 		t.clock.commitTime++
 	}
 	t.clock.hasAppend = true

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -68,6 +69,7 @@ func TestAllowedSingleVoterSurvivesARestartButNoFurtherRecovery(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.recoverReadOnly(s.a, s.b)
 		p, result := s.c.process, &answer{script: s}
+		s.model.soleVoters[scriptGroupID].attemptIDLimit = math.MaxUint64
 		p.Post(func() { p.engine.AllowSingleVoter(result.setResult) })
 		result.expectSuccess()
 		s.restartSoleVoter(s.c)
