@@ -58,6 +58,8 @@ func (r *resource) weigh(l load) float64 {
 type account struct {
 	usage     load
 	isWaiting bool // Its next job waits for the budget.
+	// isSlowed is set while the window or a learned limit slows its jobs. That counts as waiting, or floods would take its part.
+	isSlowed bool
 	// waitFractions are the parts of the time in which it has waited for each resource.
 	waitFractions [resourceCount]float64
 	// minSharePaidUntil is when the priority's part of minShare has paid for its jobs.
@@ -104,7 +106,7 @@ func (b *budget) advance(now time.Duration) {
 		a := &b.accounts[priority]
 		a.usage = a.usage.scale(decay)
 		for index, r := range b.resources {
-			if a.waitFractions[index] *= decay; a.isWaiting && r.paidUntil > b.updatedAt {
+			if a.waitFractions[index] *= decay; a.isSlowed || a.isWaiting && r.paidUntil > b.updatedAt {
 				a.waitFractions[index] += 1 - decay
 			}
 		}
@@ -159,6 +161,9 @@ func (b *budget) getStartTime(priority Priority) (start time.Duration) {
 		if r := &b.resources[index]; r.price != (load{}) {
 			start = max(start, r.paidUntil)
 		}
+	}
+	if priority == SmallRead && b.weigh(b.accounts[priority].usage) < 1-flushShare { // It does not wait for a large job's debt.
+		start -= b.burstTime
 	}
 	return min(start, b.accounts[priority].minSharePaidUntil)
 }

@@ -34,7 +34,7 @@ func TestRetainedBytePaysForBothWrites(t *testing.T) {
 		r := m.measure(10*time.Second, 30*time.Second)
 		r.checkP99(t, v.getDeclaredP99())
 		checkAtLeast(t, "rate of sorts", r.jobRates[Sort].bytes, 0.88*(r.floodRate+v.paymentRate))
-		checkAtLeast(t, "rate of floods", r.floodRate, 0.6*(utilization*v.byteRate/2-v.paymentRate))
+		checkAtLeast(t, "rate of floods", r.floodRate, 0.5*(utilization*v.byteRate/2-v.paymentRate))
 	})
 }
 
@@ -80,8 +80,34 @@ func TestEveryPriorityProgressesWhenPaymentsExceedTheBudget(t *testing.T) {
 		for priority := range priorityCount {
 			m.keepBusy(priority, GetSequentialCost(OperationBytes))
 		}
-		for _, rate := range m.measure(2*time.Second, 5*time.Second).jobRates {
+		rates := m.measure(2*time.Second, 5*time.Second).jobRates
+		checkAtLeast(t, "rate of checkpoints", rates[Checkpoint].bytes, 0.04*v.byteRate)
+		for _, rate := range rates {
 			checkAtLeast(t, "rate of a priority", rate.bytes, 0.005*v.byteRate)
 		}
 	})
+}
+
+func TestReadsDoNotWaitForMaintenanceUnderABudget(t *testing.T) {
+	forEachVolume(t, func(t *testing.T, v volume) {
+		m := newModel(v, Limits{uint64(v.byteRate / 2), uint64(v.operationRate)})
+		m.keepBusy(Read, GetSequentialCost(OperationBytes))
+		m.keepBusy(Maintenance, GetSequentialCost(OperationBytes))
+		r := m.measure(2*time.Second, 2*time.Second)
+		checkAtLeast(t, "rate of reads", r.jobRates[Read].bytes, 4*r.jobRates[Maintenance].bytes)
+	})
+}
+
+func TestSmallReadsStartAtOnceWhileLargeOnesWaitForTheBudget(t *testing.T) {
+	v := volume{byteRate: 125e6, operationRate: 3000, refillInterval: 100 * time.Millisecond, syncTime: time.Millisecond, paymentRate: 10e6}
+	m := newModel(v, v.getLimits())
+	m.keepBusy(Read, GetSequentialCost(OperationBytes))
+	for range 1000 {
+		m.Advance(2 * time.Millisecond)
+		isStarted, cost := false, GetSequentialCost(4096)
+		m.scheduler.Submit(SmallRead, Job{Cost: cost, Work: func() { m.jobCost, isStarted = cost, true }, Done: func() {}})
+		if !isStarted {
+			t.Fatalf("a small read was queued at %v, expected it to start", m.Now())
+		}
+	}
 }

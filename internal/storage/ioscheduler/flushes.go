@@ -56,6 +56,10 @@ func (s *Scheduler) isIdle() bool { return s.loop.Now() >= s.busyUntil }
 func (s *Scheduler) IsCongested() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.isCongested()
+}
+
+func (s *Scheduler) isCongested() bool {
 	writeTime := divideByRate(OperationBytes, s.getReferenceRate())
 	return !s.isIdle() && s.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
 }

@@ -1,11 +1,14 @@
 // Package ioscheduler schedules background I/O and cold reads so that they do not delay WAL flushes.
 //
+// With declared limits, one budget pays for the flushes, then for the jobs, and grants the rest to floods and imports
+// (budget.go). The following applies with or without it.
+//
 // A flush waits for the operations that are in the device's queue, so the I/O scheduler limits those, by a window that
 // shrinks while flushes are delayed (window.go). The rate follows from the device's own speed. Work that something
 // waits for always keeps one large operation in the queue, so delay of another cause cannot stop it.
 //
 // A volume that refills a token bucket in slices stalls without any queue. Only there does the I/O scheduler learn and limit
-// rates (token_bucket.go). While the WAL is idle, only maxJobCount applies. See journal/disk-budget.md.
+// rates (token_bucket.go). While the WAL is idle, neither applies. See journal/disk-budget.md.
 package ioscheduler
 
 import (
@@ -149,7 +152,11 @@ func (s *Scheduler) Charge(priority Priority, cost Cost) {
 }
 
 func (s *Scheduler) charge(priority Priority, cost Cost) {
-	s.budget.chargeJob(s.loop.Now(), priority, cost, s.countActiveClasses())
+	activeCount := s.countActiveClasses()
+	if priority == Checkpoint { // It bounds memory, so it does not divide the minimum.
+		activeCount = 1
+	}
+	s.budget.chargeJob(s.loop.Now(), priority, cost, activeCount)
 	if s.isIdle() {
 		return
 	}
@@ -216,7 +223,7 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 	s.budget.advance(now)
 	for priority := range priorityCount {
 		class, account := &s.classes[priority], &s.budget.accounts[priority]
-		account.isWaiting = false
+		account.isWaiting, account.isSlowed = false, priority == Sort && len(class.queue) > 0 && s.isCongested()
 		if len(class.queue) == 0 || class.runningCount >= maxJobCount || s.isBlockedByWindow(class) {
 			continue
 		}
@@ -232,7 +239,11 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 }
 
 // hasUsedLess orders two priorities that may start a job, so that they divide the budget, or else the window, equally.
+// Maintenance gets only what the others leave of the budget, and its minimum.
 func (s *Scheduler) hasUsedLess(first, second Priority) bool {
+	if first == Maintenance && s.limits != (Limits{}) {
+		return false
+	}
 	return cmp.Or(
 		cmp.Compare(s.budget.weigh(s.budget.accounts[first].usage), s.budget.weigh(s.budget.accounts[second].usage)),
 		cmp.Compare(s.classes[first].queuedBytes, s.classes[second].queuedBytes),
