@@ -80,8 +80,76 @@ One node on a real disk with 3,000 IOPS and 125 MiB/s, for 60 s. The cells are t
 | 60,000/s, before the last change; the sort kept only 8 MB/s | 4.2; 6.0 | 0% |
 | 60,000/s | **20.2; 34.3** and **41.2; 83.5** | 8% and 24% |
 
+## One budget from declared limits
+
+Neither controller knows of floods, and floods know of no limit. On kernel-throttled disks of 125 MiB/s and 3,000 IOPS they took the payments' p99 from 3 to 76 ms.
+So asking for the limits, rejected above, became an option: they only add a bound.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Leaders report their elastic rate, and the disk subtracts it from the WAL's | Marking elastic entries | No format changes, and the feedback also corrects the difference between cost and bytes |
+| A priority claims its usage, and half of the budget while it waits | A factor of two for retained bytes | One rule covers sorts, catch-up and checkpoints. Usage alone fails: any grant is then a fixed point |
+| A wait counts only for the resource that is in debt | For both | Checkpoints that waited for operations cut the grant from 100 to 41 MB/s |
+| Flushes keep 2/3 of the operations | 0.85; 0.8 | 0.85 left none for the transfers. That and the previous row together raised the neighbors from 61 to 66 MB/s. 0.8 measured the same as 2/3 |
+| The disk gives imports their quarter | Each leader does | Three importers on two of three leaders would get a sixth |
+| A sort that the older controllers slow counts as waiting | | In 2 of 600 modelled FIFO disks a wrongly learned limit halved the sort, and floods took its part |
+
+Three nodes and the generator shared six cores of a busy host, under `scripts/throttled-bench` with both limits declared. Latencies are the payments' p99 in ms.
+
+| Load | Alone | Beside floods | Worst tenant | The neighbors' MB/s |
+|---|---|---|---|---|
+| `flood-alternating.yaml`, undeclared, with other load on the cores | 11.0 | 34.6 | 44.5 | 78 |
+| The same, declared, before the third and fourth row above | 14.4, 6.1, 5.0 | 27.4, 19.7, 10.1 | 37, 28, 16 | 57, 61, 61 |
+| The same, after them | 6.1, 5.8 | 8.8, 10.2 | 12.5, 14.4 | 66, 72 |
+| `isolation.yaml`, 8 pairs; it passes | 3.6 to 6.2 | 9.3; pairs 5.9 to 10.8 | 13.2 | 66, of which 28% imports |
+| `quick,depth-32`; weights of 3:1 gave 3.0 | | 7.6 | 9.6 | 69 |
+| `quick,slow-zone` | | 10.6 | 13.6 | 68 |
+| `degraded-disk`, 2 pairs | | **72.7** | 82 | 39 |
+
+The target of 8 ms with 70 MB/s is missed. Flushes had a p99 of 2 to 4 ms, so the rest is their spacing and the processors. Spacing costs the payments alone
+about 1 to 2 ms: undeclared runs had 4.1 and 4.2. The cost of five operations is too high for this test's ext4, which has no journal.
+The delay windows of admission often stayed below the grant, and the first second of a flood had 15 to 29 ms.
+
+## Replacing the two controllers: not merged
+
+The aim was to delete `window.go` and `token_bucket.go`, and to correct the budget by late flushes. Each design ran on modelled FIFO and token-bucket disks.
+Rates are parts of what the payments leave. "Noise" is a stall of 10 ms on average, every 300 ms.
+
+| Design | Result |
+|---|---|
+| One rate with additive increase and multiplicative decrease (a29e5664) | Catch-up on a FIFO disk had up to 28 ms, and under noise 0.02 to 0.75 |
+| With a bound on the queue: what the disk transfers in 2 ms | 3.5 ms at the full rate. **That bound needs no controller**, and can replace the window |
+| Multiplicative increase of 50% a second | Jobs were good everywhere, but floods had 33 ms, since a grant acts 200 ms late |
+| 85% of the rate delivered during any 250 ms of late flushes (7c11c169) | Floods had 14 to 18 ms. A stall every 100 ms drove catch-up to 0.03 |
+| Only during evenly spaced late flushes (9b7cc5e5) | 0.8 under those stalls |
+| The cost is the larger of bytes and 32 KiB per operation, not their sum (d6b1274d) | With the sum, a change in the number of flushes had halved a refill's limit |
+| Growth pauses after a late flush, and six measurements in a row remove the limit (5edb5bc2) | Floods had 10 ms on buckets and 13 on queues, also after a loss of 60% |
+
+The simulator then showed that a measured limit needs a floor: on disks of 5 MB/s, or with syncs of 400 ms, moves and drains did not end.
+
+On real processes, with modelled disks and the load scaled to six cores, the last design was **not as good as the controllers**. Each cell has every run, of successive versions for the new design.
+
+| Load | The controllers | The measured budget |
+|---|---|---|
+| `tail-catch-up-iops` at 0.4: p99; catch-up | 14.7; 1.5 s | 10.6; 1.1 s |
+| The same on token buckets of 200 MB/s: p99 | 14.5, 11.8, 14.0 | 10.8, **31.2, 19.7** |
+| Its catch-up | **None in 17 s**, three times | 2.8, 3.9, 5.4 s |
+| `refill` at 0.33 on 150 MB/s: p99 | 14.5, 11.8, 9.6 | 11.0, 9.9, 13.2, 11.6 |
+| Its refill | 8.0, 9.6, 8.2 s | **12.6, 10.0, 15.5, 9.5 s** |
+| `catch-up-readers` at 0.15: p99 | 14.2, 27.1, 18.7 | 14.8, 14.3, 20.0, 14.4 |
+| Its readers' MB/s | 409, 258, 324 | 325, 341, 259, 352 |
+| `flood-alternating.yaml`, kernel-throttled, undeclared: p99; worst tenant; MB/s | 34.6; 44.5; 78 | 16.8, 18.6; 29, 35; 67, 89 |
+
+The traces show two causes. Under a limit, a flush is late after 4 ms and four of them make a series. Busy processors produce that, and took a limit from 193 to 38 MB/s in 7 s.
+And a series can span time in which the disk was not saturated: a refilling node measured 60 MB/s on a disk of 150. The runs of 31.2 and 19.7 had 0.8 and 1.8 cores of other load, and those of 11.8 and 14.0 had 0.4 and 1.4.
+Next to try: the highest rate of any interval in the series, and one threshold of 8 ms. The design also kept 12 named constants, and has some unnamed ratios.
+
 ## Open
 
+- Nothing corrects the grant if the declared limits are too high or the disk degrades, and there is none without them.
+- A tail does not catch up on an undeclared token-bucket disk of 200 MB/s and 3,000 IOPS, in the run above.
+- A leader that another disk limits leaves its part of the grant unused.
+- Catch-up entries reach a follower's WAL without waiting for its budget. Directory syncs, segment allocation and small files are not charged.
 - Other stalls break a series, so under steal time a bucket is recognized late: after about 20 s in the last run.
 - A flood takes the room that the sort gives up, because both aim at about the same delay. Everybody's records then stay unsorted until it ends.
 - The pacer still has about fifteen numbers.
