@@ -104,6 +104,7 @@ Three nodes and the generator shared six cores of a busy host, under `scripts/th
 | `isolation.yaml`, 8 pairs; it passes | 3.6 to 6.2 | 9.3; pairs 5.9 to 10.8 | 13.2 | 66, of which 28% imports |
 | `quick,depth-32`; weights of 3:1 gave 3.0 | | 7.6 | 9.6 | 69 |
 | `quick,slow-zone` | | 10.6 | 13.6 | 68 |
+| `retained`, 2 pairs; 7.4 bytes written for each payload byte | | 8.3 | 12.6 | 25 |
 | `degraded-disk`, 2 pairs | | **72.7** | 82 | 39 |
 
 The target of 8 ms with 70 MB/s is missed. Flushes had a p99 of 2 to 4 ms, so the rest is their spacing and the processors. Spacing costs the payments alone
@@ -112,7 +113,7 @@ The delay windows of admission often stayed below the grant, and the first secon
 
 ## Replacing the two controllers: not merged
 
-The aim was to delete `window.go` and `token_bucket.go`, and to correct the budget by late flushes. Each design ran on modelled FIFO and token-bucket disks.
+The aim was to delete `window.go` and `token_bucket.go`, and to correct the budget by late flushes. The commits are on the branch `budget-measured`. Each design ran on modelled FIFO and token-bucket disks.
 Rates are parts of what the payments leave. "Noise" is a stall of 10 ms on average, every 300 ms.
 
 | Design | Result |
