@@ -111,6 +111,8 @@ The target of 8 ms with 70 MB/s is missed. Flushes had a p99 of 2 to 4 ms, so th
 about 1 to 2 ms: undeclared runs had 4.1 and 4.2. The cost of five operations is too high for this test's ext4, which has no journal.
 The delay windows of admission often stayed below the grant, and the first second of a flood had 15 to 29 ms.
 
+**Review by another model.** Three nodes had the lowest limits (1 MB/s, 100 IOPS), the highest (15 EiB/s, 2^64-1 IOPS), or one of each beside c141ecf. Appends of 3 MB, also with a dead node, and a refill finished each time: within 8 s and 12 s at the lowest limits. A leader of c141ecf ignores grants, so the node with 1 MB/s then wrote 3.9 MB/s. Not tried: a sustained flood, a paused node, checkpoints of a large state, and a disk that really has these limits.
+
 ## Replacing the two controllers: not merged
 
 The aim was to delete `window.go` and `token_bucket.go`, and to correct the budget by late flushes. The commits are on the branch `budget-measured`. Each design ran on modelled FIFO and token-bucket disks.

@@ -30,6 +30,8 @@ A test compares its result with that of the earlier commands for 2,000 random im
 
 Fuzzing found that the positional decoders accepted logs, such as one with phase 48, whose descriptor would then be refused. Both now refuse them.
 
+**Review by another model.** No defect, on real processes beside c141ecf, one run each: 223 moves and 2,576 keyed appends across an upgrade with kills and an empty disk, then a restore of that archive; a raise during a restore; a recovery from the archive and one from another group's retained log, each with a survivor of either release; and a `retention_age` of 45 s through four moves, the raise and a restore, which trimmed after 46 s in both clusters. Not tried: key expiry, clock faults, and a raise that is known to fall inside a snapshot or a recovery.
+
 ## Cost
 
 `BenchmarkCheckpoint`: 100,000 logs in 64 groups, on one core of a machine with a load average above 60, three alternating runs. The positional encoder is the earlier code, moved.

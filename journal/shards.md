@@ -51,6 +51,8 @@ The first rate nearly fills the cores, where larger rounds can hide a cost. The 
 Three loops append 1 KiB entries to one WAL on tmpfs at about 410 ns for each, and one loop at about 500 (`-bench AppendsOfSeveralLoops`).
 The stress test hangs without the wake-up of appenders, and the race detector reports a removed lock and a release on the wrong loop. No test notices if `ReadCached` omits its pin.
 
+**Review by another model.** The checkpoint has every field of c141ecf's. In the tick, `DetectSilence`, the retained logs and the erasure now run later, relative to the shard's steps. 18 kills within 250 ms of a start during an upgrade lost no append. After kills at each millisecond from 2 to 27 of the first start, c141ecf served the directory or refused it by its version, without a quarantine. Not tried: power loss during that start, and a comparison of the fatal stops.
+
 ## What steps 6 to 12 need
 
 `Node.getOnlyShard` panics with more than one shard, so its callers are a checklist. The loops over `n.shards` and `n.groups` in `control` are correct for several shards, but only under exclusion.

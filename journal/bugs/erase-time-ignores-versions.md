@@ -29,3 +29,5 @@ and on SeaweedFS `TestS3FindsOldVersions` and `TestErasureNamesWhatKeepsItsCopie
 
 **Review by another model.** A move copied `swept/ID` into a bucket that still had a pack of the tenant. That pack was deleted after the copied object's time, so its version did not count, and the erasure was confirmed.
 The name now has the location's nonce (`TestErasureThatWaitsDuringAMoveCountsTheVersionsOfTheNewBucket`). Requiring `s3:ListBucketVersions` is kept: without it nothing is confirmed wrongly, and the status names the permission. Not tried: a real S3 server.
+
+**Second review.** While a node is down, the archive's objects are deleted, and `fairlog tenant deletions` names that node and the archive without a time limit. The erasure was confirmed 3 s after `node remove`, and 14 s after the node's start on an empty disk. Not tried: a paused upload on real processes, and the other fixes of the first review.
