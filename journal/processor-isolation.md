@@ -117,3 +117,18 @@ The new signal alone raised their p99 in 4 of 7 pairs, by up to 16 ms. On three 
 - [Performance](../docs/performance.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.
 - Among handshakes from one address, the newest goes first, so a reconnecting tenant can starve a new client behind the same proxy. That made five calls fail in the last run.
 - A stream whose tenant has no key checks left still refuses the retry of a stored key. Waiting instead would let gRPC buffer 2 MiB for each stream. Only the tenant's own flood causes it.
+
+## Both changes for one tenant's unary rate were reverted
+
+b95c6801 required a standing run queue for saturation, and 7babf13a halved the price of a stored unary append. On nodes of 8 cores they took one tenant from
+16,000, 15,900 and 12,600 appends/s to 25,000, 22,900 and 22,700. But the false saturation had hidden that some calls cost more than their price:
+
+| Check, on an otherwise idle machine unless stated | c141ecf | With both |
+|---|---|---|
+| Cores that a node of two uses beside one tenant's `ClusterService` calls; the tenant's limit is 0.5. One run each on a busy machine, the first at f18b1add | 0.51 | 0.80 |
+| `neighbor -node-cores 2 -tls -groups 6 -duration 5s append`: the payer's worst p99, ms | 5.3, 15.5, 8.5 | 50.5 at 12% steal time, 12.3, 17.5 |
+| `append-and-resolve` | 35.7, 7.6, 11.7 | 26.0, 8.9, 8.6 |
+| `tails-unread` | 16.0, 25.2, 10.1 | 41.7, 30.4, 13.1 |
+
+The second build also had the new live tails, so the last row does not separate the two. The first row is a regression of isolation, which outranks one tenant's rate.
+The prices must be true before the factor can go: measure each kind of call, or charge measured processor time.

@@ -322,14 +322,3 @@ func TestDuplicatesOnASharedStreamAreChargedDuringMetadataChanges(t *testing.T) 
 		t.Errorf("work = %v, expected at least %v", actual, duplicateCount*tenantlimit.UnstoredWork)
 	}
 }
-
-func TestUnaryAppendThatStoresNothingPaysForAWholeCall(t *testing.T) {
-	f := startFixture(t)
-	alpha := f.withToken(f.createToken("alpha", "append").Token)
-	must(f.leader.log.Append(alpha, newAppend("alpha", "key", "a")))
-	for description, data := range map[string]string{"a duplicate": "a", "a conflict": "b"} {
-		f.expectCharge(description, tenantlimit.CallWork+tenantlimit.SocketReadWork, func() {
-			_, _ = f.leader.log.Append(alpha, newAppend("alpha", "key", data))
-		})
-	}
-}

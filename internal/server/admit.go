@@ -16,20 +16,11 @@ type callHeader struct {
 	authorization string
 	source        *connection
 	isLogCall     bool // A method of LogService, or its HTTP route.
-	isAppend      bool // The method Append, or its HTTP route.
 	isMultiplexed bool // Its connection can have other calls at the same time.
 	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
 	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
 
 	forwardedClient clientIdentity
-}
-
-// estimateWork returns the fixed processor time of a call with a valid token.
-func (h *callHeader) estimateWork() time.Duration {
-	if h.isAppend {
-		return tenantlimit.AppendCallWork
-	}
-	return tenantlimit.CallWork
 }
 
 // admitCall authenticates a call, waits for its account's processor time, and counts it until caller.finish.
@@ -92,7 +83,7 @@ func (c *caller) finish() {
 // payForCall makes the caller's account the payer of its connection, and stops that connection while the account is
 // in debt. If the connection multiplexes the calls of several accounts, the call waits instead, in awaitUnpaidWork.
 func (s *Server) payForCall(c *caller, isMultiplexed bool) {
-	work, previousPayer := c.callWork, c.connection.payer.Swap(c.account)
+	work, previousPayer := tenantlimit.CallWork, c.connection.payer.Swap(c.account)
 	if previousPayer == nil {
 		work += handshakeWork
 	} else if isMultiplexed && previousPayer != c.account {
@@ -139,7 +130,7 @@ func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.F
 			account.Release(tenantlimit.Calls, 1)
 		}
 		c.account = account
-		account.AwaitWork(ctx.Done(), c.callWork)
+		account.AwaitWork(ctx.Done(), tenantlimit.CallWork)
 	}
 	return nil
 }

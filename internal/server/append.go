@@ -15,7 +15,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/auth"
-	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -116,9 +115,6 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 	}
 
 	result := runAttempt(ctx, local, request.Records, memory)
-	if result.Failure != nil || result.Duplicate { // No share limits these, and they may read a key or be forwarded.
-		getCaller(ctx).account.ChargeWork(tenantlimit.CallWork - tenantlimit.AppendCallWork)
-	}
 	if result.Failure == nil {
 		return &fairlogv1.AppendResponse{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate}, nil
 	}

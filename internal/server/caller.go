@@ -33,7 +33,6 @@ type caller struct {
 	watchOnly  bool               // A node's Tail that only waits for records.
 	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
 
-	callWork   time.Duration                   // From callHeader.estimateWork.
 	unpaidWork atomic.Int64                    // A time.Duration. See payForCall.
 	stream     *trackedStream                  // Nil unless it is a gRPC call.
 	receiver   atomic.Pointer[requestReceiver] // Nil unless a request is arriving. Otherwise it is &ownReceiver.
@@ -75,7 +74,7 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 	}
 	c := &caller{
 		Claims: claims, server: s, connection: header.source, account: s.limiter.GetAccount(claims.TenantID), mayForward: claims.NodeID == 0,
-		isReportCall: header.isReportCall, callWork: header.estimateWork(), tokenEnded: make(chan struct{}),
+		isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
 	}
 	if claims.NodeID != 0 {
 		c.forwardedClient = header.forwardedClient

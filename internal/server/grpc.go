@@ -92,7 +92,6 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		authorization: getHeader("authorization"),
 		source:        remote.LocalAddr.(connectionAddress).connection,
 		isLogCall:     strings.Contains(call.FullMethodName, fairlogv1.LogService_ServiceDesc.ServiceName),
-		isAppend:      call.FullMethodName == fairlogv1.LogService_Append_FullMethodName,
 		isMultiplexed: true,
 		isUnbounded:   strings.HasPrefix(call.FullMethodName, "/grpc.") && call.FullMethodName != grpc_health_v1.Health_Check_FullMethodName,
 		isReportCall:  slices.Contains(reportMethods, call.FullMethodName),

@@ -30,7 +30,6 @@ const (
 	maxDiscardedBytes = 128 << 20
 	// timeoutParameter is the query parameter that sets a request's deadline.
 	timeoutParameter = "timeout"
-	appendRoute      = "POST /v1/tenants/{tenant}/records"
 	maxHTTPTimeout   = 10 * time.Minute
 	sendTimeout      = time.Minute
 	idleTimeout      = 2 * time.Minute
@@ -45,7 +44,7 @@ type httpHandler func(http.ResponseWriter, *http.Request) *fairlogv1.Failure
 func (s *Server) newHTTPServer() *http.Server {
 	cluster, mux := clusterService{Server: s}, http.NewServeMux()
 	for pattern, handler := range map[string]httpHandler{
-		appendRoute:                              s.handleAppend,
+		"POST /v1/tenants/{tenant}/records":      s.handleAppend,
 		"GET /v1/tenants/{tenant}/records":       s.handleRead,
 		"POST /v1/tenants/{tenant}/records:trim": adaptLogMethod(s.trimRecords),
 		"POST /v1/tenants/{tenant}/keys:resolve": adaptLogMethod(s.resolveKey),
@@ -108,7 +107,6 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 		ctx, failure := s.admitCall(request.Context(), callHeader{
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
-			isAppend:      request.Pattern == appendRoute,
 			isLogCall:     strings.Contains(request.Pattern, "/records") || strings.Contains(request.Pattern, "/keys"),
 		})
 		if source.payer.Load() != nil {

@@ -10,7 +10,6 @@ import (
 // Estimates of the processor time that serving takes off the event loop. See journal/tenant-limiter.md.
 const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
-	AppendCallWork = 50 * time.Microsecond  // Replaces CallWork for a unary or HTTP append. See journal/request-paths.md.
 	SocketReadWork = 25 * time.Microsecond
 	MessageWork    = 10 * time.Microsecond // A message of a stream.
 	FrameWork      = 5 * time.Microsecond  // A frame of HTTP/2.
@@ -49,7 +48,7 @@ type workMeter struct {
 	fullTime      atomic.Int64 // When the bucket was last full.
 	totalWork     atomic.Int64
 	waiterCount   atomic.Int32
-	isSaturated   atomic.Bool   // The result of sampleSaturation at the last turn.
+	isSaturated   atomic.Bool   // The node had no idle processor at the last turn.
 	delayedWeight atomic.Int64  // The account's part of Limiter.delayedWeight.
 	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
 	firstDecoder  chan struct{} // The same for AwaitDecoding.
@@ -148,7 +147,7 @@ func (a *Account) chargeInTurn(lock chan struct{}, maxDelay time.Duration, cance
 			return
 		}
 	}
-	m.isSaturated.Store(a.limiter.sampleSaturation(ReadClock()))
+	m.isSaturated.Store(a.limiter.isSaturated())
 	a.ChargeWork(work)
 }
 
