@@ -146,9 +146,10 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 			reasons = append(reasons, fmt.Sprintf("Group %d has no leader.", group.Id))
 			continue
 		}
-		healthyCount, voterCount := countHealthyVoters(leader.ReplicaReport, func(voterID uint32) bool {
+		configured := v.addUnappliedExit(leader.ReplicaReport)
+		healthyCount, voterCount := countHealthyVoters(configured, func(voterID uint32) bool {
 			report := v.reports[voterID]
-			return voterID != nodeID && !report.GetStopping() && !hasStalledDisk(report) && v.hasSettledVoter(group, leader, voterID)
+			return voterID != nodeID && !report.GetStopping() && !hasStalledDisk(report) && v.hasSettledVoter(group, configured, voterID)
 		})
 		if quorum := voterCount/2 + 1; healthyCount < quorum {
 			reasons = append(reasons,
@@ -158,12 +159,22 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 	return reasons
 }
 
+// addUnappliedExit returns leader with the joint configuration that it has left, if a voter has not applied that exit.
+// An election by that voter still needs a majority of both halves.
+func (v *clusterView) addUnappliedExit(leader *fairlogv1.ReplicaReport) *fairlogv1.ReplicaReport {
+	for _, progress := range leader.Progress {
+		if voter := v.voters[replicaLocation{leader.GroupId, progress.NodeId}]; len(leader.OutgoingVoters) == 0 && len(voter.GetOutgoingVoters()) > 0 {
+			return &fairlogv1.ReplicaReport{Progress: leader.Progress, Voters: voter.Voters, OutgoingVoters: voter.OutgoingVoters}
+		}
+	}
+	return leader
+}
+
 // hasSettledVoter reports whether the node's vote would count in an election of group. During a refill it does not,
-// because a configuration still has the node's lost replica. Nor does it while the node has not applied the
-// leader's exit from a joint configuration.
-func (v *clusterView) hasSettledVoter(group *metadatapb.Group, leader leaderReport, nodeID uint32) bool {
+// because a configuration still has the node's lost replica.
+func (v *clusterView) hasSettledVoter(group *metadatapb.Group, leader *fairlogv1.ReplicaReport, nodeID uint32) bool {
 	voter := v.voters[replicaLocation{group.Id, nodeID}]
-	if voter == nil || len(voter.OutgoingVoters) > 0 && len(leader.OutgoingVoters) == 0 {
+	if voter == nil {
 		return false
 	}
 	return !slices.ContainsFunc(slices.Concat(group.MemberReplicas, leader.OutgoingVoters), func(replicaID uint64) bool {

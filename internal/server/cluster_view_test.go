@@ -56,6 +56,7 @@ func TestStopIsUnsafeUntilAnotherNodesRefillHasEnded(t *testing.T) {
 		"promotion after the leader's report":   {append(earlier, refilledID), nil, nil, 1},
 		"metadata from before the refill":       {earlier, nil, nil, 1},
 		"follower has not applied its own exit": {current, nil, earlier, 1},
+		"unapplied exit of a drained voter":     {current, nil, []uint64{refilledID, 5<<16 | 4, thirdID}, 0},
 		"finished refill":                       {current, nil, nil, 0},
 	} {
 		leader := &fairlogv1.ReplicaReport{GroupId: 1, ReplicaId: secondID, Role: "leader", Voters: current, OutgoingVoters: test.leaderOutgoing}
@@ -65,7 +66,7 @@ func TestStopIsUnsafeUntilAnotherNodesRefillHasEnded(t *testing.T) {
 		view := newClusterView(nil, []*metadatapb.Group{{Id: 1, MemberReplicas: test.members}}, map[uint32]*fairlogv1.NodeReport{
 			1: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: refilledID, Role: "follower"}}},
 			2: {Replicas: []*fairlogv1.ReplicaReport{leader}},
-			3: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: thirdID, Role: "follower", OutgoingVoters: test.followerOutgoing}}},
+			3: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: thirdID, Role: "follower", Voters: current, OutgoingVoters: test.followerOutgoing}}},
 		})
 		if risks := view.findQuorumRisks(2); len(risks) != test.expectedRiskCount {
 			t.Errorf("%s: risks of stopping node 2 = %q, expected %d", name, risks, test.expectedRiskCount)
