@@ -262,3 +262,18 @@ held appends if the successor dies at that moment. A successor that is later sti
 | A forwarded append to a group without a leader sometimes got 504 instead of 503 | The SDK resent it just before the deadline, which cut that attempt off | A long-redirected write is not resent in its last 100 ms |
 
 A first lag threshold of 1 s never triggered, because admission forgets an entry after 1 s.
+
+## A comparison with c141ecf on 32 cores, which steal time spoiled
+
+Three alternating runs of c141ecf and 2b7be022 with TLS: `unary.yaml` for 7 s and `live-tail.yaml --variant saturated` for 14 s on nodes of two cores, and `dense.yaml` for 14 s.
+Steal time reached 17, 2 and 26% in the first's runs of `dense.yaml`, and 0, 20 and 21% in the second's. Equal builds differ by a factor of two, so the gains above are neither confirmed nor refuted.
+
+| Node CPU, µs | c141ecf | 2b7be022 |
+|---|---|---|
+| Unary gRPC append | 185, 136, 297 | 210, 102, 231 |
+| HTTP append | 175, 178, 327 | 227, 121, 257 |
+| Unbatched append | 82, 66, 117 | 116, 55, 134 |
+| Tailed record | 21, 14, 48 | 20, 21, 29 |
+| `dense.yaml`: appends stored per second, of 250,000 | 22,800, 15,200, 27 | 120,600, 54,000, 53,000 |
+
+Both builds collapse on `dense.yaml`, also without steal time, and refuse over 500,000 payments. That was not traced.
