@@ -1,6 +1,6 @@
 # A rewrite of admission that was not merged
 
-Commit 51d3378e, on the branch `admission`, replaces the probes, windows and established rates. It is four times better on throttled disks, but it refuses payers
+Commit 51d3378e, which is in the history but not in the tree, replaces the probes, windows and established rates. It is four times better on throttled disks, but it refuses payers
 on noisy paths, which the current code does not. So the current code stays.
 
 ## Problem

@@ -115,7 +115,7 @@ The delay windows of admission often stayed below the grant, and the first secon
 
 ## Replacing the two controllers: not merged
 
-The aim was to delete `window.go` and `token_bucket.go`, and to correct the budget by late flushes. The commits are on the branch `budget-measured`. Each design ran on modelled FIFO and token-bucket disks.
+The aim was to delete `window.go` and `token_bucket.go`, and to correct the budget by late flushes. The commits, up to 5edb5bc2, are in the history but not in the tree. Each design ran on modelled FIFO and token-bucket disks.
 Rates are parts of what the payments leave. "Noise" is a stall of 10 ms on average, every 300 ms.
 
 | Design | Result |
