@@ -1,10 +1,12 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// A tenant whose point appends wait within its share is in the in-share queue. A backlogged one is in two queues: the
-// promotion queue serves it at its share, and the point queue at the fair rate. Service by either counts in both, so it
-// gets the larger of the two rates.
+// A tenant that exceeds its share is demoted until its queue is empty. The point queue serves it at the elastic rate, and
+// the in-share band at its guaranteed rate. Service by either counts in both, so it gets the larger of the two.
 
 // schedulePoints puts the tenant in the queues that its point appends wait in.
 func (t *Tenant) schedulePoints() {
@@ -15,34 +17,49 @@ func (t *Tenant) schedulePoints() {
 	case t.isOverLimit():
 		t.pointEntry.leaveQueue()
 		t.points.limitedUntil = s.now + t.estimateLimitDelay(0) + time.Microsecond
-		t.shareEntry.moveTo(&g.limitedTenants, float64(t.points.limitedUntil))
+		t.shareEntry.moveTo(&g.sleepingTenants, float64(t.points.limitedUntil))
 	case !t.IsBacklogged():
 		t.pointEntry.leaveQueue()
-		g.schedule(inShareQueue, &t.shareEntry, t.getInShareTag())
-	case t.pointEntry.queue == nil:
-		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
-		if t.promotionStartedAt != s.now {
-			t.promotionStart = s.promotionTime
+		g.schedule(inShareQueue, &t.shareEntry, (t.shareBucket.spent+float64(t.points.SizeBytes))/t.guaranteedRate)
+	default:
+		t.scheduleDemoted()
+	}
+}
+
+func (t *Tenant) scheduleDemoted() {
+	g, s := t.group, t.group.scheduler
+	if t.pointEntry.queue == nil {
+		if s.now-t.servedAt > MaxQueueTime {
+			t.demotedAt, t.servedAt = s.now, s.now
 		}
-		t.schedulePromotion()
+		g.schedule(pointQueue, &t.pointEntry, max(t.pointEntry.tag, s.pointTime))
+		if t.guaranteeTime < s.now-s.getTime(sampleTime) {
+			t.guaranteeTime = s.now + convertToDuration(float64(t.points.GetFirst().Cost)/t.guaranteedRate)
+		}
+	}
+	switch {
+	case t.guaranteeTime <= s.now: // Behind the tenants within their shares, in the order of these times.
+		g.schedule(inShareQueue, &t.shareEntry, time.Hour.Seconds()+t.guaranteeTime.Seconds())
+	case t.shareEntry.queue != &g.sleepingTenants || t.shareEntry.tag <= float64(s.now): // An early wakeup is cheaper than a move.
+		t.shareEntry.moveTo(&g.sleepingTenants, float64(t.guaranteeTime))
 	}
 }
 
-// getInShareTag returns the time in seconds at which the share will have covered all that the tenant has sent, so a
-// burst waits behind steady writers. While the shares exceed the capacity, the tenants that are furthest above their
-// guaranteed rates wait behind all others.
-func (t *Tenant) getInShareTag() float64 {
+// getFairWeight returns the tenant's weight in the point queue. For the first recoveryTime of a demotion, and again about
+// every retryPeriod, that is what gets it its share at the expense of the other demoted tenants. So one whose rate is
+// within its share drains its queue, however low the elastic level is.
+func (t *Tenant) getFairWeight() float64 {
 	s := t.group.scheduler
-	leadSeconds := (t.shareBucket.spent + float64(t.points.SizeBytes)) / t.shareRate
-	if s.now < t.group.path.inShare.saturatedUntil {
-		leadSeconds += s.getSeconds(shortDelay * t.shareRate / t.guaranteedRate)
+	_, phase := math.Modf(float64(uint32(t.id)) * math.Phi) // Tenants that are demoted together retry at different times.
+	if (s.now-t.demotedAt)%scaleDuration(retryPeriod, 0.5+phase) > recoveryTime || !s.capacity.isMeasured {
+		return t.weight
 	}
-	return s.now.Seconds() + leadSeconds
+	return t.weight * max(s.shareLevel/s.getFairLevel(), 1)
 }
 
-// schedulePromotion makes the oldest append due once the share has covered it, counted from promotionStart.
-func (t *Tenant) schedulePromotion() {
-	t.group.schedule(promotionQueue, &t.shareEntry, t.promotionStart+float64(t.points.GetFirst().Cost)/t.shareRate)
+// getFairLevel returns the cost per second and unit of weight at which the point queue serves the demoted tenants.
+func (s *Scheduler) getFairLevel() float64 {
+	return s.getElasticRate() * (1 - bulkFraction*min(s.total.BulkWeight, 1)) / max(s.total.PointWeight, 1)
 }
 
 // dequeueWaitingPoint is dequeuePoint for a tenant in a queue. The lead that it gains in each is bounded.
@@ -54,13 +71,12 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	}
 	t.refillBuckets()
 	item := t.dequeuePoint(band)
-	if t.pointEntry.queue != nil {
+	if t.isDemoted() {
 		startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
-		t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
-		t.promotionStart = min(max(t.shareEntry.tag, s.promotionTime-s.getSeconds(maxLagTime)), s.promotionTime)
-		if t.promotionStartedAt = s.now; !t.points.IsEmpty() {
-			t.schedulePromotion()
-		}
+		t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.getFairWeight())
+		startTime := min(max(t.guaranteeTime, s.now-s.getTime(sampleTime)), s.now)
+		t.servedAt, t.guaranteeTime = s.now, startTime+convertToDuration(float64(item.Cost)/t.guaranteedRate)
+		t.shareBucket.spent = t.getBurstBytes() + float64(item.Cost) // A demoted tenant earns no burst.
 	}
 	t.schedulePoints()
 	return item

@@ -67,41 +67,6 @@ func TestOnlyItsOwnFlushesRefillAHealthyDisksCredit(t *testing.T) {
 	}
 }
 
-func TestImportsWaitForALaggingReplicaBeforeANewBacklog(t *testing.T) {
-	f := newFixture()
-	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 1000})
-	f.writeAtRate(f.credits.AddTenant(largeShare), 1e6, 0)
-	f.runRounds(100 * time.Millisecond)
-	f.propose(f.manualGroup)
-	f.flushOn(0)
-	f.flushOn(1)
-	f.credits.RecordCommit(f.now, f.lastIndex)
-	f.now += latencyTarget
-	f.enqueueChunks(tenant, 1)
-	if actual := len(f.runRound()); actual != 0 {
-		t.Errorf("%d chunks were admitted at a lag of 20 ms, expected 0", actual)
-	}
-	f.now += 2 * latencyTarget
-	f.enqueuePoints(tenant, f.manualGroup, 10, 1000)
-	if len(f.runRound()) == 0 {
-		t.Error("no append of a new backlog was admitted at a lag of 60 ms")
-	}
-}
-
-func TestLateCommitHalvesTheBulkWindowOnAFastPath(t *testing.T) {
-	f := newFixture()
-	f.scheduler.Tick(f.now, 0) // It records that no tenant floods.
-	f.enqueueChunks(f.credits.AddTenant(largeShare), 50_000)
-	f.runRounds(100 * time.Millisecond)
-	f.runRound()
-	expected := f.members[0].Window.GetSize() * 2 / 3 // The round before the late commit lets it grow.
-	f.commitAfter(latencyTarget)
-	f.runRounds(5 * time.Millisecond)
-	if actual := f.members[0].Window.GetSize(); actual > expected {
-		t.Errorf("window size = %d, expected at most %d", actual, expected)
-	}
-}
-
 func TestImportsOfDifferentLeadersShareByWeight(t *testing.T) {
 	type weights struct {
 		machine      hardware

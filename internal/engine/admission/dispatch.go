@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -9,7 +10,7 @@ import (
 // HasQueuedItems reports whether a round may have work.
 func (s *Scheduler) HasQueuedItems() bool {
 	return len(s.arrivals) > 0 || slices.ContainsFunc(s.groups, func(g *Group) bool {
-		return len(g.limitedTenants) > 0 || slices.ContainsFunc(g.queues[:], func(q tenantQueue) bool { return len(q) > 0 })
+		return len(g.sleepingTenants) > 0 || slices.ContainsFunc(g.queues[:], func(q tenantQueue) bool { return len(q) > 0 })
 	})
 }
 
@@ -18,10 +19,11 @@ func (s *Scheduler) HasQueuedItems() bool {
 func (s *Scheduler) StartRound(now time.Duration) {
 	elapsed := now - s.now
 	s.now = now
-	s.refreshPaths(elapsed)
+	s.readGroups()
+	s.refillPacers(elapsed)
 	for _, g := range s.groups {
-		for len(g.limitedTenants) > 0 && g.limitedTenants[0].tag <= float64(now) {
-			t := g.limitedTenants[0].tenant
+		for len(g.sleepingTenants) > 0 && g.sleepingTenants[0].tag <= float64(now) {
+			t := g.sleepingTenants[0].tenant
 			t.refillBuckets()
 			t.schedulePoints()
 		}
@@ -31,41 +33,33 @@ func (s *Scheduler) StartRound(now time.Duration) {
 			}
 		}
 	}
-	s.advanceClocks(elapsed)
 }
 
-func (s *Scheduler) refreshPaths(elapsed time.Duration) {
-	for _, p := range s.paths {
-		p.groupCount, p.commitLag, p.isCatchingUp, p.unappliedBytes, p.hasQueuedChunks = 0, 0, false, 0, false
-		for _, replica := range p.replicas {
-			replica.laggingBytes = 0
-		}
-		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
-	}
+func (s *Scheduler) readGroups() {
+	s.outstandingBytes, s.unappliedBytes, s.isCatchingUp, s.starvesCatchUp, s.lacksDiskCredit = [bandCount]int{}, 0, false, false, false
 	for _, g := range s.groups {
-		g.readSource(elapsed)
+		g.members = g.source.AppendMembers(g.members[:0])
+		for _, member := range g.members {
+			member.Window.laggingBytes = 0
+		}
 	}
-	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p.groupCount == 0 })
-	for _, p := range s.paths {
-		p.startRound(s, elapsed)
+	queuedBytes := 0
+	for _, g := range s.groups {
+		g.readSource()
+		queuedBytes += g.queuedPointBytes
 	}
+	current, outstandingBytes := &s.capacity.current, s.outstandingBytes[InShare]+s.outstandingBytes[OverShare]
+	current.lowestOutstanding, current.lowestBacklog = min(current.lowestOutstanding, outstandingBytes), min(current.lowestBacklog, outstandingBytes+queuedBytes)
 }
 
-func (s *Scheduler) advanceClocks(elapsed time.Duration) {
-	promotionTime := s.promotionTime + elapsed.Seconds()
-	s.hasOverduePromotion = false
-	for kind := promotionQueue; kind <= pointQueue; kind++ { // A stalled group must not stop the clocks of the others.
-		s.removeCandidates(kind, func(g *Group) bool { return g.isStalled && s.policy != None })
-	}
-	if first := s.findLowestTag(promotionQueue); first != nil {
-		s.hasOverduePromotion = promotionTime > first.tag+s.latencyTarget.Seconds()
-		promotionTime = min(promotionTime, first.tag+s.getSeconds(maxLagTime))
-	}
-	s.promotionTime = max(s.promotionTime, promotionTime)
-	if first := s.findLowestTag(pointQueue); first != nil {
-		s.pointTime = max(s.pointTime, first.tag)
-	} else {
-		s.fairRate.hasDrained = true
+func (s *Scheduler) refillPacers(elapsed time.Duration) {
+	s.recentCommitBytes *= math.Exp(-divideDurations(elapsed, s.getGrowthTime()))
+	s.recentInShareBytes *= math.Exp(-divideDurations(elapsed, s.getTime(sampleTime)))
+	seconds, burstSeconds := min(elapsed, s.getTime(stallTime)).Seconds(), s.getSeconds(pacingTime)
+	// Only the appends that the usual rate brings during a pause need its tokens.
+	s.pacers[InShare].refill(s.inShareRate, seconds, burstSeconds+max(seconds*s.own.InShareRate, maxPointBytes)/s.inShareRate)
+	for band := OverShare; band < bandCount; band++ {
+		s.pacers[band].refill(s.getBandRate(band), seconds, burstSeconds)
 	}
 }
 
@@ -75,13 +69,8 @@ func (s *Scheduler) DequeueItem() *Item {
 	if item := s.dequeueArrival(); item != nil {
 		return item
 	}
-	for kind := inShareQueue; kind <= promotionQueue; kind++ {
-		if t := s.findNextTenant(kind); t != nil {
-			if kind == inShareQueue && t.hasInShareRoom() {
-				return t.dequeueWaitingPoint(InShare)
-			}
-			return t.dequeueWaitingPoint(t.group.chooseWindow(kind))
-		}
+	if t := s.findNextTenant(inShareQueue); t != nil {
+		return t.dequeueWaitingPoint(InShare)
 	}
 	if item := s.dequeueInFairOrder(); item != nil {
 		return item
@@ -101,17 +90,20 @@ func (s *Scheduler) dequeueInFairOrder() *Item {
 		}
 		s.servedGroup, s.servedQuantumBytes, s.pointTime = t.group, maxPointBytes/2, max(s.pointTime, t.pointEntry.tag)
 	}
-	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(s.servedGroup.chooseWindow(pointQueue))
+	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(OverShare)
 	s.servedQuantumBytes -= item.Cost
-	item.grantBand = OverShare
 	return item
 }
 
 // FindPacingDeadline returns when pacing may release a queued item, or 0 if it holds none. The caller starts a round then.
 func (s *Scheduler) FindPacingDeadline() (deadline time.Duration) {
 	for _, g := range s.groups {
-		if g.path == nil || g.isBlocked || g.isStalled {
+		if !g.isOpen() {
 			continue
+		}
+		if len(g.sleepingTenants) > 0 {
+			wakeTime := time.Duration(g.sleepingTenants[0].tag)
+			deadline = min(cmp.Or(deadline, wakeTime), wakeTime)
 		}
 		for kind, queue := range g.queues[:firstUploadQueue] {
 			if len(queue) == 0 {
@@ -138,6 +130,7 @@ func (s *Scheduler) dequeueArrival() *Item {
 			continue
 		}
 		item := t.dequeuePoint(InShare)
+		item.isUndelayed = true
 		if t.points.IsEmpty() {
 			s.popArrival()
 		}

@@ -88,23 +88,6 @@ func TestSmallWindowIsSpentOnFewGroups(t *testing.T) {
 	}
 }
 
-func TestBaselineIgnoresAStallInOneProbe(t *testing.T) {
-	f := newFixture()
-	tenant := f.credits.AddTenant(largeShare)
-	for f.now < 4*time.Second {
-		f.enqueuePoints(tenant, f.manualGroup, 1, 1000)
-		f.runRound()
-		delay := time.Millisecond
-		if f.now > 3400*time.Millisecond { // This span holds exactly one probe.
-			delay = 15 * time.Millisecond
-		}
-		f.commitAfter(delay)
-	}
-	if delay, baseline := f.members[0].Window.GetDelays(); delay != 15*time.Millisecond || baseline != time.Millisecond {
-		t.Errorf("delay = %v and baseline = %v, expected 15ms and 1ms", delay, baseline)
-	}
-}
-
 // startSteadyLoad returns a function that enqueues one append of each of 300 tenants of 21 groups, and commits a round.
 // With isBacklogged, each tenant is over its share and keeps further appends queued.
 func startSteadyLoad(isBacklogged bool) (runRound func()) {
@@ -116,7 +99,7 @@ func startSteadyLoad(isBacklogged bool) (runRound func()) {
 	}
 	var tenants []*admission.Tenant
 	var idle []*admission.Item
-	share, itemsPerTenant := admission.Share{GuaranteedRate: 500e3, PointCapacity: 64e6}, 1
+	share, itemsPerTenant := admission.Share{GuaranteedRate: 500e3}, 1
 	if isBacklogged {
 		share, itemsPerTenant = admission.Share{}, 4
 	}

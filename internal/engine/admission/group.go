@@ -36,10 +36,10 @@ type Source interface {
 
 // ledgerEntry is the cumulative cost of each band up to a Raft index.
 type ledgerEntry struct {
-	index        uint64
-	proposedAt   time.Duration
-	cumulative   [bandCount]int
-	inShareBytes int // Of this entry, in any band.
+	index      uint64
+	proposedAt time.Duration
+	arrivedAt  time.Duration // Of its oldest undelayed append; otherwise proposedAt.
+	cumulative [bandCount]int
 }
 
 // Group is the admission state of a group for one leader term.
@@ -50,52 +50,50 @@ type Group struct {
 	scheduler *Scheduler
 	source    Source
 
-	queues           [queueKindCount]tenantQueue
-	isCandidate      [queueKindCount]bool // The group is in Scheduler.candidates.
-	limitedTenants   tenantQueue          // Over their limit_rate, by the time at which they no longer are.
-	queuedChunkBytes int
-	interruptedTime  time.Duration // The total time for which it was blocked or lagged by maxLagTime, or its node ran no round.
+	queues                             [queueKindCount]tenantQueue
+	isCandidate                        [queueKindCount]bool // The group is in Scheduler.candidates.
+	sleepingTenants                    tenantQueue          // By the time at which limit_rate, or the guaranteed rate of a demoted tenant, covers the next append.
+	queuedPointBytes, queuedChunkBytes int
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
-	inShareBytes   int            // Of the next entry.
+	longestAge     time.Duration  // Of the undelayed appends of the next entry, as of their round.
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
 	flushedCount   int            // The entries of ledger that are durable on a majority. Invariant: committedCount <= flushedCount.
 	committedCount int            // Those that the leader has also applied.
 
 	// As of the last Scheduler.StartRound.
-	members        []Member
-	path           *path
-	isBlocked      bool
-	needsSlowDisk  bool // Every majority has a slow disk.
-	starvesCatchUp bool // A reachable member has Window.IsCatchUpStarved.
-	isStalled      bool // Its oldest uncommitted entry has reached stallTime.
-	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
-	memberLag, unusualMemberLag time.Duration
+	members       []Member
+	isBlocked     bool
+	isStalled     bool // Its oldest uncommitted entry has reached stallTime.
+	hasLateMember bool // A replica that is neither slow nor stalled is sampleTime behind the commits.
 }
 
 // RecordAdmission states that a dequeued item has joined the group's next entry.
 func (g *Group) RecordAdmission(item *Item) {
+	s, cost := g.scheduler, float64(item.Cost)
 	g.cumulative[item.band] += item.Cost
-	if item.isInShare {
-		g.inShareBytes += item.Cost
+	s.outstandingBytes[item.band] += item.Cost
+	if item.isUndelayed {
+		g.longestAge = max(g.longestAge, s.now-item.ArrivedAt)
 	}
-	if item.grantBand != InShare {
-		g.chargeGrants(item.grantBand, item.Cost)
+	if item.band != InShare {
+		s.pacers[item.band].tokens -= cost
+		return
 	}
-	if item.band == Bulk {
-		g.path.bulkBandRate.Add(g.scheduler.now, item.Cost)
+	if inShare := &s.pacers[InShare]; inShare.tokens >= cost { // Otherwise it has passed on the growth credit.
+		inShare.tokens -= cost
 	}
-	if item.band == InShare {
-		g.path.inShare.tokens -= float64(item.Cost)
-	} else {
-		g.path.windows[item.band].recordAdmission(g.scheduler, item.Cost)
+	if overShare := &s.pacers[OverShare]; !item.isOverShare {
+		s.recentInShareBytes += cost
+	} else if overShare.tokens > -overShare.rate*s.getSeconds(pacingTime) { // A guaranteed rate counts as elastic work.
+		overShare.tokens -= cost
 	}
 }
 
 // RecordProposal states that the entry at index holds all that the group has admitted so far.
 func (g *Group) RecordProposal(now time.Duration, index uint64) {
-	g.ledger = append(g.ledger, ledgerEntry{index: index, proposedAt: now, cumulative: g.cumulative, inShareBytes: g.inShareBytes})
-	g.inShareBytes = 0
+	g.ledger = append(g.ledger, ledgerEntry{index: index, proposedAt: now, arrivedAt: now - g.longestAge, cumulative: g.cumulative})
+	g.longestAge = 0
 }
 
 // RecordCommit states that the leader has applied the entries up to index. RecordProgress has refilled their credit
@@ -108,11 +106,16 @@ func (g *Group) RecordCommit(now time.Duration, index uint64) {
 	g.pruneLedger(now)
 }
 
-// releaseCredit refills the windows by the entries up to index, which a majority has flushed, and samples their delay.
+// releaseCredit refills the credits by the entries up to index, which a majority has flushed, and samples their delay.
 func (g *Group) releaseCredit(now time.Duration, index uint64) {
 	for ; g.flushedCount < len(g.ledger) && g.ledger[g.flushedCount].index <= index; g.flushedCount++ {
-		if g.path != nil {
-			g.path.recordCommit(g.scheduler, now, &g.ledger[g.flushedCount])
+		s, entry, previous := g.scheduler, &g.ledger[g.flushedCount], &g.ledger[g.flushedCount-1]
+		pointBytes := entry.cumulative[InShare] - previous.cumulative[InShare] + entry.cumulative[OverShare] - previous.cumulative[OverShare]
+		if totalBytes := pointBytes + entry.cumulative[Bulk] - previous.cumulative[Bulk]; totalBytes > 0 {
+			s.sustainedRate.Add(now, pointBytes)
+			s.recentCommitBytes += float64(pointBytes)
+			s.sampleCommit(max(now-entry.arrivedAt, 1), pointBytes, totalBytes)
+			s.recordLateTime(now, entry.arrivedAt)
 		}
 	}
 }
@@ -176,56 +179,33 @@ func (g *Group) getAgeAfter(now time.Duration, position int) time.Duration {
 	return now - g.ledger[position+1].proposedAt
 }
 
-// readSource brings the group's state up to date, and adds what it has outstanding to its path.
-func (g *Group) readSource(elapsed time.Duration) {
-	s := g.scheduler
-	g.isBlocked, g.members = g.source.IsBlocked(), g.source.AppendMembers(g.members[:0])
-	if g.path == nil || !g.path.hasMembers(g.members) {
-		g.path = s.getPath(g.members)
-	}
-	g.path.groupCount++
-	g.path.hasQueuedChunks = g.path.hasQueuedChunks || len(g.queues[chunkQueue]) > 0
-	flushed := g.flushedCount - 1
-	commitLag := g.getAgeAfter(s.now, flushed)
-	if g.isStalled = g.getAgeAfter(s.now, g.committedCount-1) > s.getTime(stallTime)+g.path.baseline; !g.isStalled {
-		g.path.commitLag = max(g.path.commitLag, commitLag)
-		for band := OverShare; band < bandCount; band++ {
-			g.path.windows[band].addOutstanding(g.cumulative[band] - g.ledger[flushed].cumulative[band])
+// readSource brings the group's state up to date, and adds what it has outstanding to the scheduler's.
+func (g *Group) readSource() {
+	s, flushed := g.scheduler, g.flushedCount-1
+	g.isBlocked = g.source.IsBlocked()
+	if g.isStalled = g.getAgeAfter(s.now, g.committedCount-1) > s.getTime(stallTime)+s.capacity.pathDelay; !g.isStalled {
+		for band := range bandCount {
+			s.outstandingBytes[band] += g.cumulative[band] - g.ledger[flushed].cumulative[band]
 		}
-		g.path.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
+		s.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
+		s.lacksDiskCredit = s.lacksDiskCredit || s.unappliedBytes >= diskCreditBytes
 	}
-	if g.isBlocked || g.isStalled || commitLag > s.getTime(maxLagTime) || elapsed > s.getTime(stallTime) {
-		g.interruptedTime += elapsed
-	}
-	g.readMembers(commitLag)
-}
-
-func (g *Group) readMembers(commitLag time.Duration) {
-	s, slowMargin := g.scheduler, 0
-	g.memberLag, g.unusualMemberLag, g.starvesCatchUp = 0, 0, false
+	g.hasLateMember = false
 	for index, member := range g.members {
-		g.starvesCatchUp = g.starvesCatchUp || member.Window.IsCatchUpStarved && member.State != Unreachable
-		if member.IsVoter && member.Window.Slow {
-			slowMargin++
-		} else if member.IsVoter {
-			slowMargin--
-		}
+		member.Window.sizeBytes = int(s.getCreditBytes(OverShare))
+		s.starvesCatchUp = s.starvesCatchUp || member.Window.IsCatchUpStarved && member.State != Unreachable
 		switch {
 		case member.Window.Slow && (index > 0 || member.State != Behind): // The leader's own backlog would block the group.
 		case member.State == Behind:
-			g.path.isCatchingUp = true
-		case member.State == Current && member.DurableIndex < g.ledger[g.flushedCount-1].index:
-			// No probe drains this replica's queue, so its baseline may include it.
-			baseline := min(member.Window.baseline, g.path.baseline+s.getTime(maxLagTime)/2)
-			age := g.GetLag(s.now, member.DurableIndex)
-			if lag := age - max(baseline, commitLag); lag < s.getTime(stallTime) {
-				g.memberLag = max(g.memberLag, lag)
-				g.unusualMemberLag = max(g.unusualMemberLag, age-max(2*member.Window.baseline, commitLag))
+			s.isCatchingUp = true
+		case member.State == Current && member.DurableIndex < g.ledger[flushed].index:
+			if lag := g.GetLag(s.now, member.DurableIndex) - g.getAgeAfter(s.now, flushed); lag < s.getTime(stallTime) {
+				g.hasLateMember = g.hasLateMember || lag > s.getTime(sampleTime)
 				member.Window.laggingBytes += g.countLaggingBytes(g.findInLedger(member.DurableIndex))
+				s.lacksDiskCredit = s.lacksDiskCredit || member.Window.laggingBytes >= diskCreditBytes
 			}
 		}
 	}
-	g.needsSlowDisk = slowMargin >= 0
 }
 
 // countLaggingBytes returns the over-share and bulk cost after position in the ledger that a majority has flushed.
@@ -234,98 +214,38 @@ func (g *Group) countLaggingBytes(position int) int {
 	return to[OverShare] - from[OverShare] + to[Bulk] - from[Bulk]
 }
 
-// isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
-func (g *Group) isGivingWay() bool {
-	return g.needsSlowDisk || g.starvesCatchUp || g.path != nil && g.path.isCatchingUp
-}
+// isOpen reports whether the group can take any work.
+func (g *Group) isOpen() bool { return !g.isBlocked && !g.isStalled }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
 func (g *Group) canServe(kind queueKind) bool {
-	queue := g.queues[kind]
+	s, queue := g.scheduler, g.queues[kind]
 	switch {
-	case len(queue) == 0 || g.isBlocked || kind == promotionQueue && queue[0].tag > g.scheduler.promotionTime:
+	case len(queue) == 0 || g.isBlocked:
 		return false
-	case g.scheduler.policy == None || kind >= firstUploadQueue:
+	case s.policy == None || kind >= firstUploadQueue:
 		return true
-	case g.getGrantTime(kind) > g.scheduler.now:
-		return false
+	case kind == inShareQueue:
+		return queue[0].tenant.hasInShareRoom()
 	default:
-		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind, kind.getBand()) || g.canDisplaceChunks(kind)
+		band := kind.getBand()
+		return !g.isStalled && !g.hasLateMember && !s.lacksDiskCredit &&
+			s.pacers[band].tokens >= 0 && float64(s.outstandingBytes[band]) <= s.getCreditBytes(band)
 	}
 }
 
-// canDisplaceChunks reports whether the bulk window may take a point append that is no flood, ahead of the chunks.
-// Imports keep the delay near the limit of the over-share window, which therefore cannot grow when a burst starts.
-func (g *Group) canDisplaceChunks(kind queueKind) bool {
-	isEligible := kind == inShareQueue || kind != chunkQueue && !g.scheduler.hasLastingBacklog()
-	return isEligible && g.path.hasQueuedChunks && g.hasWindowRoom(kind, Bulk) &&
-		g.path.displacedRate.Get(g.scheduler.now) < maxDisplacedFraction*g.path.bulkBandRate.Get(g.scheduler.now)
-}
-
-// chooseWindow returns the band whose window takes the next point append of the queue of kind, which canServe.
-func (g *Group) chooseWindow(kind queueKind) Band {
-	if !g.hasWindowRoom(kind, OverShare) && g.canDisplaceChunks(kind) {
-		return Bulk
-	}
-	return OverShare
-}
-
-// hasWindowRoom reports whether the window of band may take an item from the queue of kind.
-func (g *Group) hasWindowRoom(kind queueKind, band Band) bool {
-	w := &g.path.windows[band]
-	return !g.isStalled && g.scheduler.now >= w.pacedUntil && float64(w.outstandingBytes) < g.getWindowBytes(kind, band)
-}
-
-// getWindowBytes returns the part of the window of band that the queue of kind may use now.
-func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
-	isFlood := kind == pointQueue && g.scheduler.hasLastingBacklog()
-	switch w := &g.path.windows[band]; {
-	case g.scheduler.now < g.path.probeEnd:
-		return g.getProbeWindowBytes(kind)
-	case kind >= pointQueue && (g.hasLateMember(kind) || g.path.lacksDiskCredit): // The next commit may depend on that replica.
-		return 0
-	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
-		return w.sizeBytes
-	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
-		return minWindowBytes
-	case g.starvesCatchUp: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
-		return min(minWindowBytes, w.minBytes)
-	case g.path.isCatchingUp:
-		return w.minBytes
-	default:
-		return w.sizeBytes
-	}
-}
-
-// hasLateMember reports whether the queue of kind waits for a replica. Without floods, imports wait first and a new
-// backlog last, so that the lag which imports cause does not hold a burst back.
-func (g *Group) hasLateMember(kind queueKind) bool {
-	switch s := g.scheduler; {
-	case s.hasLastingBacklog():
-		return g.memberLag > s.getTime(maxLagTime)
-	case kind == chunkQueue:
-		return g.memberLag > s.getTime(maxLagTime) || g.unusualMemberLag > s.getTime(maxBulkDelay)
-	default:
-		return g.memberLag > 2*s.getTime(maxLagTime)
-	}
-}
-
-// getProbeWindowBytes is getWindowBytes during a probe. On a slow disk, one item of each leader is a queue that would
-// become the baseline and excuse late commits. Floods and imports then only supply the samples of an idle path.
-func (g *Group) getProbeWindowBytes(kind queueKind) float64 {
-	isBackground := kind == chunkQueue || kind != inShareQueue && g.scheduler.hasLastingBacklog()
-	if isBackground && g.path.commitLag > 0 && g.path.isSlow(g.scheduler.timing) {
-		return 0
-	}
-	return minWindowBytes
+// getCreditBytes returns the cost that an elastic band may have outstanding, so that a stall stops it.
+func (s *Scheduler) getCreditBytes(band Band) float64 {
+	return s.pacers[band].rate * s.getLateDelay().Seconds()
 }
 
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.
 func (g *Group) getReleaseTime(kind queueKind) time.Duration {
+	s, cost := g.scheduler, 0.0
 	if kind == inShareQueue {
-		return g.path.inShare.getRefillTime(g.queues[kind][0].tenant.points.GetFirst().Cost)
+		cost = float64(g.queues[kind][0].tenant.points.GetFirst().Cost)
 	}
-	return max(g.path.windows[kind.getBand()].pacedUntil, g.getGrantTime(kind))
+	return s.now + s.pacers[kind.getBand()].getDelay(cost)
 }
 
 // schedule puts entry in the queue of kind with tag.

@@ -7,14 +7,14 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 )
 
-// startPayerBesideFloods returns a payer of group 0 whose rate is 3 times its guaranteed and its fair rate.
+// startPayerBesideFloods returns a payer of group 0 whose rate is 3 times its guaranteed rate, and under half of its share.
 func startPayerBesideFloods() (*cluster, *population) {
 	return startSeededPayerBesideFloods(*seed)
 }
 
 func startSeededPayerBesideFloods(seed uint64) (*cluster, *population) {
 	c := newSeededCluster(seed, admission.Fair, smallDisk)
-	payer := c.addPopulation(load{tenantCount: 1, rate: 400, reservedRate: 170_000, windowCount: 50})
+	payer := c.addPopulation(load{tenantCount: 1, rate: 400, weight: 8, windowCount: 50})
 	c.runFor(2 * time.Second)
 	c.addPopulation(load{tenantCount: 720, concurrency: 4, cost: 8000})
 	c.runFor(2 * time.Second)
@@ -73,20 +73,6 @@ func TestShareOutlastsAnElectionThatEndsJustAfterAnAnnouncement(t *testing.T) {
 		c.runFor(time.Second)
 		payer.expectLatency(t, maxP99)
 	})
-}
-
-func TestBurstAfterAnIdleTimeIsWithinTheEarlierShare(t *testing.T) {
-	f := newFixture()
-	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100e3, PointCapacity: 64e6})
-	f.writeAtRate(tenant, 4e6, 0)
-	for range 40 {
-		f.now += tickPeriod
-		f.scheduler.Tick(f.now, 0)
-	}
-	f.enqueuePoints(tenant, f.manualGroup, 480, 1000)
-	if f.runRound(); tenant.IsBacklogged() {
-		t.Error("the tenant is backlogged by 60 ms of its earlier share, expected it to be within its share")
-	}
 }
 
 // No commit takes long enough to count as a stall.

@@ -17,7 +17,7 @@ var (
 	slowFlush = hardware{flushLatency: 3 * time.Millisecond, bandwidth: 250e6, linkDelay: 100 * time.Microsecond}
 	fastDisk  = hardware{flushLatency: 200 * time.Microsecond, bandwidth: 2e9, linkDelay: 100 * time.Microsecond}
 
-	paymentLoad    = load{tenantCount: 300, weight: 4, rate: 6000}
+	paymentLoad    = load{tenantCount: 300, weight: 20, rate: 6000}
 	floodLoad      = load{tenantCount: 60, concurrency: 128}
 	largeFloodLoad = load{tenantCount: 60, concurrency: 32, cost: 8000}
 	importLoad     = load{tenantCount: 3, isBulk: true, concurrency: 64}

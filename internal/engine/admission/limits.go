@@ -42,7 +42,7 @@ func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, nodeBytes int) Refus
 	if tenantBytes <= minTenantQueueBytes {
 		return Refusal{}
 	}
-	// The rate of a new backlog is unknown, because the windows are still growing.
+	// The rate of a new backlog is unknown, because the rates are still growing.
 	minWaitTime := MaxQueueTime - maxExpectedWait
 	if !t.group.scheduler.hasLastingBacklog() {
 		minWaitTime = MaxQueueTime / 2
@@ -61,8 +61,7 @@ func (t *Tenant) EstimateRetryDelay(now time.Duration, queuedBytes int) time.Dur
 }
 
 func (t *Tenant) estimateDrainTime(now time.Duration, queuedBytes int) time.Duration {
-	fairRate := &t.group.scheduler.fairRate
-	rate := max(t.GetShareRate(now), t.weight*max(fairRate.average, fairRate.latest))
+	rate := max(t.guaranteedRate, t.pointRate.Get(now), t.getFairWeight()*t.group.scheduler.getFairLevel())
 	if t.limitRate > 0 {
 		rate = min(rate, t.limitRate)
 	}

@@ -13,12 +13,15 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-var seed = flag.Uint64("seed", 1, "seed of the model")
+var (
+	seed      = flag.Uint64("seed", 1, "seed of the model")
+	isTracing = flag.Bool("states", false, "print the state of the first node at each tick")
+)
 
 const (
 	paymentCost = 1272
-	// guaranteedRatePerWeight is that of the default point_capacity and a total weight of 3,000.
-	guaranteedRatePerWeight = 21_000
+	// guaranteedRatePerWeight is that of the default point_capacity and a total weight of 8,000.
+	guaranteedRatePerWeight = 8000
 )
 
 // load describes a population. Its tenants are spread over the groups, from firstGroup on.
@@ -96,7 +99,7 @@ func (t *tenant) joinGroup(g *group) {
 	p := t.population
 	t.group, t.Tenant = g, g.credits.AddTenant(admission.Share{
 		Weight: p.weight, GuaranteedRate: max(p.reservedRate, uint64(p.weight)*guaranteedRatePerWeight), LimitRate: p.limitRate,
-		TenantID: t.id, PointCapacity: 64e6,
+		TenantID: t.id,
 	})
 }
 

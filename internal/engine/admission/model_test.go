@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ type hardware struct {
 	flushLatency time.Duration
 	bandwidth    float64       // Of the disk, in cost per second.
 	burstTime    time.Duration // The disk is a token bucket that holds this much, and bursts at three times its bandwidth.
+	refillTime   time.Duration // If it is not 0, the disk serves the bandwidth of each such interval at 1 GB/s, and then stalls.
 	stallRate    float64       // If it is not 0, the disk stalls for 20 ms after each 100 ms above this rate.
 	linkDelay    time.Duration // Of each message from and to the node.
 	jitter       time.Duration // Mean further delay of the messages from the node, drawn anew every millisecond.
@@ -52,8 +54,7 @@ type node struct {
 	clockOffset time.Duration
 	scheduler   *admission.Scheduler
 	windows     [nodeCount]*admission.Window
-	fairRates   [nodeCount]float64 // From the last status of each neighbor.
-	bulkRates   [nodeCount]float64
+	loads       [nodeCount]admission.Load // From the last status of each neighbor.
 	// state, isSlow and isCatchUpStarved are what the leaders know of the node.
 	state                    admission.MemberState
 	isSlow, isCatchUpStarved bool
@@ -164,9 +165,6 @@ func (n *node) advance() {
 	if n.getTime()%statusPeriod == 0 {
 		n.send(n, n.sendStatus)
 	}
-	if n.getTime()%time.Second == 0 {
-		n.send(n, n.sendShares)
-	}
 	if c.now+stepTime <= n.busyUntil {
 		return
 	}
@@ -200,35 +198,16 @@ func (n *node) send(receiver *node, deliver func()) {
 }
 
 func (n *node) tick() {
-	n.scheduler.SetNeighborBulkRate(findLowestRate(n.bulkRates))
-	n.scheduler.Tick(n.getTime(), findLowestRate(n.fairRates))
-}
-
-func findLowestRate(rates [nodeCount]float64) (lowest float64) {
-	for _, rate := range rates {
-		if rate > 0 && (lowest == 0 || rate < lowest) {
-			lowest = rate
-		}
+	n.scheduler.Tick(n.getTime(), []admission.Load{n.loads[(n.index+1)%nodeCount], n.loads[(n.index+2)%nodeCount]})
+	if *isTracing && n.index == 0 {
+		fmt.Printf("%v %s\n", n.cluster.now, n.scheduler.Debug())
 	}
-	return lowest
 }
 
 func (n *node) sendStatus() {
-	fairRate, bulkRate, probeClock := n.scheduler.GetFairRate(), n.scheduler.GetBulkRate(), n.scheduler.GetProbeClock(n.getTime())
+	load := n.scheduler.GetLoad()
 	for _, neighbor := range n.cluster.nodes {
-		if neighbor != n {
-			n.send(neighbor, func() {
-				neighbor.fairRates[n.index], neighbor.bulkRates[n.index] = fairRate, bulkRate
-				neighbor.scheduler.RecordProbeClock(neighbor.getTime(), probeClock)
-			})
-		}
-	}
-}
-
-func (n *node) sendShares() {
-	shares := n.scheduler.TakeEstablishedShares(n.getTime())
-	for _, receiver := range n.cluster.nodes {
-		n.send(receiver, func() { receiver.scheduler.RecordEstablishedShares(receiver.getTime(), shares) })
+		n.send(neighbor, func() { neighbor.loads[n.index] = load })
 	}
 }
 
@@ -334,7 +313,12 @@ func (d *disk) advance(now time.Duration, machine *hardware) {
 		return
 	}
 	transferTime := time.Duration(float64(d.next.sizeBytes) / machine.bandwidth * float64(time.Second))
+	previousFullAt := d.bucketsFullAt
 	d.bucketsFullAt = max(d.bucketsFullAt, now) + transferTime
 	d.next.endsAt = max(now+transferTime/3, d.bucketsFullAt-machine.burstTime) + machine.flushLatency
+	if interval := machine.refillTime; interval > 0 {
+		d.bucketsFullAt = max(previousFullAt, now.Truncate(interval)) + transferTime
+		d.next.endsAt = max(now+time.Duration(d.next.sizeBytes), d.bucketsFullAt.Truncate(interval)) + machine.flushLatency
+	}
 	d.flushes, d.next, d.lastFlushAt = append(d.flushes, d.next), flush{}, now
 }

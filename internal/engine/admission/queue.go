@@ -17,8 +17,7 @@ type Item struct {
 	flow        *flow // Nil unless the item is queued.
 	link        fifo.Link[Item]
 	band        Band
-	grantBand   Band // Whose grant pays for it, unless it is InShare.
-	isInShare   bool // It is a point append within its share, in any band.
+	isUndelayed bool // It is a point append that has passed on arrival.
 	isOverShare bool
 	isOverLimit bool
 }
@@ -46,7 +45,7 @@ type flow struct {
 }
 
 func (f *flow) push(item *Item) {
-	item.flow, item.grantBand = f, InShare
+	item.flow = f
 	f.PushElement(item, &item.link, item.Cost)
 }
 
@@ -66,12 +65,10 @@ func (f *flow) pop() *Item {
 type queueKind uint8
 
 const (
-	// inShareQueue has the tenants whose point appends wait within their share, by the time at which the share
-	// will have covered all that they have sent. So bursts and closed loops wait behind steady writers.
+	// inShareQueue has the tenants that wait for the in-share band, by the time that their guaranteed rates would need
+	// for their bursts. So those furthest above their guarantees wait longest.
 	inShareQueue queueKind = iota
-	// promotionQueue has the backlogged tenants, by the time at which their share covers their next append.
-	promotionQueue
-	// pointQueue has the same tenants in start-time fair order.
+	// pointQueue has the demoted tenants, in start-time fair order.
 	pointQueue
 	// chunkQueue has the tenants with bulk work, in start-time fair order.
 	chunkQueue
@@ -81,13 +78,8 @@ const (
 	queueKindCount
 )
 
-// getBand returns the band whose window serves the queue.
-func (k queueKind) getBand() Band {
-	if k == chunkQueue {
-		return Bulk
-	}
-	return OverShare
-}
+// getBand returns the band that serves one of the first three queues.
+func (k queueKind) getBand() Band { return Band(k) }
 
 // queueEntry is a tenant's position in a tenantQueue. It keeps its tag while it is in none.
 type queueEntry struct {

@@ -1,12 +1,13 @@
 // Package admission decides which waiting writes a node's leaders propose next. It has no I/O and no clock.
 //
-// Whatever is already in a socket, the Raft log or a flush is ahead of every later write, so each write passes
-// one of three bands, which keep that queue short. A tenant's token bucket decides the band that a point append
-// uses, and weighted fair queues divide the capacity beyond the shares.
+// Whatever is already in a socket, the Raft log or a flush is ahead of every later write, so each write passes one of
+// three bands, which keep that queue short. docs/flow-control.md has the design.
 //
-//	append ─> token bucket ─┬─ covered ─────> in-share pacer ────┬─> entry
-//	                        └─> fair queue ─> over-share window ─┤
-//	upload ─> slot ─> chunks ─> fair queue ─> bulk window ───────┘
+//	append ─> token bucket ─┬─ covered ─────────────> in-share band, at the capacity ───┬─> entry
+//	                        └─ demoted ─> fair queue ─> over-share band ─┬─ at the ─────┤
+//	upload ─> slot ─> chunks ───────────> fair queue ─> bulk band ───────┘ elastic rate ┘
+//
+// capacity.go measures what the shares divide, and elastic.go lets floods and imports give way to late commits.
 package admission
 
 import (
@@ -14,7 +15,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,10 +39,10 @@ func ParsePolicy(name string) (Policy, error) {
 	return Policy(index), nil
 }
 
-// Band is a class of work, with its own limit on each path.
+// Band is a class of work, with its own pacer.
 type Band uint8
 
-// The bands.
+// The bands. The work of OverShare and Bulk is elastic.
 const (
 	InShare Band = iota
 	OverShare
@@ -51,65 +52,89 @@ const (
 
 const unlimitedRate = 1e18
 
+// Load is what a scheduler tells its neighbors: the other schedulers that write to one of its disks. Rates are in cost per second.
+type Load struct {
+	// InShareRate is that of the point appends of the tenants that do not wait.
+	InShareRate float64
+	// PointRate and TotalRate are those of the recent commits of point appends, and of all work.
+	PointRate, TotalRate float64
+	// PointWeight and BulkWeight are the sums of the weights of the tenants whose point appends and chunks wait.
+	PointWeight, BulkWeight float64
+	// SustainedRate is PointRate over a longer time.
+	SustainedRate float64
+	// GuaranteedRate is the sum of those of the tenants in PointWeight.
+	GuaranteedRate float64
+	// RateLimit is the limit of all leaders' work that this scheduler's commits allow, or 0 for none.
+	RateLimit float64
+}
+
+// add returns the load of both, with the lower RateLimit.
+func (l Load) add(other Load) Load {
+	return Load{
+		InShareRate: l.InShareRate + other.InShareRate, SustainedRate: l.SustainedRate + other.SustainedRate,
+		PointRate: l.PointRate + other.PointRate, TotalRate: l.TotalRate + other.TotalRate,
+		PointWeight: l.PointWeight + other.PointWeight, BulkWeight: l.BulkWeight + other.BulkWeight,
+		GuaranteedRate: l.GuaranteedRate + other.GuaranteedRate,
+		RateLimit:      min(cmp.Or(l.RateLimit, other.RateLimit), cmp.Or(other.RateLimit, l.RateLimit)),
+	}
+}
+
 // Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
 	timing
-	policy        Policy
-	pointCapacity float64 // From the last Share.
-	groups        []*Group
-	paths         []*path
-	now           time.Duration // Of the last StartRound.
+	policy Policy
+	groups []*Group
 
-	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the windows
-	// have room, they are served in this order and never enter a tenantQueue.
+	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the in-share
+	// band has room, they are served in this order and never enter a tenantQueue.
 	arrivals     []*Tenant
 	arrivalIndex int
 	// candidates has the groups that may have an item to dequeue in this round.
 	candidates [queueKindCount][]*Group
-
 	// The virtual times of the fair queues, in cost per unit of weight.
 	pointTime, chunkTime, uploadTime float64
-	// promotionTime is the clock of the promotion queues, in seconds. It slows down while the shares exceed the capacity,
-	// so that each backlogged tenant gets the same fraction of its share.
-	promotionTime       float64
-	hasOverduePromotion bool // A backlogged tenant is more than the latency target behind its share.
-	// servedGroup gets the next servedQuantumBytes of the over-share band, so that a small window makes few entries.
+	// servedGroup gets the next servedQuantumBytes of the over-share band, so that a low rate makes few entries.
 	servedGroup        *Group
 	servedQuantumBytes int
+	uploads            uploadSlots
 
-	fairRate         fairRateMeter
-	neighborFairRate float64
-	lowestFairRate   float64       // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
-	uncontendedAt    time.Duration // When lowestFairRate was last unlimitedRate.
-	bulkRate         bulkRateMeter
-	probeClockOffset time.Duration
-	uploads          uploadSlots
+	capacity                 capacityMeter
+	elastic                  elasticController
+	pointRate, sustainedRate Rate // Of the dequeued and the committed point appends.
 
-	establishedTenants []*Tenant
+	notedTenants []*Tenant // Have written or waited since the last Tick.
+	demands      []demand  // A buffer.
 
-	// announcedMutex protects changes of announcedShares, and its reads in GetAnnouncedShareRate.
-	announcedMutex  sync.RWMutex
-	announcedShares map[uint64]announcedShare // By tenant ID.
-}
+	// As of the last Tick.
+	tickedAt      time.Duration
+	own, total    Load // The total includes the neighbors.
+	leaderCount   float64
+	inShareRate   float64       // Of the band.
+	shareLevel    float64       // A share per unit of weight.
+	uncontendedAt time.Duration // When total.PointWeight was last 0.
+	// contendedLevel has the bits of GetContendedLevel.
+	contendedLevel atomic.Uint64
 
-// fairRateMeter measures the cost per second and unit of weight that the fair queue gives a backlogged tenant.
-type fairRateMeter struct {
-	average float64 // Without a backlog, it follows the highest rate of any tenant.
-	latest  float64 // Of the last tick period, if point appends waited throughout it; otherwise 0.
-
-	// Of the current tick period.
-	startTime      time.Duration
-	startPointTime float64
-	highestRate    float64
-	hasDrained     bool
+	// As of the last StartRound, plus the admissions since.
+	now              time.Duration
+	pacers           [bandCount]pacer
+	outstandingBytes [bandCount]int // Not yet flushed by a majority, in the groups that are not stalled.
+	// The cost of the commits of the last getGrowthTime, and of the undelayed appends of the last sampleTime. Both decay.
+	recentCommitBytes, recentInShareBytes float64
+	// These cover all groups, since the others would take the capacity that one leaves.
+	isCatchingUp, starvesCatchUp, lacksDiskCredit bool
+	unappliedBytes                                int // Elastic cost that a majority has flushed, and the leader has not applied.
 }
 
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
-	return &Scheduler{
-		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, bulkRate: bulkRateMeter{factor: 1},
-		announcedShares: map[uint64]announcedShare{},
+	s := &Scheduler{
+		policy: policy, timing: timing{latencyTarget},
+		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 1, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
 	}
+	s.Tick(0, nil)
+	s.elastic.parts = [bandCount]float64{1, 1, 1}
+	return s
 }
 
 // SetLatencyTarget changes the commit latency from which the delay limits and the other times derive.
@@ -128,74 +153,59 @@ func (s *Scheduler) RemoveGroup(g *Group) {
 	g.isBlocked = true
 }
 
-// GetFairRate returns the cost per second and unit of weight that backlogged tenants get, or 0 if there is none.
-// The caller sends it and GetProbeClock to the neighbors: the other schedulers that write to one of this one's disks.
-func (s *Scheduler) GetFairRate() float64 {
-	if s.fairRate.latest == 0 {
-		return 0
+// GetLoad returns the load as of the last Tick. The caller sends it to the neighbors.
+func (s *Scheduler) GetLoad() Load { return s.own }
+
+// GetContendedLevel returns the share per unit of weight while tenants compete, and otherwise 0.
+// Unlike the other methods, it is safe for concurrent use.
+func (s *Scheduler) GetContendedLevel() float64 { return math.Float64frombits(s.contendedLevel.Load()) }
+
+// Capacity describes the capacity of a node and its use by all leaders that write to it, in cost per second.
+type Capacity struct {
+	Rate       float64 // What the shares divide.
+	IsMeasured bool    // Otherwise Rate is a lower bound.
+	// InShareRate and ElasticRate are in use, and ElasticLimit is what floods and imports may use.
+	InShareRate, ElasticRate, ElasticLimit float64
+}
+
+// DescribeCapacity returns the capacity as of the last Tick.
+func (s *Scheduler) DescribeCapacity() Capacity {
+	return Capacity{
+		Rate: s.capacity.rate, IsMeasured: s.capacity.isMeasured, InShareRate: s.total.InShareRate,
+		ElasticRate: max(s.total.TotalRate-s.total.InShareRate, 0), ElasticLimit: s.getElasticRate(),
 	}
-	return s.fairRate.average
 }
 
-// GetProbeClock returns the time by which the scheduler starts its probes.
-func (s *Scheduler) GetProbeClock(now time.Duration) time.Duration { return now + s.probeClockOffset }
-
-// RecordProbeClock adopts a neighbor's probe clock if it is ahead, so that all neighbors probe together.
-func (s *Scheduler) RecordProbeClock(now, probeClock time.Duration) {
-	s.probeClockOffset = max(s.probeClockOffset, probeClock-now)
-}
-
-// Tick does the periodic work. neighborFairRate is the lowest GetFairRate above 0 among the neighbors, or 0.
-func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
-	s.neighborFairRate = neighborFairRate
+// Tick does the periodic work, about every 50 ms. neighbors has the last GetLoad of each neighbor.
+func (s *Scheduler) Tick(now time.Duration, neighbors []Load) {
+	hasNewSample := s.capacity.finishSample(now, max(s.getTime(sampleTime), s.capacity.pathDelay))
+	recent, _ := s.capacity.getHalves()
+	s.own = Load{
+		InShareRate: s.pointRate.Get(now), SustainedRate: s.sustainedRate.Get(now),
+		PointRate: recent.getRate(recent.pointBytes), TotalRate: recent.getRate(recent.totalBytes),
+	}
 	for _, g := range s.groups {
 		g.pruneLedger(now)
+		g.noteWaitingTenants(&s.own)
 	}
-	meter := &s.fairRate
-	period := now - meter.startTime
-	if period <= 0 {
-		return
+	var others Load
+	for _, load := range neighbors {
+		others = others.add(load)
 	}
-	for _, g := range s.groups {
-		g.recordBacklog(now, period)
-	}
-	s.measureBulkRate(period)
-	sample := max((s.pointTime-meter.startPointTime)/period.Seconds(), 1)
-	latest := sample
-	if meter.hasDrained || !s.hasWaitingPoints() {
-		sample, latest = max(sample, meter.highestRate), 0
-	}
-	if slices.ContainsFunc(s.groups, (*Group).isGivingWay) { // No competitor would gain from smaller shares.
-		sample = max(sample, meter.average)
-	}
-	average := sample + (meter.average-sample)*math.Exp(-float64(period)/float64(rateTimeConstant))
-	*meter = fairRateMeter{
-		average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
-	}
-	s.lowestFairRate = min(cmp.Or(s.GetFairRate(), unlimitedRate), cmp.Or(neighborFairRate, unlimitedRate))
-	if s.lowestFairRate == unlimitedRate {
+	s.shareLevel = s.findShareLevel(s.takeDemands(now), &s.own, others)
+	s.total, s.leaderCount = s.own.add(others), float64(len(neighbors)+1)
+	if s.total.PointWeight == 0 {
 		s.uncontendedAt = now
 	}
-}
-
-// hasLastingBacklog tells floods from the backlog of a step in load or an election, which must drain before it expires.
-func (s *Scheduler) hasLastingBacklog() bool { return s.now-s.uncontendedAt > MaxQueueTime }
-
-func (s *Scheduler) hasWaitingPoints() bool {
-	return slices.ContainsFunc(s.groups, func(g *Group) bool { return len(g.queues[pointQueue]) > 0 && !g.isBlocked })
-}
-
-// getNeighborFactor divides a disk among its leaders. It lowers the over-share allowance of one whose backlog is served
-// faster than a neighbor's, so that the neighbor's window grows at its expense.
-func (s *Scheduler) getNeighborFactor() float64 {
-	if s.hasOverduePromotion && s.neighborFairRate > 0 && s.fairRate.average > s.neighborFairRate {
-		return 2
+	if hasNewSample {
+		s.measureCapacity(now)
 	}
-	// The latest rate is noisy, and the average alone would yield for too long.
-	fairRate := min(s.fairRate.latest, s.fairRate.average)
-	if s.neighborFairRate == 0 || fairRate <= s.neighborFairRate {
-		return 1
+	s.updateElasticRate(now - s.tickedAt)
+	s.updateInShareRate()
+	if s.tickedAt = now; s.own.TotalRate > 0 {
+		s.own.RateLimit = s.elastic.rate
 	}
-	ratio := s.neighborFairRate / fairRate
-	return ratio * ratio
 }
+
+// hasLastingBacklog tells floods from the backlog of a step in load or an election.
+func (s *Scheduler) hasLastingBacklog() bool { return s.now-s.uncontendedAt > recoveryTime }

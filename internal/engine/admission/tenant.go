@@ -1,15 +1,9 @@
 package admission
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // maxPointBytes is the highest cost of a point append or a chunk.
 const maxPointBytes = 64 << 10
-
-// defaultPointCapacity applies to a Share without one.
-const defaultPointCapacity = 64e6
 
 // Share is a tenant's configuration, with rates in cost per second.
 type Share struct {
@@ -17,35 +11,25 @@ type Share struct {
 	Weight         uint32
 	GuaranteedRate uint64
 	LimitRate      uint64 // Of each class; 0 for none.
-	PointCapacity  uint64 // Of a node.
 }
 
 // Tenant is the admission state of one tenant in a Group.
 type Tenant struct {
-	id                                              uint64
-	group                                           *Group
-	weight, guaranteedRate, limitRate, maxShareRate float64
+	id                                uint64
+	group                             *Group
+	weight, guaranteedRate, limitRate float64
 
-	// establishedRate counts the point appends that were within the share or did not wait, so it decays during a backlog.
-	establishedRate Rate
-	shareRate       float64 // As of the last refillBuckets; 0 before the first.
-	keptShareRate   float64 // The highest shareRate since no tenant was backlogged.
-	isEstablished   bool    // It is in Scheduler.establishedTenants.
-	isAnnounced     bool    // Its last EstablishedShare exceeded the guaranteed rate.
-	shareBucket     Bucket
+	pointRate     Rate // Of its dequeued point appends.
+	isNoted       bool // It is in Scheduler.notedTenants.
+	shareBucket   Bucket
+	wasBacklogged bool // At its last dequeued point append.
 
-	retained             retainedShare
-	resumingUntil        time.Duration // At most MaxQueueTime after the end of its last idle time.
-	groupInterruptedTime time.Duration // Group.interruptedTime at the last refillBuckets.
-	wasBacklogged        bool          // At its last dequeued point append.
-	// promotionStart is the promotion time up to which the share has been used. It outlasts an empty queue within the
-	// round at promotionStartedAt, because an append with after_key is queued only when its predecessor has left.
-	promotionStart     float64
-	promotionStartedAt time.Duration
+	// Of its current or last demotion: its start, its last dequeued append, and the time from which the guaranteed rate covers the next.
+	demotedAt, servedAt, guaranteeTime time.Duration
 
 	points    flow
 	isArrival bool // It is in Scheduler.arrivals.
-	// shareEntry is in the in-share queue, the promotion queue or Group.limitedTenants.
+	// shareEntry is in the in-share queue or Group.sleepingTenants. pointEntry is in the point queue while the tenant is demoted.
 	shareEntry, pointEntry queueEntry
 	pointLimit, bulkLimit  Bucket
 
@@ -59,7 +43,7 @@ func (g *Group) AddTenant(share Share) *Tenant {
 	t := &Tenant{id: share.TenantID, group: g}
 	t.points.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
 	t.shareEntry.tenant, t.pointEntry.tenant, t.chunkEntry.tenant, t.uploadEntry.tenant = t, t, t, t
-	t.chunks.TotalBytes = &g.queuedChunkBytes
+	t.points.TotalBytes, t.chunks.TotalBytes = &g.queuedPointBytes, &g.queuedChunkBytes
 	t.SetShare(share)
 	return t
 }
@@ -71,29 +55,34 @@ func (t *Tenant) SetShare(share Share) {
 		t.pointLimit.spent *= limitRate / t.limitRate
 		t.bulkLimit.spent *= limitRate / t.limitRate
 	}
-	t.limitRate, t.maxShareRate = float64(share.LimitRate), pointCapacityFactor*float64(share.PointCapacity)
-	t.group.scheduler.pointCapacity = float64(cmp.Or(share.PointCapacity, defaultPointCapacity))
+	t.limitRate = float64(share.LimitRate)
+	if sleeping := &t.group.sleepingTenants; t.shareEntry.queue == sleeping {
+		t.shareEntry.moveTo(sleeping, 0) // The next round applies the new rates.
+	}
+}
+
+// getShareRate returns the cost per second up to which the tenant's point appends are in-share.
+func (t *Tenant) getShareRate() float64 {
+	return max(t.guaranteedRate, t.weight*t.group.scheduler.shareLevel)
+}
+
+// GetShareRate returns the tenant's share in cost per second, within its limit_rate and the capacity that is known.
+func (t *Tenant) GetShareRate() float64 {
+	rate := max(t.guaranteedRate, min(t.getShareRate(), t.group.scheduler.capacity.rate))
 	if t.limitRate > 0 {
-		t.maxShareRate = min(t.maxShareRate, t.limitRate)
+		return min(rate, t.limitRate)
 	}
-	if limited := &t.group.limitedTenants; t.shareEntry.queue == limited {
-		t.shareEntry.moveTo(limited, 0) // The next round applies the new limit.
-	}
+	return rate
 }
 
-// GetShareRate returns the cost per second up to which the tenant's point appends are in-share at now.
-func (t *Tenant) GetShareRate(now time.Duration) float64 {
-	rate := min(establishedRateFactor*t.establishedRate.Get(now), t.maxShareRate)
-	if rate <= t.guaranteedRate {
-		return t.guaranteedRate
-	}
-	fairRate := max(t.guaranteedRate, t.weight*t.group.scheduler.lowestFairRate)
-	return min(rate, max(fairRate, min(t.keptShareRate, fairRateFactor*fairRate)))
-}
-
-// GetLastShare returns the share as of the tenant's last round, or 0 before its first, and whether its last append exceeded it.
+// GetLastShare returns the part of its share for which the tenant may hold memory, and whether its last append exceeded the share.
+// Until tenants compete, each has all the capacity as its share, so that part is at most twice its rate.
 func (t *Tenant) GetLastShare() (rate uint64, isExceeded bool) {
-	return uint64(t.shareRate), t.wasBacklogged
+	level := t.group.scheduler.GetContendedLevel()
+	if level == 0 {
+		return uint64(max(t.guaranteedRate, min(t.getShareRate(), 2*t.pointRate.perSecond))), t.wasBacklogged
+	}
+	return uint64(max(t.guaranteedRate, t.weight*level)), t.wasBacklogged
 }
 
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
@@ -104,50 +93,33 @@ func (t *Tenant) EnqueuePoint(item *Item) {
 	t.points.push(item)
 }
 
-// refillBuckets brings the share and the buckets up to date.
+// refillBuckets brings the buckets up to date.
 func (t *Tenant) refillBuckets() {
 	now := t.group.scheduler.now
-	if t.shareRate == 0 {
-		t.inheritShare()
-	} else {
-		t.detectInterruption()
-	}
-	t.establishedRate.Add(now, 0)
-	t.shareRate = t.GetShareRate(now)
-	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
-		t.keptShareRate = t.shareRate
-	}
-	if t.shareEntry.queue != nil { // A tenant that waits earns no tokens, so a lasting queue becomes a backlog.
-		t.shareBucket.updatedAt = now
-	}
-	t.shareBucket.refill(now, t.shareRate)
+	t.shareBucket.refill(now, t.getShareRate())
 	if t.limitRate > 0 {
 		t.pointLimit.refill(now, t.limitRate)
 	}
-	t.restoreShare()
-	if s := t.group.scheduler; (t.shareRate > t.guaranteedRate || t.isAnnounced) && !t.isEstablished && t.id != 0 {
-		s.establishedTenants, t.isEstablished = append(s.establishedTenants, t), true
-	}
 }
 
-// getBurstBytes returns the size of shareBucket. While the share grows again after an idle time, and no tenant floods, the
-// retained share sets it. The order of the in-share queue follows the current share, so such a burst passes no steady writer.
+// getBurstBytes returns the size of shareBucket.
 func (t *Tenant) getBurstBytes() float64 {
-	s, rate := t.group.scheduler, t.shareRate
-	if s.now < t.resumingUntil && !s.hasLastingBacklog() {
-		rate = max(rate, t.retained.getRate(s.now))
-	}
-	return rate * s.getSeconds(burstTime)
+	return t.getShareRate() * t.group.scheduler.getSeconds(burstTime)
 }
 
-// getLeadBytes returns how far the tenant is ahead of its share, without its last queued append, which may go into debt.
-func (t *Tenant) getLeadBytes() float64 {
-	return t.shareBucket.spent + float64(t.points.SizeBytes-t.points.GetLast().Cost)
+// isDemoted reports whether the tenant's point appends are elastic. They are until its queue is empty.
+func (t *Tenant) isDemoted() bool {
+	return t.pointEntry.queue != nil && t.group.scheduler.capacity.isMeasured
+}
+
+// exceedsShare reports whether the queued point appends but the last, which may go into debt, exceed the token bucket.
+func (t *Tenant) exceedsShare() bool {
+	return t.shareBucket.spent+float64(t.points.SizeBytes-t.points.GetLast().Cost) >= t.getBurstBytes()
 }
 
 // IsBacklogged reports whether the tenant's queued point appends exceed its share or its limit_rate.
 func (t *Tenant) IsBacklogged() bool {
-	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes() || t.isOverLimit())
+	return !t.points.IsEmpty() && (t.isDemoted() || t.exceedsShare() || t.isOverLimit())
 }
 
 func (t *Tenant) isOverLimit() bool {
@@ -165,27 +137,23 @@ func (t *Tenant) canPassOnArrival() bool {
 // hasInShareRoom reports whether the in-share band may take the oldest point append. The band takes on no debt, for
 // which the next tenant would wait.
 func (t *Tenant) hasInShareRoom() bool {
-	g := t.group
-	return !g.isBlocked && !g.isStalled && g.path.inShare.tokens >= float64(t.points.GetFirst().Cost)
+	s := t.group.scheduler
+	return t.group.isOpen() && (s.pacers[InShare].tokens >= float64(t.points.GetFirst().Cost) || t.group.hasGrowthCredit())
 }
-
-func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
 
 // dequeuePoint removes and charges the oldest point append. The buckets must have been refilled in this round.
 func (t *Tenant) dequeuePoint(band Band) *Item {
-	isOverShare := t.IsBacklogged()
+	t.wasBacklogged = t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
-	item.band, item.isInShare, item.isOverShare, t.wasBacklogged = band, !isOverShare, isOverShare, isOverShare
-	if band == Bulk {
-		t.group.path.displacedRate.Add(s.now, item.Cost)
-	}
+	item.band, item.isOverShare, item.isUndelayed = band, t.wasBacklogged, false
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if s.now-item.ArrivedAt <= s.getTime(shortDelay) {
-		t.establishedRate.Add(s.now, item.Cost)
-		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
+	t.pointRate.Add(s.now, item.Cost)
+	s.pointRate.Add(s.now, item.Cost)
+	if s.capacity.isMeasured {
+		t.noteDemand()
 	}
 	return item
 }

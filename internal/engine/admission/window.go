@@ -1,95 +1,59 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
-const (
-	// idleWindowBytes is the load that any path is assumed to take without a queue.
-	idleWindowBytes = 2 * minWindowBytes
-	// initialWindowBytes is the size on a new path, whose first load is often the backlog of an election.
-	initialWindowBytes = 2 * maxPointBytes
-	// maxWindowBytes bounds the memory of uncommitted entries.
-	maxWindowBytes = 16 << 20
-)
+// Window is what a node knows of one replica's disk.
+type Window struct {
+	// Slow is set while the disk's fsync service time is far above normal.
+	Slow bool
+	// IsCatchUpStarved is set while the disk is too congested for the reads of another replica's catch-up.
+	IsCatchUpStarved bool
 
-// window limits the uncommitted cost of the over-share or the bulk band on one path, and spreads it over the round
-// trip: a disk that gets a whole window at once idles during its sync.
-type window struct {
-	sizeBytes, minBytes float64
-	outstandingBytes    int // Derived from log positions at each Scheduler.StartRound.
-	peakBytes           int // The highest outstandingBytes of this round trip.
-	// maxBytes falls with each late commit. The size controls the mean delay, and this bound controls its tail.
-	maxBytes      float64
-	timeSinceLate time.Duration
+	sizeBytes int
+	// laggingBytes is the elastic cost that a majority has flushed and this disk has not, as of the last
+	// Scheduler.StartRound. It is 0 for a disk that is slow, stalled or catching up, so that none can stop the others.
+	laggingBytes int
 
-	// yieldedFraction lowers the least size and the additive increase. Pacing makes a size below one item effective.
-	yieldedFraction float64
-	// floorReduction lowers minWindowBytes, also as the unit of the additive increase. See windowFloor.
-	floorReduction float64
-
-	nanosecondsPerByte float64
-	pacedUntil         time.Duration
+	// The times from a proposal to the disk's acknowledgment, in the round trip since roundStart and in the one before it.
+	roundStart       time.Duration
+	round, lastRound delaySamples
 }
 
-func (w *window) addOutstanding(cost int) {
-	w.outstandingBytes += cost
-	w.peakBytes = max(w.peakBytes, w.outstandingBytes)
+type delaySamples struct {
+	total, lowest time.Duration
+	count         int
 }
 
-// recordAdmission keeps the unused time of at most one short round trip.
-func (w *window) recordAdmission(s *Scheduler, cost int) {
-	w.addOutstanding(cost)
-	start := min(max(w.pacedUntil, s.now-s.getTime(minBaseline)), s.now)
-	w.pacedUntil = start + time.Duration(float64(cost)*w.nanosecondsPerByte)
-}
-
-// isAtMinimum reports whether the window was in use in this round trip, at about its least size.
-func (w *window) isAtMinimum() bool {
-	return w.sizeBytes <= 1.5*w.minBytes && float64(w.peakBytes) >= w.minBytes/2
-}
-
-// adjustBound ends a round trip. The bound grows the faster, the longer no commit has been late.
-func (w *window) adjustBound(isLate bool, lateDecrease float64, roundTime time.Duration) {
-	if isLate {
-		w.maxBytes, w.timeSinceLate = min(w.maxBytes, w.sizeBytes)*lateDecrease, 0
-	} else {
-		w.timeSinceLate += roundTime
-		w.maxBytes *= 1 + divideDurations(roundTime, memoryTime)*divideDurations(w.timeSinceLate, rateTimeConstant)
+func (s *delaySamples) addSample(delay time.Duration) {
+	if s.count == 0 || delay < s.lowest {
+		s.lowest = delay
 	}
-	w.maxBytes = max(min(w.maxBytes, maxWindowBytes), w.minBytes)
+	s.total += delay
+	s.count++
 }
 
-// resize ends a round trip, and moves the size toward the one at which the mean delay is delayLimit.
-func (w *window) resize(t timing, delays *PathDelay, delayLimit time.Duration, minBytes float64) {
-	delay := delays.rounds[0].getMean()
-	ratio := divideDurations(delayLimit, delay)
-	// One round trip can meet a stall or a pause of the other leaders, so only a lasting error moves the size fast.
-	factor := math.Pow(min(max(ratio, 1/windowGain), windowGain), driftExponent)
-	if standingDelay, highestMean := delays.getStandingDelay(), delays.getHighestMean(); standingDelay > delayLimit {
-		factor = max(math.Sqrt(divideDurations(delayLimit, standingDelay)), 0.5)
-	} else if highestMean < delayLimit {
-		// A disk with a token bucket shows no delay until its tokens are spent, so the growth per time is bounded.
-		factor = min(math.Sqrt(divideDurations(delayLimit, highestMean)), 1+divideDurations(delay, t.getTime(growthTime)))
+// NewWindow returns the window of an idle disk.
+func NewWindow() *Window { return &Window{} }
+
+// GetSize returns the elastic cost that this node's leaders may have outstanding.
+func (w *Window) GetSize() int { return w.sizeBytes }
+
+// GetDelays returns the mean and the lowest delay of the last round trip. Each is 0 until it has been measured.
+func (w *Window) GetDelays() (mean, lowest time.Duration) {
+	return w.lastRound.total / time.Duration(max(w.lastRound.count, 1)), w.lastRound.lowest
+}
+
+// GetDelaySince returns the mean delay of the last round trip if that ended at or after since, and otherwise 0.
+func (w *Window) GetDelaySince(since time.Duration) time.Duration {
+	if w.roundStart < since {
+		return 0
 	}
-	// The additive increase makes the windows of a disk's leaders converge.
-	unitBytes := minWindowBytes * (1 - w.floorReduction)
-	sizeBytes := w.sizeBytes*factor + driftExponent*unitBytes*(1-w.yieldedFraction)
-	// An unused window drifts down to the load at which the delay would reach its limit if all of it were queueing.
-	safeBytes := float64(max(w.peakBytes, idleWindowBytes)) * max(ratio, windowGain)
-	sizeBytes = min(sizeBytes, max(safeBytes, w.sizeBytes*math.Pow(windowGain, -driftExponent)))
-
-	w.minBytes = max(minBytes, unitBytes) * (1 - w.yieldedFraction)
-	w.sizeBytes, w.peakBytes = max(min(sizeBytes, w.maxBytes), w.minBytes), 0
-	w.nanosecondsPerByte = float64(min(delay, delayLimit)) / (windowGain * w.sizeBytes)
+	mean, _ := w.GetDelays()
+	return mean
 }
 
-// reduceSize scales the size by delayLimit / delay, which is below 1, but at most halves it. It scales the least size too,
-// which dates from the last resize.
-func (w *window) reduceSize(delay, delayLimit time.Duration) {
-	factor := max(divideDurations(delayLimit, delay), 0.5)
-	w.minBytes = max(w.minBytes*factor, min(w.minBytes, minWindowBytes))
-	w.sizeBytes = max(w.sizeBytes*factor, w.minBytes)
-	w.nanosecondsPerByte = float64(delayLimit) / (windowGain * w.sizeBytes)
+func (w *Window) recordDelay(now, proposedAt time.Duration) {
+	if w.round.addSample(now - proposedAt); proposedAt >= w.roundStart {
+		w.roundStart, w.lastRound, w.round = now, w.round, delaySamples{}
+	}
 }

@@ -1,0 +1,90 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// elasticController limits floods and imports by the late time: the time during which an append that admission has
+// not delayed is uncommitted for longer than getLateDelay. For Poisson arrivals, its fraction is that of the late commits.
+//
+// The elastic rate falls in late time and grows otherwise, the more slowly the more time has recently been late.
+// So that fraction settles near 0.5% on any device, or the elastic rate is at its floor.
+type elasticController struct {
+	// rate is the limit of the cost per second of all leaders on a disk. The elastic rate is what in-share appends leave of it.
+	rate         float64
+	lateFraction float64
+	lateUntil    time.Duration // The end of the late time that has been counted.
+	// parts has the parts of the elastic rate that this scheduler's OverShare and Bulk bands get.
+	parts [bandCount]float64
+}
+
+func (s *Scheduler) getFloorRate() float64 { return floorFraction * s.capacity.rate }
+
+// getElasticRate returns the cost per second of floods and imports, for all leaders on a disk.
+// All use the lowest limit, so that weights hold across them.
+func (s *Scheduler) getElasticRate() float64 {
+	return max(min(s.elastic.rate, cmp.Or(s.total.RateLimit, unlimitedRate))-s.total.InShareRate, s.getFloorRate())
+}
+
+func (s *Scheduler) isAtElasticFloor() bool {
+	return s.hasElasticDemand() && s.getElasticRate() < s.getFloorRate()/utilization
+}
+
+func (s *Scheduler) hasElasticDemand() bool { return s.total.PointWeight+s.total.BulkWeight > 0 }
+
+// recordLateTime lowers the elastic rate for the commit at now of an append that arrived at arrivedAt.
+func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
+	e := &s.elastic
+	lateSeconds := (now - max(arrivedAt+s.getLateDelay(), e.lateUntil)).Seconds()
+	if lateSeconds <= 0 {
+		return
+	}
+	e.lateUntil = now
+	if s.capacity.noiseSeconds += lateSeconds; !s.hasElasticDemand() || s.capacity.isMeasured && arrivedAt < s.capacity.changedAt+s.getTime(stallTime) {
+		return
+	}
+	lateSeconds = min(lateSeconds, math.Ln2/responseRate) // One stall at most halves the rate.
+	e.rate = s.total.InShareRate + max(s.getElasticRate()*math.Exp(-responseRate*lateSeconds), s.getFloorRate())
+	e.lateFraction = min(e.lateFraction+lateSeconds/recoveryTime.Seconds(), maxLateFraction)
+}
+
+// updateElasticRate raises the rate while it is used, and divides it by the weights that wait.
+func (s *Scheduler) updateElasticRate(elapsed time.Duration) {
+	e, seconds := &s.elastic, min(elapsed, s.getTime(stallTime)).Seconds()
+	if s.hasElasticDemand() {
+		e.lateFraction *= math.Exp(-seconds / recoveryTime.Seconds())
+		growth := math.Exp(seconds * growthRate * math.Exp(-6*e.lateFraction/maxLateFraction))
+		elasticRate, usedRate := max(e.rate-s.total.InShareRate, s.getFloorRate()), s.total.TotalRate-s.total.InShareRate
+		e.rate = s.total.InShareRate + max(elasticRate, min(elasticRate*growth, 1.5*usedRate))
+	}
+	parts := [bandCount]float64{
+		InShare:   max(divideWeight(s.own.GuaranteedRate, s.total.GuaranteedRate, 0), min(s.total.PointWeight, 1)*floorFraction/s.leaderCount, (1-s.total.PointWeight)/s.leaderCount),
+		OverShare: divideWeight(s.own.PointWeight, s.total.PointWeight, 1/s.leaderCount),
+		Bulk:      divideWeight(s.own.BulkWeight, s.total.BulkWeight, 1/s.leaderCount),
+	}
+	if s.total.BulkWeight > 0 {
+		parts[OverShare] *= 1 - bulkFraction
+	}
+	if s.total.PointWeight > 0 {
+		parts[Bulk] *= bulkFraction
+	}
+	for band, part := range parts { // The neighbors' weights are older than this scheduler's, and all are samples.
+		e.parts[band] = part + (e.parts[band]-part)*math.Exp(-seconds/s.getSeconds(stallTime))
+	}
+}
+
+// getBandRate returns the cost per second of this scheduler's OverShare or Bulk band.
+func (s *Scheduler) getBandRate(band Band) float64 {
+	// A burst of in-share appends displaces elastic work before the averages show it.
+	rate := s.getElasticRate() - s.leaderCount*max(s.recentInShareBytes/s.getSeconds(sampleTime)-s.own.InShareRate, 0)
+	switch {
+	case band == OverShare && !s.hasLastingBacklog(): // The backlog of an election must drain while the old leader catches up.
+	case s.starvesCatchUp:
+		rate = 0
+	case s.isCatchingUp:
+		rate *= bulkFraction
+	}
+	return max(rate, s.getFloorRate()) * s.elastic.parts[band]
+}
