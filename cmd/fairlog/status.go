@@ -30,6 +30,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		return printTable(command, status, func(table io.Writer) {
 			writeNodeRows(table, status)
+			writeCapacityRows(table, status)
 			writeBudgetRows(table, status)
 			if *listGroups {
 				writeGroupRows(table, status)
@@ -88,10 +89,23 @@ func writeNodeRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
 	}
 }
 
+func formatRate(rate uint64) string { return humanize.Bytes(rate) + "/s" }
+
+// writeCapacityRows writes a table of the nodes that report their capacity, if there are any.
+func writeCapacityRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
+	header := "\nNODE\tCAPACITY\tSOURCE\tIN-SHARE\tFLOODS AND IMPORTS\tTHEIR LIMIT\n"
+	for _, node := range status.Nodes {
+		if report := node.Report.GetAdmission(); report != nil {
+			fmt.Fprintf(table, "%s%d\t%s\t%s\t%s\t%s\t%s\n", header, node.Id, formatRate(report.Capacity), escapeText(report.CapacitySource),
+				formatRate(report.InShareRate), formatRate(report.ElasticRate), formatRate(report.ElasticLimit))
+			header = ""
+		}
+	}
+}
+
 // writeBudgetRows writes a table of the nodes whose disks have a budget, if there are any.
 func writeBudgetRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
 	header := "\nNODE\tDISK BUDGET\tWAL\tBACKGROUND\tFOR FLOODS AND IMPORTS\tIOPS BUDGET\tIOPS\tSOURCE\n"
-	formatRate := func(rate uint64) string { return humanize.Bytes(rate) + "/s" }
 	for _, node := range status.Nodes {
 		budget := node.Report.GetDisk().GetBudget()
 		if budget.GetGrantBytesPerSecond() == 0 {

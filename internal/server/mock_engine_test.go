@@ -230,7 +230,7 @@ func (e *mockEngine) CheckDeletion(
 	}, e.checkLeader())
 }
 
-func (e *mockEngine) GetAnnouncedShareRate(uint64) uint64 { return 0 }
+func (e *mockEngine) GetContendedShareRate(uint64) uint64 { return 0 }
 
 func (e *mockEngine) SetUsageSink(func(usage.Period)) {}
 

@@ -34,7 +34,8 @@ type NodeReport struct {
 	Disk            *DiskReport      `protobuf:"bytes,4,opt,name=disk,proto3" json:"disk,omitempty"`
 	Replicas        []*ReplicaReport `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// One for each disk that this node's leaders write to, its own included.
-	Windows []*WindowReport `protobuf:"bytes,6,rep,name=windows,proto3" json:"windows,omitempty"`
+	Windows   []*WindowReport  `protobuf:"bytes,6,rep,name=windows,proto3" json:"windows,omitempty"`
+	Admission *AdmissionReport `protobuf:"bytes,150,opt,name=admission,proto3" json:"admission,omitempty"`
 	// Of the tenants that this node leads: the 10 busiest, and up to 10 with each condition of tenant_counts.
 	Tenants []*TenantUsage `protobuf:"bytes,7,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Cost of the requests that wait for admission.
@@ -157,6 +158,13 @@ func (x *NodeReport) GetReplicas() []*ReplicaReport {
 func (x *NodeReport) GetWindows() []*WindowReport {
 	if x != nil {
 		return x.Windows
+	}
+	return nil
+}
+
+func (x *NodeReport) GetAdmission() *AdmissionReport {
+	if x != nil {
+		return x.Admission
 	}
 	return nil
 }
@@ -1435,21 +1443,102 @@ func (x *ProgressReport) GetLagBytes() uint64 {
 	return 0
 }
 
+// AdmissionReport describes a node's capacity and its use by all leaders that write to the node, in cost per second.
+type AdmissionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the shares divide.
+	Capacity uint64 `protobuf:"varint,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// "measured" once the capacity has been saturated. "lower_bound" before, when no tenant exceeds its share.
+	CapacitySource string `protobuf:"bytes,2,opt,name=capacity_source,json=capacitySource,proto3" json:"capacity_source,omitempty"`
+	InShareRate    uint64 `protobuf:"varint,3,opt,name=in_share_rate,json=inShareRate,proto3" json:"in_share_rate,omitempty"`
+	// The rate of floods and imports, and their limit.
+	ElasticRate   uint64 `protobuf:"varint,4,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
+	ElasticLimit  uint64 `protobuf:"varint,5,opt,name=elastic_limit,json=elasticLimit,proto3" json:"elastic_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmissionReport) Reset() {
+	*x = AdmissionReport{}
+	mi := &file_fairlog_v1_status_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionReport) ProtoMessage() {}
+
+func (x *AdmissionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_status_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionReport.ProtoReflect.Descriptor instead.
+func (*AdmissionReport) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AdmissionReport) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *AdmissionReport) GetCapacitySource() string {
+	if x != nil {
+		return x.CapacitySource
+	}
+	return ""
+}
+
+func (x *AdmissionReport) GetInShareRate() uint64 {
+	if x != nil {
+		return x.InShareRate
+	}
+	return 0
+}
+
+func (x *AdmissionReport) GetElasticRate() uint64 {
+	if x != nil {
+		return x.ElasticRate
+	}
+	return 0
+}
+
+func (x *AdmissionReport) GetElasticLimit() uint64 {
+	if x != nil {
+		return x.ElasticLimit
+	}
+	return 0
+}
+
 type WindowReport struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	WindowBytes      uint64                 `protobuf:"varint,2,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	OutstandingBytes uint64                 `protobuf:"varint,3,opt,name=outstanding_bytes,json=outstandingBytes,proto3" json:"outstanding_bytes,omitempty"`
 	DelayMs          float64                `protobuf:"fixed64,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	BaselineMs       float64                `protobuf:"fixed64,5,opt,name=baseline_ms,json=baselineMs,proto3" json:"baseline_ms,omitempty"`
-	Slow             bool                   `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lowest delay of the last round trip.
+	BaselineMs    float64 `protobuf:"fixed64,5,opt,name=baseline_ms,json=baselineMs,proto3" json:"baseline_ms,omitempty"`
+	Slow          bool    `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WindowReport) Reset() {
 	*x = WindowReport{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_fairlog_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1550,7 @@ func (x *WindowReport) String() string {
 func (*WindowReport) ProtoMessage() {}
 
 func (x *WindowReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[13]
+	mi := &file_fairlog_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1563,7 @@ func (x *WindowReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowReport.ProtoReflect.Descriptor instead.
 func (*WindowReport) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WindowReport) GetNodeId() uint32 {
@@ -1551,7 +1640,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_fairlog_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1652,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[14]
+	mi := &file_fairlog_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1665,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TenantUsage) GetTenant() string {
@@ -1701,7 +1790,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_fairlog_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1802,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[15]
+	mi := &file_fairlog_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1815,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1793,7 +1882,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_fairlog_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1894,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[16]
+	mi := &file_fairlog_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1907,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1871,7 +1960,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_fairlog_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1972,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[17]
+	mi := &file_fairlog_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1985,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 type GetStatusResponse struct {
@@ -1925,7 +2014,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_fairlog_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2026,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[18]
+	mi := &file_fairlog_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2039,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
@@ -2050,7 +2139,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[19]
+	mi := &file_fairlog_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2151,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[19]
+	mi := &file_fairlog_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2164,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Problem) GetKind() string {
@@ -2107,7 +2196,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[20]
+	mi := &file_fairlog_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2208,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[20]
+	mi := &file_fairlog_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2221,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 // NodeLoad is a sum over the node's replicas.
@@ -2151,7 +2240,7 @@ type BalancePlan_NodeLoad struct {
 
 func (x *BalancePlan_NodeLoad) Reset() {
 	*x = BalancePlan_NodeLoad{}
-	mi := &file_fairlog_v1_status_proto_msgTypes[22]
+	mi := &file_fairlog_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2252,7 @@ func (x *BalancePlan_NodeLoad) String() string {
 func (*BalancePlan_NodeLoad) ProtoMessage() {}
 
 func (x *BalancePlan_NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_status_proto_msgTypes[22]
+	mi := &file_fairlog_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2301,7 @@ var File_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x17fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf6\f\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\r\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -2221,7 +2310,8 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x10metadata_version\x18\x03 \x01(\x04R\x0fmetadataVersion\x12*\n" +
 	"\x04disk\x18\x04 \x01(\v2\x16.fairlog.v1.DiskReportR\x04disk\x125\n" +
 	"\breplicas\x18\x05 \x03(\v2\x19.fairlog.v1.ReplicaReportR\breplicas\x122\n" +
-	"\awindows\x18\x06 \x03(\v2\x18.fairlog.v1.WindowReportR\awindows\x121\n" +
+	"\awindows\x18\x06 \x03(\v2\x18.fairlog.v1.WindowReportR\awindows\x12:\n" +
+	"\tadmission\x18\x96\x01 \x01(\v2\x1b.fairlog.v1.AdmissionReportR\tadmission\x121\n" +
 	"\atenants\x18\a \x03(\v2\x17.fairlog.v1.TenantUsageR\atenants\x12!\n" +
 	"\fqueued_bytes\x18\b \x01(\x04R\vqueuedBytes\x12.\n" +
 	"\x13stored_append_count\x18\t \x01(\x04R\x11storedAppendCount\x12\x1f\n" +
@@ -2367,7 +2457,13 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1c\n" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x18\n" +
 	"\alagging\x18\x04 \x01(\bR\alagging\x12\x1b\n" +
-	"\tlag_bytes\x18\x05 \x01(\x04R\blagBytes\"\xc7\x01\n" +
+	"\tlag_bytes\x18\x05 \x01(\x04R\blagBytes\"\xc2\x01\n" +
+	"\x0fAdmissionReport\x12\x1a\n" +
+	"\bcapacity\x18\x01 \x01(\x04R\bcapacity\x12'\n" +
+	"\x0fcapacity_source\x18\x02 \x01(\tR\x0ecapacitySource\x12\"\n" +
+	"\rin_share_rate\x18\x03 \x01(\x04R\vinShareRate\x12!\n" +
+	"\felastic_rate\x18\x04 \x01(\x04R\velasticRate\x12#\n" +
+	"\relastic_limit\x18\x05 \x01(\x04R\felasticLimit\"\xc7\x01\n" +
 	"\fWindowReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fwindow_bytes\x18\x02 \x01(\x04R\vwindowBytes\x12+\n" +
@@ -2449,7 +2545,7 @@ func file_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_status_proto_rawDescData
 }
 
-var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fairlog_v1_status_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
 	(*MetadataChecksum)(nil),      // 1: fairlog.v1.MetadataChecksum
@@ -2464,55 +2560,57 @@ var file_fairlog_v1_status_proto_goTypes = []any{
 	(*ProcessReport)(nil),         // 10: fairlog.v1.ProcessReport
 	(*ReplicaReport)(nil),         // 11: fairlog.v1.ReplicaReport
 	(*ProgressReport)(nil),        // 12: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),          // 13: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),           // 14: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),            // 15: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),           // 16: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),      // 17: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 18: fairlog.v1.GetStatusResponse
-	(*Problem)(nil),               // 19: fairlog.v1.Problem
-	(*GetNodeReportRequest)(nil),  // 20: fairlog.v1.GetNodeReportRequest
-	nil,                           // 21: fairlog.v1.NodeReport.RefusalCountsEntry
-	(*BalancePlan_NodeLoad)(nil),  // 22: fairlog.v1.BalancePlan.NodeLoad
-	nil,                           // 23: fairlog.v1.TenantUsage.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*ArchiveReport)(nil),         // 25: fairlog.v1.ArchiveReport
+	(*AdmissionReport)(nil),       // 13: fairlog.v1.AdmissionReport
+	(*WindowReport)(nil),          // 14: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),           // 15: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),            // 16: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),           // 17: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),      // 18: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 19: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),               // 20: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),  // 21: fairlog.v1.GetNodeReportRequest
+	nil,                           // 22: fairlog.v1.NodeReport.RefusalCountsEntry
+	(*BalancePlan_NodeLoad)(nil),  // 23: fairlog.v1.BalancePlan.NodeLoad
+	nil,                           // 24: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*ArchiveReport)(nil),         // 26: fairlog.v1.ArchiveReport
 }
 var file_fairlog_v1_status_proto_depIdxs = []int32{
 	8,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
 	11, // 1: fairlog.v1.NodeReport.replicas:type_name -> fairlog.v1.ReplicaReport
-	13, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
-	14, // 3: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
-	21, // 4: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
-	10, // 5: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
-	4,  // 6: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
-	19, // 7: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
-	5,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
-	6,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	6,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	24, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	7,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	25, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
-	2,  // 14: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
-	1,  // 15: fairlog.v1.NodeReport.metadata_checksum:type_name -> fairlog.v1.MetadataChecksum
-	22, // 16: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
-	3,  // 17: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
-	24, // 18: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	9,  // 19: fairlog.v1.DiskReport.budget:type_name -> fairlog.v1.DiskBudgetReport
-	12, // 20: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	23, // 21: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 22: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	15, // 23: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	16, // 24: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	16, // 25: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	19, // 26: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	2,  // 27: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
-	3,  // 28: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 2: fairlog.v1.NodeReport.windows:type_name -> fairlog.v1.WindowReport
+	13, // 3: fairlog.v1.NodeReport.admission:type_name -> fairlog.v1.AdmissionReport
+	15, // 4: fairlog.v1.NodeReport.tenants:type_name -> fairlog.v1.TenantUsage
+	22, // 5: fairlog.v1.NodeReport.refusal_counts:type_name -> fairlog.v1.NodeReport.RefusalCountsEntry
+	10, // 6: fairlog.v1.NodeReport.process:type_name -> fairlog.v1.ProcessReport
+	4,  // 7: fairlog.v1.NodeReport.pools:type_name -> fairlog.v1.PoolReport
+	20, // 8: fairlog.v1.NodeReport.problems:type_name -> fairlog.v1.Problem
+	5,  // 9: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
+	6,  // 10: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	6,  // 11: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
+	25, // 12: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	7,  // 13: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
+	26, // 14: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
+	2,  // 15: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
+	1,  // 16: fairlog.v1.NodeReport.metadata_checksum:type_name -> fairlog.v1.MetadataChecksum
+	23, // 17: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
+	3,  // 18: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
+	25, // 19: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	9,  // 20: fairlog.v1.DiskReport.budget:type_name -> fairlog.v1.DiskBudgetReport
+	12, // 21: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	24, // 22: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 23: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	16, // 24: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	17, // 25: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	17, // 26: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	20, // 27: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	2,  // 28: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
+	3,  // 29: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_status_proto_init() }
@@ -2527,7 +2625,7 @@ func file_fairlog_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_status_proto_rawDesc), len(file_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

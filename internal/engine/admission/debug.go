@@ -1,6 +1,18 @@
 package admission
 
-import "fmt"
+import (
+"fmt"
+"os"
+"time"
+)
+
+var isDebug = os.Getenv("ADMISSION_DEBUG") != ""
+
+func (s *Scheduler) printDebug(now time.Duration) {
+if isDebug {
+fmt.Fprintf(os.Stderr, "ADM %.2f %s\n", now.Seconds(), s.Debug())
+}
+}
 
 func (s *Scheduler) Debug() string {
 	return fmt.Sprintf("C=%.0f m=%v R=%.0f/%.0f E=%.1f M=%.4f S=%.0f pt=%.0f tot=%.0f W=%.0f/%.0f B=%.0f lvl=%.3g in=%.0f parts=%.2f path=%v low=%v stand=%v cu=%v",

@@ -3,8 +3,6 @@ package admission
 import "time"
 
 const (
-	// bulkGrantFraction is the part of a disk's grant that imports have beside floods.
-	bulkGrantFraction = 0.25
 	// idleGrantFraction is the part of an equal division that a leader has without a backlog, beyond the disk's grant.
 	idleGrantFraction = 1.0 / 16
 	// idleWeight is added to each weight, so that leaders without a backlog divide the grant equally.
@@ -30,12 +28,12 @@ func DivideGrant(totalRate float64, demands []Demand) []Grant {
 		pointWeight, bulkWeight = pointWeight+demand.PointWeight+idleWeight, bulkWeight+demand.BulkWeight+idleWeight
 	}
 	// A sum below 1, the least weight of a tenant, means that the class waits for only a part of the time.
-	pointClaim, bulkClaim := (1-bulkGrantFraction)*min(pointWeight, 1), bulkGrantFraction*min(bulkWeight, 1)
+	pointClaim, bulkClaim := (1-bulkFraction)*min(pointWeight, 1), bulkFraction*min(bulkWeight, 1)
 	grants, idleRate := make([]Grant, len(demands)), totalRate*idleGrantFraction/float64(len(demands))
 	for index, demand := range demands {
 		grants[index] = Grant{
-			PointRate: max(totalRate*pointClaim/(pointClaim+bulkClaim)*(demand.PointWeight+idleWeight)/pointWeight, idleRate*(1-bulkGrantFraction)),
-			BulkRate:  max(totalRate*bulkClaim/(pointClaim+bulkClaim)*(demand.BulkWeight+idleWeight)/bulkWeight, idleRate*bulkGrantFraction),
+			PointRate: max(totalRate*pointClaim/(pointClaim+bulkClaim)*(demand.PointWeight+idleWeight)/pointWeight, idleRate*(1-bulkFraction)),
+			BulkRate:  max(totalRate*bulkClaim/(pointClaim+bulkClaim)*(demand.BulkWeight+idleWeight)/bulkWeight, idleRate*bulkFraction),
 		}
 	}
 	return grants
@@ -105,7 +103,7 @@ func (g *Group) getGrantTime(kind queueKind) (grantTime time.Duration) {
 		if band := kind.getBand(); member.isLimitedByGrant(band) {
 			bucket := &member.Window.pacers[band].bucket
 			debtTime := time.Duration(bucket.spent / member.Window.getGrantedRate(band) * float64(time.Second))
-			grantTime = max(grantTime, bucket.updatedAt+debtTime-g.scheduler.getTime(shortDelay))
+			grantTime = max(grantTime, bucket.updatedAt+debtTime-g.scheduler.getTime(pacingTime))
 		}
 	}
 	return grantTime

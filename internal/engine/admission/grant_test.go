@@ -55,7 +55,7 @@ func TestFloodIsHeldToTheLowestGrantOfTheHealthyDisks(t *testing.T) {
 		admittedBytes := 0
 		for range 40 {
 			admittedBytes += f.runRounds(tickPeriod)
-			f.scheduler.Tick(f.now, 0)
+			f.scheduler.Tick(f.now, nil)
 		}
 		demand := f.members[1].Window.GetDemand(f.now)
 		if actual := float64(admittedBytes) / (40 * tickPeriod).Seconds(); math.Abs(actual/test.expectedRate-1) > 0.05 {

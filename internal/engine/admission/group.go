@@ -78,6 +78,7 @@ func (g *Group) RecordAdmission(item *Item) {
 	}
 	if item.band != InShare {
 		s.pacers[item.band].tokens -= cost
+		g.chargeGrants(item.band, item.Cost)
 		return
 	}
 	if inShare := &s.pacers[InShare]; inShare.tokens >= cost { // Otherwise it has passed on the growth credit.
@@ -229,7 +230,7 @@ func (g *Group) canServe(kind queueKind) bool {
 		return queue[0].tenant.hasInShareRoom()
 	default:
 		band := kind.getBand()
-		return !g.isStalled && !g.hasLateMember && !s.lacksDiskCredit &&
+		return !g.isStalled && !g.hasLateMember && !s.lacksDiskCredit && g.getGrantTime(kind) <= s.now &&
 			s.pacers[band].tokens >= 0 && float64(s.outstandingBytes[band]) <= s.getCreditBytes(band)
 	}
 }
@@ -245,7 +246,7 @@ func (g *Group) getReleaseTime(kind queueKind) time.Duration {
 	if kind == inShareQueue {
 		cost = float64(g.queues[kind][0].tenant.points.GetFirst().Cost)
 	}
-	return s.now + s.pacers[kind.getBand()].getDelay(cost)
+	return max(s.now+s.pacers[kind.getBand()].getDelay(cost), g.getGrantTime(kind))
 }
 
 // schedule puts entry in the queue of kind with tag.

@@ -132,8 +132,8 @@ func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 		policy: policy, timing: timing{latencyTarget},
 		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 1, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
 	}
-	s.Tick(0, nil)
 	s.elastic.parts = [bandCount]float64{1, 1, 1}
+	s.Tick(0, nil)
 	return s
 }
 
@@ -186,6 +186,7 @@ func (s *Scheduler) Tick(now time.Duration, neighbors []Load) {
 	}
 	for _, g := range s.groups {
 		g.pruneLedger(now)
+		g.recordBacklog(now, now-s.tickedAt)
 		g.noteWaitingTenants(&s.own)
 	}
 	var others Load
@@ -202,6 +203,7 @@ func (s *Scheduler) Tick(now time.Duration, neighbors []Load) {
 	}
 	s.updateElasticRate(now - s.tickedAt)
 	s.updateInShareRate()
+	s.printDebug(now)
 	if s.tickedAt = now; s.own.TotalRate > 0 {
 		s.own.RateLimit = s.elastic.rate
 	}

@@ -8,7 +8,10 @@ type Window struct {
 	Slow bool
 	// IsCatchUpStarved is set while the disk is too congested for the reads of another replica's catch-up.
 	IsCatchUpStarved bool
+	// Grant is this node's part of the disk.
+	Grant Grant
 
+	pacers    [bandCount]grantPacer // Of OverShare and Bulk.
 	sizeBytes int
 	// laggingBytes is the elastic cost that a majority has flushed and this disk has not, as of the last
 	// Scheduler.StartRound. It is 0 for a disk that is slow, stalled or catching up, so that none can stop the others.

@@ -36,6 +36,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	}
 	unerasedCount, unerasedAge := n.store.DescribeErasure()
 	report.Disk.UnerasedLogCount, report.Disk.OldestUnerasedAgeSeconds = uint64(unerasedCount), unerasedAge.Seconds()
+	report.Admission = n.getOnlyShard().DescribeAdmission()
 	report.Problems = n.clearance.ListProblems()
 	n.getOnlyShard().FillReport(report)
 	report.BalancePlan = n.getBalancePlan()

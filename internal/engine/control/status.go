@@ -12,16 +12,12 @@ import (
 
 func (h peerHost) CompleteStatus(status *peerpb.Status) {
 	status.UnixNano, status.ClusterUnixNano = h.loop.UnixNano(), h.clock.GetAnnouncedTime()
-	status.ProbeClockNs = int64(h.getOnlyShard().Scheduler.GetProbeClock(h.loop.Now()))
 }
 
 func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.WitnessChange) {
 	n, status := h.Node, p.Status
 	n.clock.ObservePeer(p.ID, status.UnixNano, status.ClusterUnixNano)
 	n.applyStatus(p)
-	for _, s := range n.shards {
-		s.HandlePeerStatus(status)
-	}
 	n.metadataCache.FetchIfNewer(p.ID, status.MetadataVersion)
 	n.handleWitnessChange(p.ID, change)
 }
@@ -50,7 +46,7 @@ func (n *Node) announceChanges(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel, status.SpaceNearlyLow = uint32(n.store.GetSpace().Level), n.store.GetSpace().IsNearlyLow
-	status.FairRate, status.BulkRate = n.getOnlyShard().Scheduler.GetFairRate(), n.getOnlyShard().Scheduler.GetBulkRate()
+	status.AdmissionLoad = n.getOnlyShard().DescribeAdmissionLoad()
 	status.CatchUpStarved = false
 	for _, s := range n.shards {
 		status.CatchUpStarved = s.DetectStarvedCatchUp(now) || status.CatchUpStarved
@@ -68,21 +64,5 @@ func (n *Node) tickPeers(now time.Duration) {
 	if n.isTickDue(shard.TicksPerSecond, n.id) || n.tickCount == 1 {
 		n.peers.ContactOtherNodes(now)
 		n.peers.MeasureLinks(now)
-		n.announceShares(now)
 	}
-}
-
-// announceShares sends the established shares of this node's tenants to the nodes that may lead them next.
-func (n *Node) announceShares(now time.Duration) {
-	shares, status := n.getOnlyShard().Scheduler.TakeEstablishedShares(now), n.self.Status
-	if len(shares) == 0 {
-		return
-	}
-	n.getOnlyShard().Scheduler.RecordEstablishedShares(now, shares)
-	for _, share := range shares {
-		status.ShareTenantIds = append(status.ShareTenantIds, share.TenantID)
-		status.ShareRates = append(status.ShareRates, share.Rate)
-	}
-	n.peers.AnnounceStatus(now, false)
-	status.ShareTenantIds, status.ShareRates = nil, nil
 }

@@ -34,7 +34,7 @@ func (t *tenant) describeUsage(now time.Duration) *fairlogv1.TenantUsage {
 		Throttled: conditions.Throttled, RefusalCounts: t.usage.meter.GetRefusals().GetByName(),
 		MissedTarget: conditions.MissedTarget, OverQuota: conditions.OverQuota,
 		ArchivedOffset: log.GetArchive().Uploaded.End.Offset, LocalStartOffset: log.GetLocalStart().Offset,
-		ShareRate: uint64(t.share.GetShareRate(now)),
+		ShareRate: uint64(t.share.GetShareRate()),
 	}
 }
 

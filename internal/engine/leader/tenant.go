@@ -56,7 +56,7 @@ func (leadership *Leadership) getTenant(record *metadatapb.Tenant, logID uint64)
 	t := leadership.tenantsByLog[logID]
 	share := admission.Share{
 		TenantID: record.Id, Weight: record.Weight, GuaranteedRate: leadership.set.metadata.GetGuaranteedRate(record),
-		LimitRate: metadata.GetLimitRate(record), PointCapacity: leadership.set.metadata.GetPointCapacity(),
+		LimitRate: metadata.GetLimitRate(record),
 	}
 	if t == nil {
 		t = &tenant{set: leadership.set, leadership: leadership, logID: logID, share: leadership.credits.AddTenant(share), keyHasher: metadata.NewKeyHasher(record)}

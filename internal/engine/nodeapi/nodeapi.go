@@ -40,9 +40,9 @@ type Shard interface {
 	CancelAppend(request *Append)
 	// CountThrottled adds appends that the caller has itself refused with THROTTLED to a tenant's usage.
 	CountThrottled(tenantID, appendCount uint64)
-	// GetAnnouncedShareRate returns the share in cost per second that the tenant's current or previous leader last
-	// announced, or 0. It is safe for concurrent use.
-	GetAnnouncedShareRate(tenantID uint64) uint64
+	// GetContendedShareRate returns the tenant's share in cost per second while tenants compete for the capacity, and
+	// otherwise 0. It is safe for concurrent use.
+	GetContendedShareRate(tenantID uint64) uint64
 
 	// QueryKey serves LookupKey and ResolveKey.
 	QueryKey(query KeyQuery, done func(*fairlogv1.KeyResponse, *fairlogv1.Failure))

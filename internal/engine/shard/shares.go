@@ -3,43 +3,50 @@ package shard
 import (
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
 
+// tickScheduler passes the scheduler the loads of the nodes that share a group. One that sends none counts as idle.
 func (s *Shard) tickScheduler(now time.Duration) {
-	s.Scheduler.SetLatencyTarget(s.metadata.GetLatencyTarget())
-	s.Scheduler.SetNeighborBulkRate(s.findNeighborRate(now, (*peerpb.Status).GetBulkRate))
-	s.Scheduler.Tick(now, s.findNeighborRate(now, (*peerpb.Status).GetFairRate))
-}
-
-// HandlePeerStatus passes the scheduler its part of another node's status.
-func (s *Shard) HandlePeerStatus(status *peerpb.Status) {
-	s.loop.AssertOwner()
-	s.Scheduler.RecordProbeClock(s.loop.Now(), time.Duration(status.ProbeClockNs))
-	s.recordShares(status)
-}
-
-// recordShares passes the shares in a peer's status, if it has any, to the scheduler.
-func (s *Shard) recordShares(status *peerpb.Status) {
-	shares := make([]admission.EstablishedShare, min(len(status.ShareTenantIds), len(status.ShareRates)))
-	for index := range shares {
-		shares[index] = admission.EstablishedShare{TenantID: status.ShareTenantIds[index], Rate: status.ShareRates[index]}
-	}
-	s.Scheduler.RecordEstablishedShares(s.loop.Now(), shares)
-}
-
-// GetAnnouncedShareRate implements nodeapi.Shard.
-func (s *Shard) GetAnnouncedShareRate(tenantID uint64) uint64 {
-	return s.Scheduler.GetAnnouncedShareRate(tenantID)
-}
-
-// findNeighborRate returns the lowest result of getRate above 0 among the nodes that share a group, or 0.
-func (s *Shard) findNeighborRate(now time.Duration, getRate func(*peerpb.Status) float64) (lowest float64) {
+	var neighbors []admission.Load
 	for _, p := range s.peers.ListPeers() {
-		if rate := getRate(p.Status); p != s.self && p.SharesGroup && p.IsHeard(now, MaxStatusAge) && rate > 0 && (lowest == 0 || rate < lowest) {
-			lowest = rate
+		if load := p.Status.AdmissionLoad; p != s.self && p.SharesGroup && p.IsHeard(now, MaxStatusAge) {
+			neighbors = append(neighbors, admission.Load{
+				InShareRate: load.GetInShareRate(), PointRate: load.GetPointRate(), TotalRate: load.GetTotalRate(),
+				PointWeight: load.GetPointWeight(), BulkWeight: load.GetBulkWeight(), SustainedRate: load.GetSustainedRate(),
+				GuaranteedRate: load.GetGuaranteedRate(), RateLimit: load.GetRateLimit(),
+			})
 		}
 	}
-	return lowest
+	s.Scheduler.SetLatencyTarget(s.metadata.GetLatencyTarget())
+	s.Scheduler.Tick(now, neighbors)
+}
+
+// DescribeAdmissionLoad returns the scheduler's load for the node's status.
+func (s *Shard) DescribeAdmissionLoad() *peerpb.AdmissionLoad {
+	load := s.Scheduler.GetLoad()
+	return &peerpb.AdmissionLoad{
+		InShareRate: load.InShareRate, PointRate: load.PointRate, TotalRate: load.TotalRate,
+		PointWeight: load.PointWeight, BulkWeight: load.BulkWeight, SustainedRate: load.SustainedRate,
+		GuaranteedRate: load.GuaranteedRate, RateLimit: load.RateLimit,
+	}
+}
+
+// DescribeAdmission returns the capacity and its use for the node's report.
+func (s *Shard) DescribeAdmission() *fairlogv1.AdmissionReport {
+	capacity, source := s.Scheduler.DescribeCapacity(), "lower_bound"
+	if capacity.IsMeasured {
+		source = "measured"
+	}
+	return &fairlogv1.AdmissionReport{
+		Capacity: uint64(capacity.Rate), CapacitySource: source, InShareRate: uint64(capacity.InShareRate),
+		ElasticRate: uint64(capacity.ElasticRate), ElasticLimit: uint64(capacity.ElasticLimit),
+	}
+}
+
+// GetContendedShareRate implements nodeapi.Shard.
+func (s *Shard) GetContendedShareRate(tenantID uint64) uint64 {
+	return uint64(float64(s.metadata.GetTenant(tenantID).GetWeight()) * s.Scheduler.GetContendedLevel())
 }

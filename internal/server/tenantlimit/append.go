@@ -155,10 +155,10 @@ func (a *Account) isOverShare(totalBytes int, now time.Duration) bool {
 }
 
 // getShareBytes returns the cost that the tenant's share covers in duration. A new leader has had no result of
-// the tenant, so only the previous leader's announcement has its share.
+// the tenant, so it needs the share that the tenant's weight gives.
 func (a *Account) getShareBytes(duration time.Duration) float64 {
-	announcedRate := a.FindInbox().Shard.GetAnnouncedShareRate(a.tenantID)
-	return float64(max(a.weight.Load(), a.shareRate.Load(), announcedRate)) * duration.Seconds()
+	contendedRate := a.FindInbox().Shard.GetContendedShareRate(a.tenantID)
+	return float64(max(a.weight.Load(), a.shareRate.Load(), contendedRate)) * duration.Seconds()
 }
 
 // EstimateEngineWork returns the work of admitted appends, as far as it is known before their results.

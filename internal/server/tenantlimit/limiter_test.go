@@ -32,7 +32,7 @@ func (e *recordingEngine) GetLoop() eventloop.Loop { return e.loop }
 
 func (e *recordingEngine) CountThrottled(uint64, uint64) {}
 
-func (e *recordingEngine) GetAnnouncedShareRate(tenantID uint64) uint64 {
+func (e *recordingEngine) GetContendedShareRate(tenantID uint64) uint64 {
 	return e.announcedRates[tenantID]
 }
 

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class NodeReport(_message.Message):
-    __slots__ = ("node_id", "ready", "stopping", "metadata_version", "disk", "replicas", "windows", "tenants", "queued_bytes", "stored_append_count", "point_bytes", "bulk_bytes", "refusal_counts", "in_share_p50_ms", "in_share_p99_ms", "election_count", "process", "pools", "problems", "build", "max_format_version", "disk_id", "running_peer_ids", "max_log_id", "tenant_counts", "in_share_latency", "over_share_latency", "certificate_expire_time", "expiring_tokens", "clock_skew_seconds", "archive", "balance_plan", "metadata_checksum")
+    __slots__ = ("node_id", "ready", "stopping", "metadata_version", "disk", "replicas", "windows", "admission", "tenants", "queued_bytes", "stored_append_count", "point_bytes", "bulk_bytes", "refusal_counts", "in_share_p50_ms", "in_share_p99_ms", "election_count", "process", "pools", "problems", "build", "max_format_version", "disk_id", "running_peer_ids", "max_log_id", "tenant_counts", "in_share_latency", "over_share_latency", "certificate_expire_time", "expiring_tokens", "clock_skew_seconds", "archive", "balance_plan", "metadata_checksum")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -23,6 +23,7 @@ class NodeReport(_message.Message):
     DISK_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     WINDOWS_FIELD_NUMBER: _ClassVar[int]
+    ADMISSION_FIELD_NUMBER: _ClassVar[int]
     TENANTS_FIELD_NUMBER: _ClassVar[int]
     QUEUED_BYTES_FIELD_NUMBER: _ClassVar[int]
     STORED_APPEND_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -56,6 +57,7 @@ class NodeReport(_message.Message):
     disk: DiskReport
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaReport]
     windows: _containers.RepeatedCompositeFieldContainer[WindowReport]
+    admission: AdmissionReport
     tenants: _containers.RepeatedCompositeFieldContainer[TenantUsage]
     queued_bytes: int
     stored_append_count: int
@@ -82,7 +84,7 @@ class NodeReport(_message.Message):
     archive: _archive_pb2.ArchiveReport
     balance_plan: BalancePlan
     metadata_checksum: MetadataChecksum
-    def __init__(self, node_id: _Optional[int] = ..., ready: bool = ..., stopping: bool = ..., metadata_version: _Optional[int] = ..., disk: _Optional[_Union[DiskReport, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[ReplicaReport, _Mapping]]] = ..., windows: _Optional[_Iterable[_Union[WindowReport, _Mapping]]] = ..., tenants: _Optional[_Iterable[_Union[TenantUsage, _Mapping]]] = ..., queued_bytes: _Optional[int] = ..., stored_append_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., in_share_p50_ms: _Optional[float] = ..., in_share_p99_ms: _Optional[float] = ..., election_count: _Optional[int] = ..., process: _Optional[_Union[ProcessReport, _Mapping]] = ..., pools: _Optional[_Iterable[_Union[PoolReport, _Mapping]]] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., build: _Optional[str] = ..., max_format_version: _Optional[int] = ..., disk_id: _Optional[int] = ..., running_peer_ids: _Optional[_Iterable[int]] = ..., max_log_id: _Optional[int] = ..., tenant_counts: _Optional[_Union[TenantCounts, _Mapping]] = ..., in_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., over_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., certificate_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiring_tokens: _Optional[_Iterable[_Union[ExpiringToken, _Mapping]]] = ..., clock_skew_seconds: _Optional[float] = ..., archive: _Optional[_Union[_archive_pb2.ArchiveReport, _Mapping]] = ..., balance_plan: _Optional[_Union[BalancePlan, _Mapping]] = ..., metadata_checksum: _Optional[_Union[MetadataChecksum, _Mapping]] = ...) -> None: ...
+    def __init__(self, node_id: _Optional[int] = ..., ready: bool = ..., stopping: bool = ..., metadata_version: _Optional[int] = ..., disk: _Optional[_Union[DiskReport, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[ReplicaReport, _Mapping]]] = ..., windows: _Optional[_Iterable[_Union[WindowReport, _Mapping]]] = ..., admission: _Optional[_Union[AdmissionReport, _Mapping]] = ..., tenants: _Optional[_Iterable[_Union[TenantUsage, _Mapping]]] = ..., queued_bytes: _Optional[int] = ..., stored_append_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., in_share_p50_ms: _Optional[float] = ..., in_share_p99_ms: _Optional[float] = ..., election_count: _Optional[int] = ..., process: _Optional[_Union[ProcessReport, _Mapping]] = ..., pools: _Optional[_Iterable[_Union[PoolReport, _Mapping]]] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., build: _Optional[str] = ..., max_format_version: _Optional[int] = ..., disk_id: _Optional[int] = ..., running_peer_ids: _Optional[_Iterable[int]] = ..., max_log_id: _Optional[int] = ..., tenant_counts: _Optional[_Union[TenantCounts, _Mapping]] = ..., in_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., over_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., certificate_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiring_tokens: _Optional[_Iterable[_Union[ExpiringToken, _Mapping]]] = ..., clock_skew_seconds: _Optional[float] = ..., archive: _Optional[_Union[_archive_pb2.ArchiveReport, _Mapping]] = ..., balance_plan: _Optional[_Union[BalancePlan, _Mapping]] = ..., metadata_checksum: _Optional[_Union[MetadataChecksum, _Mapping]] = ...) -> None: ...
 
 class MetadataChecksum(_message.Message):
     __slots__ = ("version", "value")
@@ -298,6 +300,20 @@ class ProgressReport(_message.Message):
     lagging: bool
     lag_bytes: int
     def __init__(self, node_id: _Optional[int] = ..., voter: bool = ..., reachable: bool = ..., lagging: bool = ..., lag_bytes: _Optional[int] = ...) -> None: ...
+
+class AdmissionReport(_message.Message):
+    __slots__ = ("capacity", "capacity_source", "in_share_rate", "elastic_rate", "elastic_limit")
+    CAPACITY_FIELD_NUMBER: _ClassVar[int]
+    CAPACITY_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    IN_SHARE_RATE_FIELD_NUMBER: _ClassVar[int]
+    ELASTIC_RATE_FIELD_NUMBER: _ClassVar[int]
+    ELASTIC_LIMIT_FIELD_NUMBER: _ClassVar[int]
+    capacity: int
+    capacity_source: str
+    in_share_rate: int
+    elastic_rate: int
+    elastic_limit: int
+    def __init__(self, capacity: _Optional[int] = ..., capacity_source: _Optional[str] = ..., in_share_rate: _Optional[int] = ..., elastic_rate: _Optional[int] = ..., elastic_limit: _Optional[int] = ...) -> None: ...
 
 class WindowReport(_message.Message):
     __slots__ = ("node_id", "window_bytes", "outstanding_bytes", "delay_ms", "baseline_ms", "slow")
