@@ -31,6 +31,7 @@ type capacityMeter struct {
 	noiseSeconds float64
 	// congestionDeadline is when congestion counts as lasting. On a path that has often been late, that takes longer.
 	congestionDeadline time.Duration
+	isQuiet            bool // Before the congestion, the path had hardly been late, so late commits alone are congestion.
 }
 
 // getLateDelay returns the age from which an uncommitted append is late.
@@ -56,36 +57,50 @@ func (s *Scheduler) sampleCommit(delay time.Duration, pointBytes, totalBytes int
 func (s *Scheduler) measureCapacity(now time.Duration) {
 	m := &s.capacity
 	later, earlier := m.getHalves()
-	period := later.duration + earlier.duration
-	standingDelay, wasMeasured := later.getStandingDelay(), m.isMeasured
 	if later.totalBytes == 0 { // A stall says nothing about the capacity.
 		return
 	}
-	m.noiseSeconds *= math.Exp(-divideDurations(m.finished[0].duration, retryPeriod/2))
-	isAboveBound := !wasMeasured && s.total.PointRate > m.provenRate && (later.hasLateCommit || s.own.PointWeight > 0)
-	if standingDelay <= s.getLateDelay() && !isAboveBound {
-		m.congestionDeadline = now + period - m.finished[0].duration/2 + min(convertToDuration(m.noiseSeconds), MaxQueueTime)
+	period, throughput := later.duration+earlier.duration, s.total.PointRate
+	isStanding := later.getStandingDelay() > s.getLateDelay()
+	isUnproven := !m.isMeasured && throughput > m.provenRate
+	m.noiseSeconds *= math.Exp(-divideDurations(m.finished[0].duration, recoveryTime))
+	if !isStanding && !(isUnproven && (s.own.PointWeight > 0 || later.hasLateCommit && m.isQuiet)) {
+		noiseTime := min(convertToDuration(2*m.noiseSeconds), MaxQueueTime)
+		m.congestionDeadline, m.isQuiet = now+period-m.finished[0].duration/2+noiseTime, noiseTime < period
 	}
-	if !s.isAtElasticFloor() || wasMeasured && s.total.PointRate > m.rate*(1+floorFraction) {
+	if !s.isAtElasticFloor() || throughput > m.provenRate/utilization {
 		m.loadedAt = now
 	}
 	switch {
-	case wasMeasured && now-m.changedAt < period+2*m.measuredDelay: // The commits precede the measurement.
+	case m.isMeasured && now-m.changedAt < period+2*m.measuredDelay: // The commits precede the measurement.
 	case m.measuredDelay > 0 && (later.lowestDelay-m.measuredDelay).Abs() < m.measuredDelay/4:
 		m.pathDelay, s.elastic.lateFraction = later.lowestDelay, 0
 		m.dropMeasurement(now)
+	case !m.isMeasured && later.hasLateCommit && s.hasDeepBacklog(later):
+		// The samples include the burst of a throttled volume, so the elastic rate finds the rest of the capacity.
+		s.recordSaturation(now, max(min(m.provenRate, utilization*throughput), throughput/2), later)
 	case now >= m.congestionDeadline && isSaturated(later, earlier):
-		s.recordSaturation(now, later, earlier)
-	case later.hasLateCommit && now-m.loadedAt > period && standingDelay <= s.getLateDelay():
+		s.recordSaturation(now, utilization*throughput, later)
+	case later.hasLateCommit && now-m.loadedAt > period && !isStanding:
 		m.pathDelay = max(m.pathDelay, min(later.lowestDelay, earlier.lowestDelay, s.getTime(lateTime)))
-		if wasMeasured && now-m.changedAt > m.lifetime {
+		if m.isMeasured && now-m.changedAt > m.lifetime {
 			m.dropMeasurement(now)
 		}
 	}
+	s.raiseCapacity(later)
+}
+
+// raiseCapacity counts the throughput of samples without a queue as capacity.
+func (s *Scheduler) raiseCapacity(later sample) {
+	m, standingDelay := &s.capacity, later.getStandingDelay()
 	hasQueue := standingDelay > m.pathDelay+s.getTime(pacingTime)
-	if !hasQueue && !later.hasLateCommit {
-		m.provenRate = max(m.provenRate, s.total.SustainedRate/utilization)
+	switch {
+	case hasQueue || later.hasLateCommit:
+	case m.isMeasured:
 		m.rate = max(m.rate, utilization*s.total.SustainedRate)
+		m.provenRate = m.rate
+	default:
+		m.provenRate = max(m.provenRate, s.total.SustainedRate/utilization)
 	}
 	if !m.isMeasured && standingDelay > s.getLateDelay() {
 		m.rate = min(max(m.rate, m.provenRate), max(s.total.PointRate, s.total.SustainedRate, minCapacity)/utilization)
@@ -94,28 +109,32 @@ func (s *Scheduler) measureCapacity(now time.Duration) {
 	}
 }
 
+// hasDeepBacklog reports whether more has been unanswered throughout later than any noise explains.
+func (s *Scheduler) hasDeepBacklog(later sample) bool {
+	return later.lowestBacklog != math.MaxInt &&
+		float64(later.lowestBacklog) > later.getRate(later.totalBytes)*(s.getLateDelay()+s.getTime(sampleTime)).Seconds()
+}
+
 // isSaturated reports whether the backlog does not drain, and the throughput has stopped growing.
 func isSaturated(later, earlier sample) bool {
 	return float64(later.lowestBacklog) > utilization*float64(earlier.lowestBacklog) &&
 		utilization*later.getRate(later.totalBytes) < earlier.getRate(earlier.totalBytes)
 }
 
-// recordSaturation sets the capacity to a part of the throughput, so that the queue drains.
-func (s *Scheduler) recordSaturation(now time.Duration, later, earlier sample) {
-	m, e, both := &s.capacity, &s.elastic, later.merge(earlier)
-	rate := utilization * (s.total.PointRate - s.own.PointRate + both.getRate(both.pointBytes))
+// recordSaturation sets the capacity to rate, which is below the throughput, so that the queue drains.
+func (s *Scheduler) recordSaturation(now time.Duration, rate float64, later sample) {
+	m, e := &s.capacity, &s.elastic
 	if m.isMeasured {
 		rate = min(rate, utilization*m.rate)
 		e.rate = min(e.rate, rate)
 	} else {
 		if m.lifetime = min(4*m.lifetime, retryPeriod); now-m.changedAt > recoveryTime || m.lifetime == 0 {
-			m.lifetime = 2 * both.duration
+			m.lifetime = 4 * later.duration
 		}
-		e.rate, e.lateFraction = rate, min(e.lateFraction, maxLateFraction/2)
+		e.rate, e.lateFraction = rate, min(e.lateFraction, maxLateFraction/4)
 	}
 	m.rate = max(rate, floorFraction*m.rate, minCapacity)
-	m.provenRate = m.rate
-	m.isMeasured, m.changedAt, m.measuredDelay = true, now, later.lowestDelay
+	m.provenRate, m.isMeasured, m.changedAt, m.measuredDelay = m.rate, true, now, later.lowestDelay
 }
 
 func (m *capacityMeter) dropMeasurement(now time.Duration) {

@@ -1,17 +1,17 @@
 package admission
 
 import (
-"fmt"
-"os"
-"time"
+	"fmt"
+	"os"
+	"time"
 )
 
 var isDebug = os.Getenv("ADMISSION_DEBUG") != ""
 
 func (s *Scheduler) printDebug(now time.Duration) {
-if isDebug {
-fmt.Fprintf(os.Stderr, "ADM %.2f %s\n", now.Seconds(), s.Debug())
-}
+	if isDebug {
+		fmt.Fprintf(os.Stderr, "ADM %.2f %s\n", now.Seconds(), s.Debug())
+	}
 }
 
 func (s *Scheduler) Debug() string {

@@ -46,7 +46,12 @@ func (s *Scheduler) readGroups() {
 	queuedBytes := 0
 	for _, g := range s.groups {
 		g.readSource()
-		queuedBytes += g.queuedPointBytes
+		if g.isOpen() && !s.capacity.isMeasured {
+			queuedBytes += g.queuedPointBytes
+			for _, entry := range g.sleepingTenants { // They wait for their limit_rate.
+				queuedBytes -= entry.tenant.points.SizeBytes
+			}
+		}
 	}
 	current, outstandingBytes := &s.capacity.current, s.outstandingBytes[InShare]+s.outstandingBytes[OverShare]
 	current.lowestOutstanding, current.lowestBacklog = min(current.lowestOutstanding, outstandingBytes), min(current.lowestBacklog, outstandingBytes+queuedBytes)

@@ -114,7 +114,7 @@ func (g *Group) releaseCredit(now time.Duration, index uint64) {
 		pointBytes := entry.cumulative[InShare] - previous.cumulative[InShare] + entry.cumulative[OverShare] - previous.cumulative[OverShare]
 		if totalBytes := pointBytes + entry.cumulative[Bulk] - previous.cumulative[Bulk]; totalBytes > 0 {
 			s.sustainedRate.Add(now, pointBytes)
-			s.recentCommitBytes += float64(pointBytes)
+			s.recentCommitBytes += float64(totalBytes)
 			s.sampleCommit(max(now-entry.arrivedAt, 1), pointBytes, totalBytes)
 			s.recordLateTime(now, entry.arrivedAt)
 		}

@@ -14,7 +14,7 @@ func TestPaymentsStayFastBesideAlternatingFloodsOnThrottledDisks(t *testing.T) {
 		light, heavy := c.addPopulation(load{tenantCount: 32}), c.addPopulation(load{tenantCount: 32, weight: 3})
 		imports := c.addPopulation(load{tenantCount: 3, isBulk: true})
 		for range 3 {
-			c.runFor(2 * time.Second)
+			c.runFor(5 * time.Second)
 			light.setConcurrency(depth)
 			heavy.setConcurrency(depth)
 			imports.setConcurrency(16)

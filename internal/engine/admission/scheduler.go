@@ -130,7 +130,7 @@ type Scheduler struct {
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	s := &Scheduler{
 		policy: policy, timing: timing{latencyTarget},
-		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 1, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
+		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 0.35, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
 	}
 	s.elastic.parts = [bandCount]float64{1, 1, 1}
 	s.Tick(0, nil)
@@ -179,10 +179,11 @@ func (s *Scheduler) DescribeCapacity() Capacity {
 // Tick does the periodic work, about every 50 ms. neighbors has the last GetLoad of each neighbor.
 func (s *Scheduler) Tick(now time.Duration, neighbors []Load) {
 	hasNewSample := s.capacity.finishSample(now, max(s.getTime(sampleTime), s.capacity.pathDelay))
-	recent, _ := s.capacity.getHalves()
+	recent, earlier := s.capacity.getHalves()
+	longer := recent.merge(earlier)
 	s.own = Load{
 		InShareRate: s.pointRate.Get(now), SustainedRate: s.sustainedRate.Get(now),
-		PointRate: recent.getRate(recent.pointBytes), TotalRate: recent.getRate(recent.totalBytes),
+		PointRate: longer.getRate(longer.pointBytes), TotalRate: recent.getRate(recent.totalBytes),
 	}
 	for _, g := range s.groups {
 		g.pruneLedger(now)
