@@ -18,9 +18,8 @@ type capacityMeter struct {
 	// lifetime is how long the last measurement holds at least. It grows while each one that is dropped is repeated at once.
 	lifetime time.Duration
 	// provenRate is the throughput up to which late commits count as noise.
-	provenRate float64
-	// loadedAt is when the load last exceeded the capacity, or the elastic rate its floor.
-	loadedAt time.Duration
+	provenRate  float64
+	earlierRate float64 // provenRate before the last measurement.
 
 	// pathDelay is the delay without a queue. Any faster commit lowers it, and it rises only if less load has not cured a delay.
 	pathDelay time.Duration
@@ -61,38 +60,33 @@ func (s *Scheduler) measureCapacity(now time.Duration) {
 		return
 	}
 	period, throughput := later.duration+earlier.duration, s.total.PointRate
-	isStanding := later.getStandingDelay() > s.getLateDelay()
+	isStanding := later.getStandingDelay(s.own.SustainedRate) > s.getLateDelay()
 	isUnproven := !m.isMeasured && throughput > m.provenRate
 	m.noiseSeconds *= math.Exp(-divideDurations(m.finished[0].duration, recoveryTime))
 	if !isStanding && !(isUnproven && (s.own.PointWeight > 0 || later.hasLateCommit && m.isQuiet)) {
 		noiseTime := min(convertToDuration(2*m.noiseSeconds), MaxQueueTime)
 		m.congestionDeadline, m.isQuiet = now+period-m.finished[0].duration/2+noiseTime, noiseTime < period
 	}
-	if !s.isAtElasticFloor() || throughput > m.provenRate/utilization {
-		m.loadedAt = now
-	}
+	isIncurable := later.hasLateCommit && !isStanding && s.isAtElasticFloor() && m.noiseSeconds > later.duration.Seconds()
 	switch {
 	case m.isMeasured && now-m.changedAt < period+2*m.measuredDelay: // The commits precede the measurement.
 	case m.measuredDelay > 0 && (later.lowestDelay-m.measuredDelay).Abs() < m.measuredDelay/4:
-		m.pathDelay, s.elastic.lateFraction = later.lowestDelay, 0
+		m.pathDelay, s.elastic.lateFraction, m.provenRate = later.lowestDelay, 0, m.earlierRate
 		m.dropMeasurement(now)
-	case !m.isMeasured && later.hasLateCommit && s.hasDeepBacklog(later):
-		// The samples include the burst of a throttled volume, so the elastic rate finds the rest of the capacity.
-		s.recordSaturation(now, max(min(m.provenRate, utilization*throughput), throughput/2), later)
-	case now >= m.congestionDeadline && isSaturated(later, earlier):
-		s.recordSaturation(now, utilization*throughput, later)
-	case later.hasLateCommit && now-m.loadedAt > period && !isStanding:
+	case isUnproven && later.hasLateCommit && s.hasDeepBacklog(later), now >= m.congestionDeadline && isSaturated(later, earlier):
+		s.recordSaturation(now, later)
+	case !isIncurable || throughput > m.provenRate*(1+floorFraction):
+	case !m.isMeasured:
 		m.pathDelay = max(m.pathDelay, min(later.lowestDelay, earlier.lowestDelay, s.getTime(lateTime)))
-		if m.isMeasured && now-m.changedAt > m.lifetime {
-			m.dropMeasurement(now)
-		}
+	case now-m.changedAt > m.lifetime:
+		m.dropMeasurement(now)
 	}
 	s.raiseCapacity(later)
 }
 
 // raiseCapacity counts the throughput of samples without a queue as capacity.
 func (s *Scheduler) raiseCapacity(later sample) {
-	m, standingDelay := &s.capacity, later.getStandingDelay()
+	m, standingDelay := &s.capacity, later.getStandingDelay(s.own.SustainedRate)
 	hasQueue := standingDelay > m.pathDelay+s.getTime(pacingTime)
 	switch {
 	case hasQueue || later.hasLateCommit:
@@ -109,10 +103,13 @@ func (s *Scheduler) raiseCapacity(later sample) {
 	}
 }
 
-// hasDeepBacklog reports whether more has been unanswered throughout later than any noise explains.
+// hasDeepBacklog reports whether more is unanswered than one stall explains. On a quiet path, a stall is not expected.
 func (s *Scheduler) hasDeepBacklog(later sample) bool {
-	return later.lowestBacklog != math.MaxInt &&
-		float64(later.lowestBacklog) > later.getRate(later.totalBytes)*(s.getLateDelay()+s.getTime(sampleTime)).Seconds()
+	rate, backlogBytes := later.getRate(later.pointBytes), min(later.lowestBacklog, s.backlogBytes)
+	if s.capacity.isQuiet {
+		backlogBytes = s.backlogBytes
+	}
+	return rate > s.own.SustainedRate && float64(backlogBytes) > rate*(s.getLateDelay()+s.getTime(sampleTime)).Seconds()
 }
 
 // isSaturated reports whether the backlog does not drain, and the throughput has stopped growing.
@@ -122,23 +119,25 @@ func isSaturated(later, earlier sample) bool {
 }
 
 // recordSaturation sets the capacity to rate, which is below the throughput, so that the queue drains.
-func (s *Scheduler) recordSaturation(now time.Duration, rate float64, later sample) {
-	m, e := &s.capacity, &s.elastic
+func (s *Scheduler) recordSaturation(now time.Duration, later sample) {
+	m, e, rate := &s.capacity, &s.elastic, utilization*s.total.PointRate
 	if m.isMeasured {
 		rate = min(rate, utilization*m.rate)
 		e.rate = min(e.rate, rate)
 	} else {
+		// Throughput above the proven rate includes the burst of a throttled volume. The elastic rate finds what is left out.
+		rate = max(min(rate, m.provenRate), utilization*rate)
 		if m.lifetime = min(4*m.lifetime, retryPeriod); now-m.changedAt > recoveryTime || m.lifetime == 0 {
-			m.lifetime = 4 * later.duration
+			m.lifetime = 2 * later.duration
 		}
 		e.rate, e.lateFraction = rate, min(e.lateFraction, maxLateFraction/4)
 	}
-	m.rate = max(rate, floorFraction*m.rate, minCapacity)
+	m.earlierRate, m.rate, m.noiseSeconds = m.provenRate, max(rate, floorFraction*m.rate, minCapacity), 0
 	m.provenRate, m.isMeasured, m.changedAt, m.measuredDelay = m.rate, true, now, later.lowestDelay
 }
 
 func (m *capacityMeter) dropMeasurement(now time.Duration) {
-	m.rate, m.isMeasured, m.changedAt, m.measuredDelay = m.rate/(utilization*utilization), false, now, 0
+	m.rate, m.isMeasured, m.changedAt, m.measuredDelay = max(m.rate/(utilization*utilization), m.provenRate), false, now, 0
 	m.congestionDeadline = now + rateTimeConstant
 }
 

@@ -54,7 +54,8 @@ func (s *Scheduler) readGroups() {
 		}
 	}
 	current, outstandingBytes := &s.capacity.current, s.outstandingBytes[InShare]+s.outstandingBytes[OverShare]
-	current.lowestOutstanding, current.lowestBacklog = min(current.lowestOutstanding, outstandingBytes), min(current.lowestBacklog, outstandingBytes+queuedBytes)
+	s.backlogBytes = outstandingBytes + queuedBytes
+	current.lowestOutstanding, current.lowestBacklog = min(current.lowestOutstanding, outstandingBytes), min(current.lowestBacklog, s.backlogBytes)
 }
 
 func (s *Scheduler) refillPacers(elapsed time.Duration) {

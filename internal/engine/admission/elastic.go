@@ -42,7 +42,13 @@ func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 		return
 	}
 	e.lateUntil = now
-	if s.capacity.noiseSeconds += lateSeconds; !s.hasElasticDemand() || s.capacity.isMeasured && arrivedAt < s.capacity.changedAt+s.getTime(stallTime) {
+	if s.capacity.isMeasured && arrivedAt < s.capacity.changedAt+s.getTime(stallTime) { // The queue of the measurement is draining.
+		return
+	}
+	if !s.hasElasticDemand() || s.isAtElasticFloor() {
+		s.capacity.noiseSeconds += lateSeconds
+	}
+	if !s.hasElasticDemand() {
 		return
 	}
 	lateSeconds = min(lateSeconds, math.Ln2/responseRate) // One stall at most halves the rate.

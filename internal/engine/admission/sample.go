@@ -30,11 +30,11 @@ func (s sample) getRate(cost int) float64 { return float64(cost) / max(s.duratio
 
 // getStandingDelay returns the delay that never went away, or 0 without a commit. On a device that alternates between
 // bursts and stalls some commits are always fast, so it also takes the time that the least outstanding cost needs.
-func (s sample) getStandingDelay() time.Duration {
+func (s sample) getStandingDelay(sustainedRate float64) time.Duration {
 	if s.totalBytes == 0 || s.lowestOutstanding == math.MaxInt {
 		return 0
 	}
-	return max(s.lowestDelay, convertToDuration(float64(s.lowestOutstanding)/s.getRate(s.totalBytes)))
+	return max(s.lowestDelay, convertToDuration(float64(s.lowestOutstanding)/max(s.getRate(s.totalBytes), sustainedRate)))
 }
 
 // sampler keeps the last four samples, newest first, and the one that is not finished.

@@ -119,6 +119,7 @@ type Scheduler struct {
 	now              time.Duration
 	pacers           [bandCount]pacer
 	outstandingBytes [bandCount]int // Not yet flushed by a majority, in the groups that are not stalled.
+	backlogBytes     int            // The point cost that was outstanding or, unless the capacity is measured, queued.
 	// The cost of the commits of the last getGrowthTime, and of the undelayed appends of the last sampleTime. Both decay.
 	recentCommitBytes, recentInShareBytes float64
 	// These cover all groups, since the others would take the capacity that one leaves.

@@ -104,7 +104,8 @@ func (t *Tenant) refillBuckets() {
 
 // getBurstBytes returns the size of shareBucket.
 func (t *Tenant) getBurstBytes() float64 {
-	return t.getShareRate() * t.group.scheduler.getSeconds(burstTime)
+	s := t.group.scheduler
+	return max(t.guaranteedRate*limitBurstTime.Seconds(), t.weight*s.shareLevel*s.getSeconds(burstTime))
 }
 
 // isDemoted reports whether the tenant's point appends are elastic. They are until its queue is empty.

@@ -17,7 +17,7 @@ const (
 	// stallTime is how long a replica, a group or a started upload may make no progress before nothing waits for it.
 	stallTime = 10
 	// burstTime sizes a tenant's token bucket, in time at its share.
-	burstTime = 12.5
+	burstTime = 3
 )
 
 const (
