@@ -12,9 +12,10 @@ import (
 // dropped if the lower load has not cured the delay, so a long or noisy path lowers no share for long.
 type capacityMeter struct {
 	sampler
-	rate       float64
-	isMeasured bool
-	changedAt  time.Duration // Of the last measurement, or its end.
+	rate           float64
+	isMeasured     bool
+	changedAt      time.Duration // Of the last measurement, or its end.
+	announcedUntil time.Duration // Until when the neighbors are told of it.
 	// lifetime is how long the last measurement holds at least. It grows while each one that is dropped is repeated at once.
 	lifetime time.Duration
 	// provenRate is the throughput up to which late commits count as noise.
@@ -28,10 +29,13 @@ type capacityMeter struct {
 
 	// noiseSeconds is the late time of the last seconds. A path counts as noisy until it has been observed.
 	noiseSeconds float64
-	// congestionDeadline is when congestion counts as lasting. On a path that has often been late, that takes longer.
-	congestionDeadline time.Duration
-	isQuiet            bool // Before the congestion, the path had hardly been late, so late commits alone are congestion.
+	// congestedTime rises during congestion and falls otherwise. It must outlast the samples and noiseTime, which
+	// follows noiseSeconds while there is no congestion.
+	congestedTime, noiseTime time.Duration
 }
+
+// isQuiet reports whether the path had hardly been late before the congestion.
+func (m *capacityMeter) isQuiet(period time.Duration) bool { return m.noiseTime < period }
 
 // getLateDelay returns the age from which an uncommitted append is late.
 func (s *Scheduler) getLateDelay() time.Duration {
@@ -45,9 +49,7 @@ func (s *Scheduler) sampleCommit(delay time.Duration, pointBytes, totalBytes int
 	if m.pathDelay == 0 || delay < m.pathDelay {
 		m.pathDelay = delay
 	}
-	if delay > s.getLateDelay() {
-		m.current.hasLateCommit = true
-	} else {
+	if delay <= s.getLateDelay() {
 		m.measuredDelay = 0
 	}
 }
@@ -63,18 +65,22 @@ func (s *Scheduler) measureCapacity(now time.Duration) {
 	isStanding := later.getStandingDelay(s.own.SustainedRate) > s.getLateDelay()
 	isUnproven := !m.isMeasured && throughput > m.provenRate
 	m.noiseSeconds *= math.Exp(-divideDurations(m.finished[0].duration, recoveryTime))
-	if !isStanding && !(isUnproven && (s.own.PointWeight > 0 || later.hasLateCommit && m.isQuiet)) {
-		noiseTime := min(convertToDuration(2*m.noiseSeconds), MaxQueueTime)
-		m.congestionDeadline, m.isQuiet = now+period-m.finished[0].duration/2+noiseTime, noiseTime < period
+	if isStanding || !m.isMeasured && s.own.PointWeight > 0 || isUnproven && (later.lateTime > later.duration/2 || later.lateTime > 0 && m.isQuiet(period)) {
+		m.congestedTime += m.finished[0].duration
+	} else if m.congestedTime = max(m.congestedTime-m.finished[0].duration, 0); m.congestedTime == 0 {
+		m.noiseTime = min(convertToDuration(2*m.noiseSeconds), MaxQueueTime)
 	}
-	isIncurable := later.hasLateCommit && !isStanding && s.isAtElasticFloor() && m.noiseSeconds > later.duration.Seconds()
+	isIncurable := later.lateTime > 0 && !isStanding && s.isAtElasticFloor() && m.noiseSeconds > later.duration.Seconds()
 	switch {
 	case m.isMeasured && now-m.changedAt < period+2*m.measuredDelay: // The commits precede the measurement.
 	case m.measuredDelay > 0 && (later.lowestDelay-m.measuredDelay).Abs() < m.measuredDelay/4:
 		m.pathDelay, s.elastic.lateFraction, m.provenRate = later.lowestDelay, 0, m.earlierRate
 		m.dropMeasurement(now)
-	case isUnproven && later.hasLateCommit && s.hasDeepBacklog(later), now >= m.congestionDeadline && isSaturated(later, earlier):
-		s.recordSaturation(now, later)
+	case isUnproven && later.lateTime > 0 && s.hasDeepBacklog(later), m.congestedTime > period-m.finished[0].duration/2+m.noiseTime && isSaturated(later, earlier):
+		s.recordSaturation(now, later, s.estimateCapacity())
+		m.announcedUntil = now + period
+	case !m.isMeasured && s.total.NewCapacity > 0:
+		s.recordSaturation(now, later, s.total.NewCapacity)
 	case !isIncurable || throughput > m.provenRate*(1+floorFraction):
 	case !m.isMeasured:
 		m.pathDelay = max(m.pathDelay, min(later.lowestDelay, earlier.lowestDelay, s.getTime(lateTime)))
@@ -89,7 +95,7 @@ func (s *Scheduler) raiseCapacity(later sample) {
 	m, standingDelay := &s.capacity, later.getStandingDelay(s.own.SustainedRate)
 	hasQueue := standingDelay > m.pathDelay+s.getTime(pacingTime)
 	switch {
-	case hasQueue || later.hasLateCommit:
+	case hasQueue || later.lateTime > 0:
 	case m.isMeasured:
 		m.rate = max(m.rate, utilization*s.total.SustainedRate)
 		m.provenRate = m.rate
@@ -106,7 +112,7 @@ func (s *Scheduler) raiseCapacity(later sample) {
 // hasDeepBacklog reports whether more is unanswered than one stall explains. On a quiet path, a stall is not expected.
 func (s *Scheduler) hasDeepBacklog(later sample) bool {
 	rate, backlogBytes := later.getRate(later.pointBytes), min(later.lowestBacklog, s.backlogBytes)
-	if s.capacity.isQuiet {
+	if s.capacity.isQuiet(later.duration) {
 		backlogBytes = s.backlogBytes
 	}
 	return rate > s.own.SustainedRate && float64(backlogBytes) > rate*(s.getLateDelay()+s.getTime(sampleTime)).Seconds()
@@ -118,34 +124,42 @@ func isSaturated(later, earlier sample) bool {
 		utilization*later.getRate(later.totalBytes) < earlier.getRate(earlier.totalBytes)
 }
 
-// recordSaturation sets the capacity to rate, which is below the throughput, so that the queue drains.
-func (s *Scheduler) recordSaturation(now time.Duration, later sample) {
-	m, e, rate := &s.capacity, &s.elastic, utilization*s.total.PointRate
+// estimateCapacity returns a rate below the throughput, so that the queue drains.
+func (s *Scheduler) estimateCapacity() float64 {
+	m, rate := &s.capacity, utilization*s.total.PointRate
 	if m.isMeasured {
-		rate = min(rate, utilization*m.rate)
+		return min(rate, utilization*m.rate)
+	}
+	// Throughput above the proven rate includes the burst of a throttled volume. The elastic rate finds what is left out.
+	return max(min(rate, m.provenRate), utilization*rate)
+}
+
+func (s *Scheduler) recordSaturation(now time.Duration, later sample, rate float64) {
+	m, e := &s.capacity, &s.elastic
+	if m.isMeasured {
 		e.rate = min(e.rate, rate)
 	} else {
-		// Throughput above the proven rate includes the burst of a throttled volume. The elastic rate finds what is left out.
-		rate = max(min(rate, m.provenRate), utilization*rate)
 		if m.lifetime = min(4*m.lifetime, retryPeriod); now-m.changedAt > recoveryTime || m.lifetime == 0 {
 			m.lifetime = 2 * later.duration
 		}
 		e.rate, e.lateFraction = rate, min(e.lateFraction, maxLateFraction/4)
 	}
 	m.earlierRate, m.rate, m.noiseSeconds = m.provenRate, max(rate, floorFraction*m.rate, minCapacity), 0
+	m.congestedTime = 0
 	m.provenRate, m.isMeasured, m.changedAt, m.measuredDelay = m.rate, true, now, later.lowestDelay
 }
 
 func (m *capacityMeter) dropMeasurement(now time.Duration) {
 	m.rate, m.isMeasured, m.changedAt, m.measuredDelay = max(m.rate/(utilization*utilization), m.provenRate), false, now, 0
-	m.congestionDeadline = now + rateTimeConstant
+	m.congestedTime, m.noiseTime = 0, rateTimeConstant
 }
 
 // hasGrowthCredit reports whether the in-share band may exceed its rate. While the capacity is not measured, it may
 // have as much outstanding as was committed in the last getGrowthTime, so it grows until its delay reaches that time.
 func (g *Group) hasGrowthCredit() bool {
-	s := g.scheduler
-	return !s.capacity.isMeasured && !g.hasLateMember && float64(s.outstandingBytes[InShare]) < s.recentCommitBytes
+	s, m := g.scheduler, &g.scheduler.capacity
+	hasMetLimit := m.current.lateTime+m.finished[0].lateTime > 0 && m.isQuiet(s.getTime(stallTime))
+	return !m.isMeasured && !hasMetLimit && !g.hasLateMember && float64(s.outstandingBytes[InShare]) < s.recentCommitBytes
 }
 
 func (s *Scheduler) getGrowthTime() time.Duration {

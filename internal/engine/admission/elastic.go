@@ -15,6 +15,7 @@ type elasticController struct {
 	// rate is the limit of the cost per second of all leaders on a disk. The elastic rate is what in-share appends leave of it.
 	rate         float64
 	lateFraction float64
+	lateRate     float64       // The throughput at the start of the last late time. The rate grows slowly near it.
 	lateUntil    time.Duration // The end of the late time that has been counted.
 	// parts has the parts of the elastic rate that this scheduler's OverShare and Bulk bands get.
 	parts [bandCount]float64
@@ -41,7 +42,9 @@ func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 	if lateSeconds <= 0 {
 		return
 	}
+	isNewStall := now-e.lateUntil > s.getTime(stallTime)
 	e.lateUntil = now
+	s.capacity.current.lateTime += convertToDuration(lateSeconds)
 	if s.capacity.isMeasured && arrivedAt < s.capacity.changedAt+s.getTime(stallTime) { // The queue of the measurement is draining.
 		return
 	}
@@ -50,6 +53,9 @@ func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 	}
 	if !s.hasElasticDemand() {
 		return
+	}
+	if isNewStall {
+		e.lateRate = min(s.total.InShareRate+s.getElasticRate(), s.total.TotalRate)
 	}
 	lateSeconds = min(lateSeconds, math.Ln2/responseRate) // One stall at most halves the rate.
 	e.rate = s.total.InShareRate + max(s.getElasticRate()*math.Exp(-responseRate*lateSeconds), s.getFloorRate())
@@ -61,7 +67,7 @@ func (s *Scheduler) updateElasticRate(elapsed time.Duration) {
 	e, seconds := &s.elastic, min(elapsed, s.getTime(stallTime)).Seconds()
 	if s.hasElasticDemand() {
 		e.lateFraction *= math.Exp(-seconds / recoveryTime.Seconds())
-		growth := math.Exp(seconds * growthRate * math.Exp(-6*e.lateFraction/maxLateFraction))
+		growth := math.Exp(seconds * growthRate * min(math.Exp(-6*e.lateFraction/maxLateFraction), 0.02+math.Abs(1-e.lateRate/e.rate)))
 		elasticRate, usedRate := max(e.rate-s.total.InShareRate, s.getFloorRate()), s.total.TotalRate-s.total.InShareRate
 		e.rate = s.total.InShareRate + max(elasticRate, min(elasticRate*growth, 1.5*usedRate))
 	}
@@ -69,12 +75,6 @@ func (s *Scheduler) updateElasticRate(elapsed time.Duration) {
 		InShare:   max(divideWeight(s.own.GuaranteedRate, s.total.GuaranteedRate, 0), min(s.total.PointWeight, 1)*floorFraction/s.leaderCount, (1-s.total.PointWeight)/s.leaderCount),
 		OverShare: divideWeight(s.own.PointWeight, s.total.PointWeight, 1/s.leaderCount),
 		Bulk:      divideWeight(s.own.BulkWeight, s.total.BulkWeight, 1/s.leaderCount),
-	}
-	if s.total.BulkWeight > 0 {
-		parts[OverShare] *= 1 - bulkFraction
-	}
-	if s.total.PointWeight > 0 {
-		parts[Bulk] *= bulkFraction
 	}
 	for band, part := range parts { // The neighbors' weights are older than this scheduler's, and all are samples.
 		e.parts[band] = part + (e.parts[band]-part)*math.Exp(-seconds/s.getSeconds(stallTime))
@@ -92,5 +92,13 @@ func (s *Scheduler) getBandRate(band Band) float64 {
 	case s.isCatchingUp:
 		rate *= bulkFraction
 	}
-	return max(rate, s.getFloorRate()) * s.elastic.parts[band]
+	rate = max(rate, s.getFloorRate()) * s.elastic.parts[band]
+	switch {
+	case band == OverShare && s.total.BulkWeight > 0:
+		return rate * (1 - bulkFraction)
+	case band == Bulk && s.total.PointWeight > 0:
+		return rate * bulkFraction
+	default:
+		return rate
+	}
 }

@@ -10,7 +10,7 @@ type sample struct {
 	duration               time.Duration
 	pointBytes, totalBytes int // Committed.
 	lowestDelay            time.Duration
-	hasLateCommit          bool
+	lateTime               time.Duration
 	// The least point cost of any round that was outstanding, and that was outstanding or queued.
 	lowestOutstanding, lowestBacklog int
 }
@@ -21,7 +21,7 @@ var emptySample = sample{lowestDelay: math.MaxInt64, lowestOutstanding: math.Max
 func (s sample) merge(other sample) sample {
 	return sample{
 		duration: s.duration + other.duration, pointBytes: s.pointBytes + other.pointBytes, totalBytes: s.totalBytes + other.totalBytes,
-		lowestDelay: min(s.lowestDelay, other.lowestDelay), hasLateCommit: s.hasLateCommit || other.hasLateCommit,
+		lowestDelay: min(s.lowestDelay, other.lowestDelay), lateTime: s.lateTime + other.lateTime,
 		lowestOutstanding: min(s.lowestOutstanding, other.lowestOutstanding), lowestBacklog: min(s.lowestBacklog, other.lowestBacklog),
 	}
 }

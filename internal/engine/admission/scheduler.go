@@ -66,6 +66,8 @@ type Load struct {
 	GuaranteedRate float64
 	// RateLimit is the limit of all leaders' work that this scheduler's commits allow, or 0 for none.
 	RateLimit float64
+	// NewCapacity is a capacity that this scheduler has just measured, or 0. Neighbors without a measurement adopt it.
+	NewCapacity float64
 }
 
 // add returns the load of both, with the lower RateLimit.
@@ -75,6 +77,7 @@ func (l Load) add(other Load) Load {
 		PointRate: l.PointRate + other.PointRate, TotalRate: l.TotalRate + other.TotalRate,
 		PointWeight: l.PointWeight + other.PointWeight, BulkWeight: l.BulkWeight + other.BulkWeight,
 		GuaranteedRate: l.GuaranteedRate + other.GuaranteedRate,
+		NewCapacity:    max(l.NewCapacity, other.NewCapacity),
 		RateLimit:      min(cmp.Or(l.RateLimit, other.RateLimit), cmp.Or(other.RateLimit, l.RateLimit)),
 	}
 }
@@ -131,7 +134,7 @@ type Scheduler struct {
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	s := &Scheduler{
 		policy: policy, timing: timing{latencyTarget},
-		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 0.35, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
+		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 0.35, noiseTime: rateTimeConstant, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
 	}
 	s.elastic.parts = [bandCount]float64{1, 1, 1}
 	s.Tick(0, nil)
@@ -206,6 +209,9 @@ func (s *Scheduler) Tick(now time.Duration, neighbors []Load) {
 	s.updateElasticRate(now - s.tickedAt)
 	s.updateInShareRate()
 	s.printDebug(now)
+	if now < s.capacity.announcedUntil {
+		s.own.NewCapacity = s.capacity.rate
+	}
 	if s.tickedAt = now; s.own.TotalRate > 0 {
 		s.own.RateLimit = s.elastic.rate
 	}

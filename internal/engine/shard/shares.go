@@ -16,7 +16,7 @@ func (s *Shard) tickScheduler(now time.Duration) {
 			neighbors = append(neighbors, admission.Load{
 				InShareRate: load.GetInShareRate(), PointRate: load.GetPointRate(), TotalRate: load.GetTotalRate(),
 				PointWeight: load.GetPointWeight(), BulkWeight: load.GetBulkWeight(), SustainedRate: load.GetSustainedRate(),
-				GuaranteedRate: load.GetGuaranteedRate(), RateLimit: load.GetRateLimit(),
+				GuaranteedRate: load.GetGuaranteedRate(), RateLimit: load.GetRateLimit(), NewCapacity: load.GetNewCapacity(),
 			})
 		}
 	}
@@ -30,7 +30,7 @@ func (s *Shard) DescribeAdmissionLoad() *peerpb.AdmissionLoad {
 	return &peerpb.AdmissionLoad{
 		InShareRate: load.InShareRate, PointRate: load.PointRate, TotalRate: load.TotalRate,
 		PointWeight: load.PointWeight, BulkWeight: load.BulkWeight, SustainedRate: load.SustainedRate,
-		GuaranteedRate: load.GuaranteedRate, RateLimit: load.RateLimit,
+		GuaranteedRate: load.GuaranteedRate, RateLimit: load.RateLimit, NewCapacity: load.NewCapacity,
 	}
 }
 

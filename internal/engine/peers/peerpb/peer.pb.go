@@ -523,6 +523,7 @@ type AdmissionLoad struct {
 	SustainedRate  float64                `protobuf:"fixed64,6,opt,name=sustained_rate,json=sustainedRate,proto3" json:"sustained_rate,omitempty"`
 	GuaranteedRate float64                `protobuf:"fixed64,7,opt,name=guaranteed_rate,json=guaranteedRate,proto3" json:"guaranteed_rate,omitempty"`
 	RateLimit      float64                `protobuf:"fixed64,8,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	NewCapacity    float64                `protobuf:"fixed64,9,opt,name=new_capacity,json=newCapacity,proto3" json:"new_capacity,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -609,6 +610,13 @@ func (x *AdmissionLoad) GetGuaranteedRate() float64 {
 func (x *AdmissionLoad) GetRateLimit() float64 {
 	if x != nil {
 		return x.RateLimit
+	}
+	return 0
+}
+
+func (x *AdmissionLoad) GetNewCapacity() float64 {
+	if x != nil {
+		return x.NewCapacity
 	}
 	return 0
 }
@@ -1584,7 +1592,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"bulk_grant\x18\xa4\x01 \x01(\x01R\tbulkGrant\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12(\n" +
 	"\x10max_tenant_count\x18\x17 \x01(\x04R\x0emaxTenantCount\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13J\x04\b\x15\x10\x16J\x04\bP\x10T\"\xa4\x02\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13J\x04\b\x15\x10\x16J\x04\bP\x10T\"\xc7\x02\n" +
 	"\rAdmissionLoad\x12\"\n" +
 	"\rin_share_rate\x18\x01 \x01(\x01R\vinShareRate\x12\x1d\n" +
 	"\n" +
@@ -1597,7 +1605,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x0esustained_rate\x18\x06 \x01(\x01R\rsustainedRate\x12'\n" +
 	"\x0fguaranteed_rate\x18\a \x01(\x01R\x0eguaranteedRate\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\b \x01(\x01R\trateLimit\"a\n" +
+	"rate_limit\x18\b \x01(\x01R\trateLimit\x12!\n" +
+	"\fnew_capacity\x18\t \x01(\x01R\vnewCapacity\"a\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x16\n" +

@@ -118,6 +118,7 @@ func (m *AdmissionLoad) CloneVT() *AdmissionLoad {
 	r.SustainedRate = m.SustainedRate
 	r.GuaranteedRate = m.GuaranteedRate
 	r.RateLimit = m.RateLimit
+	r.NewCapacity = m.NewCapacity
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -798,6 +799,12 @@ func (m *AdmissionLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewCapacity != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.NewCapacity))))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.RateLimit != 0 {
 		i -= 8
@@ -1857,6 +1864,9 @@ func (m *AdmissionLoad) SizeVT() (n int) {
 		n += 9
 	}
 	if m.RateLimit != 0 {
+		n += 9
+	}
+	if m.NewCapacity != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3258,6 +3268,17 @@ func (m *AdmissionLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RateLimit = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewCapacity", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.NewCapacity = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6506,6 +6527,17 @@ func (m *AdmissionLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RateLimit = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewCapacity", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.NewCapacity = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
