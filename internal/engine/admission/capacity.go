@@ -81,10 +81,9 @@ func (s *Scheduler) measureCapacity(now time.Duration) {
 		m.announcedUntil = now + period
 	case !m.isMeasured && s.total.NewCapacity > 0:
 		s.recordSaturation(now, later, s.total.NewCapacity)
-	case !isIncurable || throughput > m.provenRate*(1+floorFraction):
-	case !m.isMeasured:
-		m.pathDelay = max(m.pathDelay, min(later.lowestDelay, earlier.lowestDelay, s.getTime(lateTime)))
-	case now-m.changedAt > m.lifetime:
+	case m.isMeasured && isIncurable && now-m.changedAt > m.lifetime && throughput < m.rate*(1+floorFraction):
+		m.dropMeasurement(now)
+	case m.isMeasured && throughput > m.rate && now-s.waitedAt > retryPeriod: // More than the capacity is served without a wait.
 		m.dropMeasurement(now)
 	}
 	s.raiseCapacity(later)
@@ -145,7 +144,7 @@ func (s *Scheduler) recordSaturation(now time.Duration, later sample, rate float
 		e.rate, e.lateFraction = rate, min(e.lateFraction, maxLateFraction/4)
 	}
 	m.earlierRate, m.rate, m.noiseSeconds = m.provenRate, max(rate, floorFraction*m.rate, minCapacity), 0
-	m.congestedTime = 0
+	m.congestedTime, s.waitedAt = 0, now
 	m.provenRate, m.isMeasured, m.changedAt, m.measuredDelay = m.rate, true, now, later.lowestDelay
 }
 

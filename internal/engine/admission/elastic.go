@@ -17,6 +17,9 @@ type elasticController struct {
 	lateFraction float64
 	lateRate     float64       // The throughput at the start of the last late time. The rate grows slowly near it.
 	lateUntil    time.Duration // The end of the late time that has been counted.
+	// noiseDelay is added to getLateDelay. It rises only by late time that remains after the elastic rate has been at its
+	// floor since raisedAt, so elastic work does not raise it, and it decays.
+	noiseDelay, raisedAt time.Duration
 	// parts has the parts of the elastic rate that this scheduler's OverShare and Bulk bands get.
 	parts [bandCount]float64
 }
@@ -38,7 +41,7 @@ func (s *Scheduler) hasElasticDemand() bool { return s.total.PointWeight+s.total
 // recordLateTime lowers the elastic rate for the commit at now of an append that arrived at arrivedAt.
 func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 	e := &s.elastic
-	lateSeconds := (now - max(arrivedAt+s.getLateDelay(), e.lateUntil)).Seconds()
+	lateSeconds := (now - max(arrivedAt+s.getLateDelay()+e.noiseDelay, e.lateUntil)).Seconds()
 	if lateSeconds <= 0 {
 		return
 	}
@@ -54,6 +57,11 @@ func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 	if !s.hasElasticDemand() {
 		return
 	}
+	if s.isAtElasticFloor() && now-e.raisedAt > rateTimeConstant {
+		e.noiseDelay = min(e.noiseDelay+min(convertToDuration(lateSeconds), s.latencyTarget), s.getTime(stallTime))
+		e.lateFraction, e.lateRate = min(e.lateFraction, maxLateFraction/4), 0
+		return
+	}
 	if isNewStall {
 		e.lateRate = min(s.total.InShareRate+s.getElasticRate(), s.total.TotalRate)
 	}
@@ -65,6 +73,10 @@ func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 // updateElasticRate raises the rate while it is used, and divides it by the weights that wait.
 func (s *Scheduler) updateElasticRate(elapsed time.Duration) {
 	e, seconds := &s.elastic, min(elapsed, s.getTime(stallTime)).Seconds()
+	e.noiseDelay = scaleDuration(e.noiseDelay, math.Exp(-divideDurations(elapsed, retryPeriod)))
+	if !s.isAtElasticFloor() {
+		e.raisedAt = s.tickedAt + elapsed
+	}
 	if s.hasElasticDemand() {
 		e.lateFraction *= math.Exp(-seconds / recoveryTime.Seconds())
 		growth := math.Exp(seconds * growthRate * min(math.Exp(-6*e.lateFraction/maxLateFraction), 0.02+math.Abs(1-e.lateRate/e.rate)))

@@ -42,7 +42,11 @@ func (s *Scheduler) takeDemands(now time.Duration) []demand {
 		if t.refillBuckets(); isWaiting && (t.pointEntry.queue != nil) != t.IsBacklogged() {
 			t.schedulePoints()
 		}
-		isWaiting = isWaiting && (t.pointEntry.queue != nil || s.now-t.points.GetFirst().ArrivedAt > s.getLateDelay())
+		if isWaiting && s.now-t.points.GetFirst().ArrivedAt > s.getLateDelay() {
+			s.waitedAt = now
+		} else {
+			isWaiting = isWaiting && t.pointEntry.queue != nil
+		}
 		s.demands = append(s.demands, demand{t.pointRate.Get(now), t.weight, t.guaranteedRate, isWaiting})
 	}
 	clear(s.notedTenants)

@@ -115,6 +115,7 @@ type Scheduler struct {
 	inShareRate   float64       // Of the band.
 	shareLevel    float64       // A share per unit of weight.
 	uncontendedAt time.Duration // When total.PointWeight was last 0.
+	waitedAt      time.Duration // When a point append had last been queued for getLateDelay.
 	// contendedLevel has the bits of GetContendedLevel.
 	contendedLevel atomic.Uint64
 
