@@ -104,7 +104,7 @@ func (s *Scheduler) raiseCapacity(later sample) {
 	if !m.isMeasured && standingDelay > s.getLateDelay() {
 		m.rate = min(max(m.rate, m.provenRate), max(s.total.PointRate, s.total.SustainedRate, minCapacity)/utilization)
 	} else if !m.isMeasured && !hasQueue {
-		m.rate = max(m.provenRate, s.total.PointRate/utilization)
+		m.rate = max(m.provenRate, s.total.PointRate/utilization, utilization*s.total.TotalRate)
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *Scheduler) recordLateTime(now, arrivedAt time.Duration) {
 		return
 	}
 	if s.isAtElasticFloor() && now-e.raisedAt > rateTimeConstant {
-		e.noiseDelay = min(e.noiseDelay+min(convertToDuration(lateSeconds), s.latencyTarget), s.getTime(stallTime))
+		e.noiseDelay = min(scaleDuration(now-arrivedAt, 1/utilization)-s.getLateDelay(), e.noiseDelay+s.latencyTarget)
 		e.lateFraction, e.lateRate = min(e.lateFraction, maxLateFraction/4), 0
 		return
 	}

@@ -138,6 +138,7 @@ func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 		capacity: capacityMeter{rate: initialCapacity, provenRate: initialCapacity, noiseSeconds: 0.35, noiseTime: rateTimeConstant, sampler: sampler{current: emptySample}}, elastic: elasticController{rate: initialCapacity},
 	}
 	s.elastic.parts = [bandCount]float64{1, 1, 1}
+	s.pacers[InShare].tokens = maxPointBytes
 	s.Tick(0, nil)
 	return s
 }
