@@ -32,6 +32,22 @@ func newFixture() *fixture {
 	return f
 }
 
+// newMeasuredFixture returns a fixture whose scheduler has adopted capacity from a neighbor, and is then alone.
+func newMeasuredFixture(capacity float64) *fixture {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{})
+	for tick := range 10 {
+		f.enqueuePoints(tenant, f.manualGroup, 1, 1)
+		f.runRounds(tickPeriod)
+		if tick == 0 {
+			f.scheduler.Tick(f.now, []admission.Load{{NewCapacity: capacity}})
+		} else {
+			f.scheduler.Tick(f.now, nil)
+		}
+	}
+	return f
+}
+
 func (f *fixture) addGroup() *manualGroup {
 	g := &manualGroup{}
 	for range nodeCount {

@@ -47,7 +47,7 @@ func TestFloodIsHeldToTheLowestGrantOfTheHealthyDisks(t *testing.T) {
 		"unreachable": {func(member *admission.Member) { member.State = admission.Unreachable }, highRate},
 		"no grant":    {func(member *admission.Member) { member.Window.Grant = admission.Grant{} }, highRate},
 	} {
-		f := newFixture()
+		f := newMeasuredFixture(16e6)
 		f.members[1].Window.Grant = admission.Grant{PointRate: highRate, BulkRate: 1}
 		f.members[2].Window.Grant = admission.Grant{PointRate: lowRate, BulkRate: 1}
 		test.changeMember(&f.members[2])

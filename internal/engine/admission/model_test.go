@@ -200,7 +200,7 @@ func (n *node) send(receiver *node, deliver func()) {
 func (n *node) tick() {
 	n.scheduler.Tick(n.getTime(), []admission.Load{n.loads[(n.index+1)%nodeCount], n.loads[(n.index+2)%nodeCount]})
 	if *isTracing && n.index == 0 {
-		fmt.Printf("%v %s\n", n.cluster.now, n.scheduler.Debug())
+		fmt.Printf("%v %s\n", n.cluster.now, n.scheduler.DescribeState())
 	}
 }
 

@@ -210,7 +210,6 @@ func (s *Scheduler) Tick(now time.Duration, neighbors []Load) {
 	}
 	s.updateElasticRate(now - s.tickedAt)
 	s.updateInShareRate()
-	s.printDebug(now)
 	if now < s.capacity.announcedUntil {
 		s.own.NewCapacity = s.capacity.rate
 	}
