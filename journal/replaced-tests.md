@@ -398,3 +398,11 @@ No second model has checked these yet.
 |---|---|---|
 | `TestCanceledWatchIsNotNotified` | `Subscribe` has [replaced](live-tail.md) `Watch` | `TestSubscriberReceivesItsTenantsAppendsOnceTheyCommit`: a canceled subscription gets no call, and one without an epoch ends once, as a watch did |
 | The simulator's watches | The same | Its subscriptions have the same checks, and each delivered append is compared with the model |
+
+## The rewrite of admission
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `path_test.go`, `TestBaselineIgnoresAStallInOneProbe`, `TestLateCommitHalvesTheBulkWindowOnAFastPath`, `TestImportsWaitForALaggingReplicaBeforeANewBacklog` | They assert probes and windows, which [are deleted](admission.md) | `invariants_test.go`, which checks the clients' results |
+| `TestShareFollowsItsDefinition`, `TestShareThatGrewUnderContentionIsKeptWhenTheFairRateFalls`, `TestBurstAfterAnIdleTimeIsWithinTheEarlierShare`, `TestFollowerKnowsTheShareOfASteadyPayer` | A share has no history | `TestDemotionOfAPayerEndsBesideFloods`. The max-min level has no direct test yet |
+| All tests with `paymentLoad` or `startPayerBesideFloods` | A payer above its max-min share is no longer protected | **Less strict:** `paymentLoad` has a weight of 20 instead of 4, the lone payer one of 8 instead of a reservation, and a unit of weight is guaranteed 8,000 instead of 21,000 |
