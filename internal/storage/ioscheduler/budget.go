@@ -31,6 +31,9 @@ func (c Cost) getLoad() load { return load{float64(c.Bytes), float64(c.Operation
 // getTransferLoad returns the load of adding sizeBytes to writes that take place anyway.
 func getTransferLoad(sizeBytes float64) load { return load{sizeBytes, sizeBytes / OperationBytes} }
 
+// getLinearCost returns the load in the unit of measuredLimit.
+func (l load) getLinearCost() float64 { return l.bytes + l.operations*OperationCostBytes }
+
 func (l load) add(other load) load {
 	return load{l.bytes + other.bytes, l.operations + other.operations}
 }
@@ -40,6 +43,7 @@ func (l load) scale(factor float64) load { return load{l.bytes * factor, l.opera
 const (
 	byteResource = iota
 	operationResource
+	measuredResource
 	resourceCount
 )
 
@@ -68,16 +72,21 @@ type account struct {
 // and the grant is what both leave to the leaders' elastic work. It has no I/O and no clock.
 type budget struct {
 	resources [resourceCount]resource
-	burstTime time.Duration // The unused budget that is kept, which absorbs late timers.
+	limits    Limits
+	measured  measuredLimit
+	// delayTarget is the delay from which a flush is late, and the unused budget that is kept to absorb late timers.
+	delayTarget time.Duration
 
 	updatedAt       time.Duration
 	accounts        [priorityCount]account
 	walBytes        float64 // Per second.
 	flushOperations float64 // Per second, without those that follow from walBytes.
 	urgentUsage     load
+	elasticRate     float64 // The part of walBytes that floods and imports write.
 }
 
 func (b *budget) setLimits(limits Limits) {
+	b.limits = limits
 	getPrice := func(limit uint64) float64 {
 		if limit == 0 {
 			return 0
@@ -117,19 +126,37 @@ func (b *budget) charge(now time.Duration, amount load) {
 	b.advance(now)
 	for index := range b.resources {
 		r := &b.resources[index]
-		r.paidUntil = min(max(r.paidUntil, now-b.burstTime), now+averagingTime) + convertSeconds(r.weigh(amount))
+		r.paidUntil = min(max(r.paidUntil, now-b.delayTarget), now+averagingTime) + convertSeconds(r.weigh(amount))
 	}
 }
 
-// chargeFlush spends a WAL flush of sizeBytes, and returns the least time until the start of the next one.
-func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount float64) (interval time.Duration) {
+func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount float64) {
 	b.charge(now, getTransferLoad(float64(sizeBytes)).add(load{operations: operationCount}))
 	b.walBytes += float64(sizeBytes) / averagingTime.Seconds()
 	b.flushOperations += operationCount / averagingTime.Seconds()
-	// Flushes leave room for the other operations to grow, but never wait for longer than they must on new blocks.
-	price := b.resources[operationResource].price.operations
-	otherShare := price * (b.getUsage().operations - b.flushOperations)
-	return convertSeconds(price * min(operationCount/max(utilization-otherShare, minShare), newBlockFlushOperationCount/flushShare))
+}
+
+// getMaxMeasuredInterval bounds the latency that a measured limit adds to a flush, since it may have another cause.
+func (b *budget) getMaxMeasuredInterval() time.Duration { return b.delayTarget / 2 }
+
+// getFlushInterval returns the least time between flushes of operationCount. Flushes leave room for the other work to
+// grow, but never wait for longer than they must on new blocks.
+func (b *budget) getFlushInterval(operationCount float64) time.Duration {
+	otherUsage := b.getUsage().add(load{operations: -b.flushOperations})
+	getInterval := func(r *resource) time.Duration {
+		share := max(utilization-r.weigh(otherUsage), minShare)
+		return convertSeconds(r.price.operations * min(operationCount/share, newBlockFlushOperationCount/flushShare))
+	}
+	return max(getInterval(&b.resources[operationResource]), min(getInterval(&b.resources[measuredResource]), b.getMaxMeasuredInterval()))
+}
+
+// recordFlush adjusts the measured limit to a flush that has ended elapsed after the previous one.
+func (b *budget) recordFlush(now time.Duration, flush Flush, elapsed time.Duration) {
+	b.advance(now)
+	b.measured.recordFlush(flush, elapsed, b.delayTarget, b.getUsage().getLinearCost())
+	if b.resources[measuredResource].price = (load{}); b.measured.rate > 0 {
+		b.resources[measuredResource].price = load{1, OperationCostBytes}.scale(1 / b.measured.rate)
+	}
 }
 
 func (b *budget) chargeUrgent(now time.Duration, cost Cost) {
@@ -153,10 +180,13 @@ func (b *budget) weigh(l load) (highest float64) {
 	return highest
 }
 
-// getStartTime returns the time from which the budget pays for a job of priority.
-func (b *budget) getStartTime(priority Priority) (start time.Duration) {
-	for index := range b.resources {
-		if r := &b.resources[index]; r.price != (load{}) {
+// getStartTime returns the time from which the budget pays for a job of priority. The measured limit ends at idleTime.
+func (b *budget) getStartTime(priority Priority, idleTime time.Duration) (start time.Duration) {
+	for index, r := range b.resources {
+		if index == measuredResource {
+			r.paidUntil = min(r.paidUntil, idleTime)
+		}
+		if r.price != (load{}) {
 			start = max(start, r.paidUntil)
 		}
 	}
@@ -176,17 +206,17 @@ func (b *budget) getUsage() load {
 	return usage
 }
 
-// getGrant returns the bytes per second for elastic work, of which the WAL now gets elasticRate, or 0 without a limit.
+// getGrant returns the bytes per second for elastic work, or 0 without a limit.
 //
 // A priority claims what it uses, and half of the budget for the time in which it waits. So the grant falls until jobs
 // rarely wait, and a retained byte pays for its sort. Tenants' reads claim at most half, since they are neighbors too.
-func (b *budget) getGrant(elasticRate float64) (grant float64) {
+func (b *budget) getGrant() (grant float64) {
 	for index := range b.resources {
 		r := &b.resources[index]
 		if r.price == (load{}) {
 			continue
 		}
-		spare := 1 - max(r.weigh(b.getForegroundUsage())-r.weigh(getTransferLoad(elasticRate)), 0)
+		spare := 1 - max(r.weigh(b.getForegroundUsage())-r.weigh(getTransferLoad(b.elasticRate)), 0)
 		var readClaim, backgroundClaim float64
 		for priority, a := range b.accounts {
 			if claim := r.weigh(a.usage) + a.waitFractions[index]/2; Priority(priority) <= Read {

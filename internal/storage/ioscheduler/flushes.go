@@ -1,18 +1,40 @@
 package ioscheduler
 
 import (
-	"math"
 	"slices"
 	"time"
 )
 
-// idleTimeout is the time without a flush after which the WAL is idle, beyond twice the time of its last one.
-const idleTimeout = 100 * time.Millisecond
+// delayTargetDivisor is the latency target over the delay of a flush from which it is late.
+const delayTargetDivisor = 5
 
-// SetLatencyTarget sets the commit latency of which background jobs may take a part.
+// SetLatencyTarget sets the commit latency of which other work may take a part.
 func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) {
-	s.window.delayTarget = latencyTarget / delayTargetDivisor
-	s.budget.burstTime = s.window.delayTarget
+	s.budget.delayTarget = latencyTarget / delayTargetDivisor
+}
+
+// StartFlush counts a WAL flush of sizeBytes, and returns the least time until the start of the next one.
+func (s *Scheduler) StartFlush(sizeBytes int, hasNewBlocks bool) time.Duration {
+	operationCount := float64(flushOperationCount)
+	if hasNewBlocks {
+		operationCount = newBlockFlushOperationCount
+	}
+	s.budget.chargeFlush(s.loop.Now(), sizeBytes, operationCount)
+	return s.budget.getFlushInterval(operationCount)
+}
+
+// Flush is a flush of the WAL that has ended.
+type Flush struct {
+	// DeviceTime was spent in system calls, and HandoffTime in waiting for a thread and for the event loop.
+	DeviceTime, HandoffTime time.Duration
+}
+
+// RecordFlush adjusts the measured limit to flush.
+func (s *Scheduler) RecordFlush(flush Flush) {
+	now := s.loop.Now()
+	elapsed := min(now-s.lastFlush, averagingTime)
+	s.lastFlush, s.busyUntil = now, now+averagingTime+2*flush.DeviceTime
+	s.budget.recordFlush(now, flush, elapsed)
 }
 
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
@@ -21,65 +43,23 @@ func (s *Scheduler) GetJobBytes() int {
 	if s.IsIdle() {
 		return maxJobCount * OperationBytes
 	}
-	sizeBytes := int(s.writeRate * min(s.window.delayTarget, idleTimeout).Seconds())
+	sizeBytes := int(s.budget.walBytes * min(s.budget.delayTarget, averagingTime).Seconds())
 	if sizeBytes >= OperationBytes {
 		return sizeBytes - sizeBytes%OperationBytes
 	}
 	return max(sizeBytes-sizeBytes%minOperationBytes, minOperationBytes)
 }
 
-// GetFlushInterval returns the least time between the starts of two small WAL flushes. It is 0 unless operations are scarce.
-func (s *Scheduler) GetFlushInterval() time.Duration { return s.bucket.getFlushInterval(s.loop.Now()) }
-
 // IsIdle reports whether the WAL has not flushed recently, so that jobs delay nothing.
 func (s *Scheduler) IsIdle() bool { return s.loop.Now() >= s.busyUntil }
 
-// IsCongested reports whether the disk has so little room that sorts do not keep up with the WAL.
+// IsCongested reports whether the budget cannot pay for a sort of all that the WAL writes.
 func (s *Scheduler) IsCongested() bool {
-	writeTime := divideByRate(OperationBytes, s.getReferenceRate())
-	return !s.IsIdle() && s.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
+	return !s.IsIdle() && s.budget.weigh(getTransferLoad(2*s.budget.walBytes)) > 1
 }
 
-// HasJobs reports whether a job of priority is queued or running.
-func (s *Scheduler) HasJobs(priority Priority) bool {
-	return s.classes[priority].runningCount+len(s.classes[priority].queue) > 0
-}
-
-// IsContended reports whether jobs wait for a disk that has no room for more, so that fewer WAL flushes would help them.
-func (s *Scheduler) IsContended() bool { return s.window.size < 1 && s.isWindowFull() }
-
-func (s *Scheduler) isWindowFull() bool {
-	return slices.ContainsFunc(s.classes[:], func(class class) bool { return s.isBlockedByWindow(&class) })
-}
-
-// Flush is a flush of the WAL that has ended.
-type Flush struct {
-	SizeBytes int
-	// DeviceTime was spent in system calls, and HandoffTime in waiting for a thread and for the event loop.
-	DeviceTime, HandoffTime time.Duration
-	Baseline                time.Duration // The time of a flush on the unloaded disk.
-}
-
-// RecordFlush adjusts the limits to flush.
-func (s *Scheduler) RecordFlush(flush Flush) {
-	now, sizeBytes, flushTime := s.loop.Now(), flush.SizeBytes, flush.DeviceTime
-	elapsed := now - s.lastFlush
-	s.lastFlush, s.busyUntil = now, now+idleTimeout+2*flushTime
-	decay := math.Exp(-elapsed.Seconds())
-	s.writeRate, s.transferRate = decay*s.writeRate+float64(sizeBytes), decay*s.transferRate+float64(sizeBytes)
-	isWindowFull := s.isWindowFull()
-	s.window.recordBaseline(elapsed, flush.Baseline)
-	s.window.recordHandoff(elapsed, flush.HandoffTime)
-	s.bucket.recordFlush(now, elapsed, sizeBytes)
-	isDelayed := s.window.getExcess(flushTime) > 0
-	isStall := isDelayed && !s.wasDelayed && s.window.size <= 1 // Under a larger window, the cause can be a queue.
-	if s.wasDelayed = isDelayed; isStall {
-		s.bucket.recordStall(now, flushTime)
-	}
-	if !isStall || !s.bucket.areStallsPeriodic() { // A smaller window would end the series, and then cause the next one.
-		s.window.adjustSize(elapsed, flushTime, isWindowFull)
-	}
-	if isWindowFull {
-		s.startJobs()
-	}
+// IsContended reports whether jobs wait for the budget, so that fewer WAL flushes would help them.
+func (s *Scheduler) IsContended() bool {
+	return slices.ContainsFunc(s.budget.accounts[:], func(a account) bool { return a.isWaiting }) ||
+		slices.ContainsFunc(s.classes[:], func(c class) bool { return s.isQueueFull(&c) })
 }

@@ -54,12 +54,13 @@ type model struct {
 	bytes, operations vfs.Throttle
 	jobCost           Cost // Set by the work of the job that is starting.
 
-	hasFloods, isRetained bool
-	floodRate             float64 // The grant, as the leaders last heard it.
-	averageFloodRate      float64
-	lastFlushStart        time.Duration
-	unsortedBytes         int
-	sortCount             int
+	handoffTime, stalledUntil time.Duration
+	hasFloods, isRetained     bool
+	floodRate                 float64 // The grant, as the leaders last heard it.
+	averageFloodRate          float64
+	lastFlushStart            time.Duration
+	unsortedBytes             int
+	sortCount                 int
 
 	latencies  []time.Duration // Of a payment in each millisecond.
 	floodBytes float64
@@ -78,7 +79,15 @@ func newModel(v volume, limits Limits) *model {
 func (m *model) runOperations(cost Cost, done func()) {
 	end := max(m.bytes.Reserve(m.Now(), convertSeconds(float64(cost.Bytes)/m.byteRate), m.refillInterval),
 		m.operations.Reserve(m.Now(), convertSeconds(float64(cost.OperationCount)/m.operationRate), m.refillInterval))
-	m.After(end-m.Now()+100*time.Microsecond, done)
+	m.After(max(end, m.stalledUntil)-m.Now()+100*time.Microsecond, done)
+}
+
+// startStalls stops the disk at random times, for a mean of meanLength in each meanInterval, whatever the load.
+func (m *model) startStalls(random *rand.Rand, meanInterval, meanLength time.Duration) {
+	m.After(time.Duration(random.ExpFloat64()*float64(meanInterval)), func() {
+		m.stalledUntil = m.Now() + time.Duration(random.ExpFloat64()*float64(meanLength))
+		m.startStalls(random, meanInterval, meanLength)
+	})
 }
 
 // sendGrant gives the floods the grant of 100 ms ago. Without one, they offer 1.5 times the disk's bandwidth.
@@ -107,7 +116,7 @@ func (m *model) startFlush() {
 	if m.hasNewBlocks {
 		cost.OperationCount += newBlockFlushOperationCount - flushOperationCount
 	}
-	interval := max(m.scheduler.StartFlush(sizeBytes, m.hasNewBlocks), m.scheduler.GetFlushInterval())
+	interval := m.scheduler.StartFlush(sizeBytes, m.hasNewBlocks)
 	m.runOperations(cost, func() {
 		nextStart := m.Now() + m.syncTime
 		if sizeBytes >= minOverlapBytes {
@@ -119,7 +128,7 @@ func (m *model) startFlush() {
 				m.latencies = append(m.latencies, m.Now()-arrival)
 			}
 			m.floodBytes += floodBytes
-			m.scheduler.RecordFlush(Flush{SizeBytes: sizeBytes, DeviceTime: m.Now() - start, Baseline: m.syncTime})
+			m.scheduler.RecordFlush(Flush{DeviceTime: m.Now() - start, HandoffTime: m.handoffTime})
 			m.sortRuns(sizeBytes)
 		})
 	})

@@ -22,7 +22,7 @@ func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 		t.Fatal(err)
 	}
 	ioScheduler := New(loop)
-	ioScheduler.RecordFlush(Flush{DeviceTime: time.Millisecond, Baseline: time.Millisecond})
+	ioScheduler.RecordFlush(Flush{DeviceTime: time.Millisecond})
 	doneCount := 0
 	countResult := func(err error) {
 		if doneCount++; err != nil {
@@ -39,7 +39,7 @@ func TestRemoveFileFreesBlocksInPacedSteps(t *testing.T) {
 	}
 	ioScheduler.RemoveFile(disk, "/missing", countResult)
 	for range 20 { // Nothing is paced while the WAL is idle.
-		ioScheduler.RecordFlush(Flush{DeviceTime: time.Millisecond, Baseline: time.Millisecond})
+		ioScheduler.RecordFlush(Flush{DeviceTime: time.Millisecond})
 		loop.Advance(10 * time.Millisecond)
 	}
 	if actual, _ := observer.GetSize(); doneCount != 2 || actual > removalStepBytes {

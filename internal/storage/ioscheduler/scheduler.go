@@ -1,15 +1,11 @@
-// Package ioscheduler schedules background I/O and cold reads so that they do not delay WAL flushes.
+// Package ioscheduler holds all I/O of a disk to one budget, so that none delays the WAL's flushes.
 //
-// A flush waits for the operations that are in the device's queue, so the I/O scheduler limits those, by a window that
-// shrinks while flushes are delayed (window.go). The rate follows from the device's own speed. Work that something
-// waits for always keeps one large operation in the queue, so delay of another cause cannot stop it.
-//
-// A volume that refills a token bucket in slices stalls without any queue. Only there does the I/O scheduler learn and limit
-// rates (token_bucket.go). While the WAL is idle, only maxJobCount applies. See journal/disk-budget.md.
+// The budget (budget.go) is the lowest of the declared limits and of a limit that late flushes measure
+// (measured_limit.go). Flushes are charged first and do not wait, background jobs and cold reads start while the budget
+// has no debt, and the rest is the grant for floods and imports. See journal/disk-budget.md.
 package ioscheduler
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -42,9 +38,6 @@ const (
 // isProportional reports whether the work only has to keep up with the WAL, so that a burst gains nothing.
 func (p Priority) isProportional() bool { return p >= Checkpoint }
 
-// isPostponable reports whether nothing waits for the work.
-func (p Priority) isPostponable() bool { return p >= Sort }
-
 const (
 	// OperationBytes is the largest transfer that cloud volumes count as one operation.
 	OperationBytes = 256 << 10
@@ -54,7 +47,7 @@ const (
 	minOperationBytes = OperationBytes / 4
 	// maxJobCount bounds the running jobs of one priority.
 	maxJobCount = 8
-	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second.
+	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second. A measured limit gains it in each second.
 	minReferenceRate = 32e6
 	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
 	loneSortFactor = 1.25
@@ -90,23 +83,17 @@ type class struct {
 type Scheduler struct {
 	loop    eventloop.Loop
 	classes [priorityCount]class
-	window  window
-	bucket  tokenBucket
-	limits  Limits
 	budget  budget
 
-	queuedBytes  int           // Of all classes.
-	writeRate    float64       // Of the WAL, in bytes per second over about a second.
-	transferRate float64       // Likewise, of the WAL and the jobs.
-	lastFlush    time.Duration // When it ended.
-	wasDelayed   bool          // The last flush.
-	busyUntil    time.Duration // The WAL is idle from this time on.
-	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
+	queuedBytes int           // Of all classes.
+	lastFlush   time.Duration // When it ended.
+	busyUntil   time.Duration // The WAL is idle from this time on.
+	timerEnd    time.Duration // Of the earliest pending timer, if that is in the future.
 }
 
 // New returns a Scheduler that runs its jobs on loop.
 func New(loop eventloop.Loop) *Scheduler {
-	s := &Scheduler{loop: loop, window: window{size: 1}, bucket: newTokenBucket()}
+	s := &Scheduler{loop: loop}
 	s.SetLatencyTarget(diskmonitor.DefaultLatencyTarget)
 	return s
 }
@@ -125,42 +112,34 @@ func (s *Scheduler) Submit(priority Priority, job Job) {
 
 // Charge counts I/O that a job has performed beyond its estimate. Later jobs wait for it.
 func (s *Scheduler) Charge(priority Priority, cost Cost) {
-	s.budget.chargeJob(s.loop.Now(), priority, cost, s.countActiveClasses())
-	if s.IsIdle() {
-		return
+	class, now, activeCount := &s.classes[priority], s.loop.Now(), s.countActiveClasses()
+	if priority == Checkpoint { // It bounds memory, so it does not divide the minimum.
+		activeCount = 1
 	}
-	class, now := &s.classes[priority], s.loop.Now()
-	earliest := now - s.window.delayTarget // The unused time that is kept absorbs late timers.
-	class.nextStart = max(class.nextStart, earliest) + s.getCostTime(priority, cost)
-	s.transferRate += float64(cost.Bytes)
-	s.bucket.recordUsage(now, cost)
+	s.budget.chargeJob(now, priority, cost, activeCount)
+	if priority.isProportional() && !s.IsIdle() {
+		sizeBytes := max(cost.Bytes, cost.OperationCount*minOperationBytes)
+		class.nextStart = max(class.nextStart, now-s.budget.delayTarget) + convertSeconds(float64(sizeBytes)/s.getProportionalRate(priority))
+	}
 }
 
-func divideByRate(amount int, rate float64) time.Duration {
-	return time.Duration(float64(amount) / rate * float64(time.Second))
-}
+// ChargeUrgent counts I/O that an append waits for, and that therefore is no job.
+func (s *Scheduler) ChargeUrgent(cost Cost) { s.budget.chargeUrgent(s.loop.Now(), cost) }
 
-// getCostTime returns the time in which the rate of priority pays for cost. It is 0 if only the window limits priority.
-func (s *Scheduler) getCostTime(priority Priority, cost Cost) time.Duration {
-	// Twice the WAL's rate keeps up with it, and ends a backlog in the time that it took to form.
-	sizeBytes, fullRate := max(cost.Bytes, cost.OperationCount*minOperationBytes), 2*s.getReferenceRate()
-	costTime := time.Duration(s.countActiveClasses()) * s.bucket.getCostTime(cost, s.writeRate)
-	costTime = min(costTime, divideByRate(sizeBytes, minWindowSize*fullRate))
-	if !priority.isProportional() {
-		return costTime
-	}
-	rate := min(s.window.size, 1) * fullRate
+// getProportionalRate returns the bytes per second of a priority that isProportional. Twice the WAL's rate keeps up with
+// it, and ends a backlog in the time that it took to form.
+func (s *Scheduler) getProportionalRate(priority Priority) float64 {
+	referenceRate := max(s.budget.walBytes, minReferenceRate)
 	if class := &s.classes[priority]; priority == Sort && class.runningCount+len(class.queue) <= 1 {
-		rate = min(rate, loneSortFactor*s.getReferenceRate())
+		return loneSortFactor * referenceRate
 	}
-	if !priority.isPostponable() {
-		rate = max(rate, s.getReferenceRate())
-	}
-	return max(costTime, divideByRate(sizeBytes, rate))
+	return 2 * referenceRate
 }
 
-// getReferenceRate returns the bytes per second with which a priority keeps up with the WAL.
-func (s *Scheduler) getReferenceRate() float64 { return max(s.writeRate, minReferenceRate) }
+// HasJobs reports whether a job of priority is queued or running.
+func (s *Scheduler) HasJobs(priority Priority) bool {
+	return s.classes[priority].runningCount+len(s.classes[priority].queue) > 0
+}
 
 // countActiveClasses returns the number of priorities that have jobs, and at least 1.
 func (s *Scheduler) countActiveClasses() (count int) {
@@ -172,19 +151,14 @@ func (s *Scheduler) countActiveClasses() (count int) {
 	return max(count, 1)
 }
 
-// getWindowBytes returns the room in the device's queue. Whatever delays the flushes, the device has shown that it
-// serves transferRate, and a flush passes the queue twice: for its write and for its sync.
-func (s *Scheduler) getWindowBytes() float64 {
-	return max(s.window.size*OperationBytes, s.transferRate*s.window.delayTarget.Seconds()/operationsPerFlush)
-}
-
-// isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
-func (s *Scheduler) isBlockedByWindow(class *class) bool {
+// isQueueFull reports whether the next job of class would add more to the device's queue than the device has lately
+// served in half the delay target. A flush passes that queue twice. Each class may have one large operation in it.
+func (s *Scheduler) isQueueFull(class *class) bool {
 	if len(class.queue) == 0 || class.runningCount == 0 || s.IsIdle() {
 		return false
 	}
-	addedBytes := class.queue[0].Cost.getQueuedBytes()
-	return class.queuedBytes+addedBytes > OperationBytes && float64(s.queuedBytes+addedBytes) > s.getWindowBytes()
+	addedBytes, maxBytes := class.queue[0].Cost.getQueuedBytes(), s.budget.getUsage().bytes*s.budget.delayTarget.Seconds()/flushOperationCount
+	return class.queuedBytes+addedBytes > OperationBytes && float64(s.queuedBytes+addedBytes) > maxBytes
 }
 
 // selectPriority returns the priority whose job is next, and when that job may start.
@@ -193,11 +167,11 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 	for priority := range priorityCount {
 		class, account := &s.classes[priority], &s.budget.accounts[priority]
 		account.isWaiting = false
-		if len(class.queue) == 0 || class.runningCount >= maxJobCount || s.isBlockedByWindow(class) {
+		if len(class.queue) == 0 || class.runningCount >= maxJobCount || s.isQueueFull(class) {
 			continue
 		}
 		classStart := max(now, min(class.nextStart, s.busyUntil))
-		if budgetStart := s.budget.getStartTime(priority); budgetStart > classStart {
+		if budgetStart := s.budget.getStartTime(priority, s.busyUntil); budgetStart > classStart {
 			classStart, account.isWaiting = budgetStart, true
 		}
 		if !found || classStart < start || classStart == start && s.hasUsedLess(priority, selected) {
@@ -207,12 +181,9 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 	return selected, start, found
 }
 
-// hasUsedLess orders two priorities that may start a job, so that they divide the budget, or else the window, equally.
+// hasUsedLess orders two priorities that may start a job, so that they divide the budget equally.
 func (s *Scheduler) hasUsedLess(first, second Priority) bool {
-	return cmp.Or(
-		cmp.Compare(s.budget.weigh(s.budget.accounts[first].usage), s.budget.weigh(s.budget.accounts[second].usage)),
-		cmp.Compare(s.classes[first].queuedBytes, s.classes[second].queuedBytes),
-	) < 0
+	return s.budget.weigh(s.budget.accounts[first].usage) < s.budget.weigh(s.budget.accounts[second].usage)
 }
 
 func (s *Scheduler) startJobs() {

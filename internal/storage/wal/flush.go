@@ -185,10 +185,9 @@ func (w *WAL) finishEndedFlushes() {
 func (w *WAL) finishFlush() {
 	ended, position := w.flushes[0], w.flushes[0].position
 	w.lastFlushTime = w.loop.Now() - w.flushes[0].start
-	sizeBytes := int(position - w.durablePosition)
 	w.durablePosition, w.flushes = position, slices.Delete(w.flushes, 0, 1)
 	w.rewrite.discardFrames(position)
-	w.recordFlushEnd(ended, sizeBytes)
+	w.recordFlushEnd(ended)
 	if len(w.flushes) > 0 {
 		w.recordFlushStart(w.flushes[0].start, w.flushes[0].queuedBytes, false)
 	}

@@ -72,7 +72,7 @@ func (w *WAL) recordFlushStart(start time.Duration, writeBytes uint64, isProbe b
 	w.scheduleHealthCheck()
 }
 
-func (w *WAL) recordFlushEnd(ended *flush, sizeBytes int) {
+func (w *WAL) recordFlushEnd(ended *flush) {
 	health := &w.health
 	flushTime := health.monitor.RecordFlushEnd(w.loop.Now(), !health.isProbe)
 	w.scheduleHealthCheck()
@@ -81,9 +81,7 @@ func (w *WAL) recordFlushEnd(ended *flush, sizeBytes int) {
 	}
 	health.samples[health.flushCount%flushSampleCount] = flushTime
 	health.flushCount++
-	w.options.IOScheduler.RecordFlush(ioscheduler.Flush{
-		SizeBytes: sizeBytes, DeviceTime: ended.deviceTime, HandoffTime: ended.handoffTime, Baseline: health.monitor.GetBaseline(),
-	})
+	w.options.IOScheduler.RecordFlush(ioscheduler.Flush{DeviceTime: ended.deviceTime, HandoffTime: ended.handoffTime})
 }
 
 // scheduleHealthCheck wakes the loop when the running flush becomes slow, and probes a slow disk
