@@ -2,6 +2,7 @@ package ioscheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -124,6 +125,7 @@ func (b *budget) advance(now time.Duration) {
 // charge spends amount. A debt is bounded, so that jobs resume soon after an overload of the WAL.
 func (b *budget) charge(now time.Duration, amount load) {
 	b.advance(now)
+	b.measured.seriesCost += amount.getLinearCost()
 	for index := range b.resources {
 		r := &b.resources[index]
 		r.paidUntil = min(max(r.paidUntil, now-b.delayTarget), now+averagingTime) + convertSeconds(r.weigh(amount))
@@ -153,7 +155,7 @@ func (b *budget) getFlushInterval(operationCount float64) time.Duration {
 // recordFlush adjusts the measured limit to a flush that has ended elapsed after the previous one.
 func (b *budget) recordFlush(now time.Duration, flush Flush, elapsed time.Duration) {
 	b.advance(now)
-	b.measured.recordFlush(flush, elapsed, b.delayTarget, b.getUsage().getLinearCost())
+	b.measured.recordFlush(now, elapsed, b.delayTarget, flush, b.getUsage().getLinearCost(), slices.ContainsFunc(b.accounts[:], func(a account) bool { return a.isWaiting }))
 	if b.resources[measuredResource].price = (load{}); b.measured.rate > 0 {
 		b.resources[measuredResource].price = load{1, OperationCostBytes}.scale(1 / b.measured.rate)
 	}

@@ -26,6 +26,14 @@ func TestExplore(t *testing.T) {
 			m.scheduler.SetLimits(m.getLimits())
 			m.After(3*time.Second, func() { m.byteRate *= 0.4 })
 		}},
+		{"noise+flood", func(m *model) {
+			m.hasFloods = true
+			m.startStalls(rand.New(rand.NewPCG(1, 1)), 300*time.Millisecond, 10*time.Millisecond)
+		}},
+		{"heavynoise", func(m *model) {
+			m.keepBusy(CatchUp, seq)
+			m.startStalls(rand.New(rand.NewPCG(1, 1)), 100*time.Millisecond, 10*time.Millisecond)
+		}},
 		{"noise", func(m *model) {
 			m.keepBusy(CatchUp, seq)
 			m.startStalls(rand.New(rand.NewPCG(1, 1)), 300*time.Millisecond, 10*time.Millisecond)

@@ -6,60 +6,53 @@ import (
 	"time"
 )
 
-// lateGain is the relative decrease of the spare part of a measured limit per second of late flushes.
 var lateGain, xA, xF, xAcc = 20.0, 32e6, 0.85, 1.0
 
-// measuredLimit is the rate of I/O above which the WAL's flushes are late, in bytes and OperationCostBytes per
-// operation. It corrects a declared limit too. It has no I/O and no clock.
-//
-// It increases additively and decreases multiplicatively, so late time tends to minReferenceRate / (lateGain * spare rate).
-// Stalls of another cause therefore lower the spare rate in proportion, and do not drive it to a floor.
+// measuredLimit is a limit below the rate that the disk delivered while the WAL's flushes kept being late, in bytes
+// and OperationCostBytes per operation. It corrects a declared limit too. It has no I/O and no clock.
 type measuredLimit struct {
-	rate float64 // 0 until a flush has been late.
-	// growthTime is the time for which rate has grown since the last late flush. The growth accelerates with it.
+	rate float64 // 0 until lateness has lasted.
+	// growthTime is the time for which rate has grown since it was measured. The growth accelerates with it.
 	growthTime time.Duration
 	// unloadedTime is that of the fastest flush. It rises only after rate has left no spare I/O, so no load raises it.
 	unloadedTime time.Duration
-	// Of the latest flushes, which have all been late: their total time and the fastest one.
-	lateSeriesTime, lateSeriesMinimum time.Duration
+
+	// A series of late flushes: the ends of its first and last one, and the I/O since the first.
+	seriesStart, seriesEnd time.Duration
+	seriesCost             float64
+	// timelyEnd is the end of the last flush that was not late, and fastestTime is the least time of a flush since.
+	timelyEnd, fastestTime time.Duration
 }
 
-// recordFlush adjusts the limit to a flush that has ended elapsed after the previous one.
-func (l *measuredLimit) recordFlush(flush Flush, elapsed, delayTarget time.Duration, usage float64) {
+// recordFlush adjusts the limit to a flush that ends at now, elapsed after the previous one. usage is the recent rate.
+func (l *measuredLimit) recordFlush(now, elapsed, delayTarget time.Duration, flush Flush, usage float64, areJobsWaiting bool) {
+	const seriesTime = averagingTime / 2
 	l.unloadedTime = min(flush.DeviceTime, cmp.Or(l.unloadedTime, delayTarget))
-	// A flush may wait for the sync of the previous one.
-	tolerance := max(delayTarget, l.unloadedTime)
-	lateTime := min(max(flush.DeviceTime-l.unloadedTime-tolerance, 0), elapsed)
-	if l.extendLateSeries(lateTime > 0, flush.DeviceTime, elapsed) >= 2*averagingTime {
-		*l = measuredLimit{unloadedTime: l.lateSeriesMinimum} // The disk has become slower, and less load has not helped.
+	// A flush may wait for the sync of the previous one. A lack of processor time delays system calls as it does handoffs.
+	if flush.DeviceTime <= l.unloadedTime+max(delayTarget, l.unloadedTime)+flush.HandoffTime {
+		l.timelyEnd, l.fastestTime = now, 0
+		if maxRate := 2 * (usage + minReferenceRate); l.rate > 0 && l.rate < maxRate {
+			if areJobsWaiting {
+				elapsed = time.Duration(float64(elapsed) * xAcc)
+			}
+			l.growthTime += elapsed
+			l.rate = min(l.rate*math.Exp((lateGain+xA*l.growthTime.Seconds())*elapsed.Seconds()), maxRate)
+		}
 		return
 	}
-	// A lack of processor time delays system calls as it does handoffs, and less I/O would not help.
-	lateTime -= min(max(flush.HandoffTime-tolerance, 0), elapsed)
-	if lateTime > 0 && l.rate == 0 {
-		l.rate = max(usage, minReferenceRate)
+	if l.fastestTime == 0 {
+		l.timelyEnd = now
 	}
-	if l.rate == 0 {
+	l.fastestTime = min(flush.DeviceTime, cmp.Or(l.fastestTime, flush.DeviceTime))
+	if now-l.timelyEnd >= 4*averagingTime { // The disk has become slower, and less load has not helped.
+		*l = measuredLimit{unloadedTime: l.fastestTime}
 		return
 	}
-	if lateTime > 0 {
-		l.rate = min(l.rate, max(l.rate*math.Exp(-lateGain*lateTime.Seconds()*min(usage/l.rate, 1)), xF*usage))
-		l.growthTime = 0
-	} else if maxRate := 2 * (usage + minReferenceRate); l.rate < maxRate {
-		l.growthTime += elapsed
-		l.rate = min(l.rate*math.Exp(xA*(1+xAcc*l.growthTime.Seconds())*elapsed.Seconds()), maxRate)
+	isNewSeries := now-l.seriesEnd > seriesTime+flush.DeviceTime
+	if l.seriesEnd = now; !isNewSeries && now-l.seriesStart >= seriesTime {
+		l.rate, l.growthTime, isNewSeries = xF*l.seriesCost/(now-l.seriesStart).Seconds(), 0, true
 	}
-}
-
-// extendLateSeries returns the time for which every flush has been late.
-func (l *measuredLimit) extendLateSeries(isLate bool, flushTime, elapsed time.Duration) time.Duration {
-	if !isLate {
-		l.lateSeriesTime = 0
-		return 0
+	if isNewSeries {
+		l.seriesStart, l.seriesCost = now, 0
 	}
-	if l.lateSeriesTime == 0 || flushTime < l.lateSeriesMinimum {
-		l.lateSeriesMinimum = flushTime
-	}
-	l.lateSeriesTime += elapsed
-	return l.lateSeriesTime
 }
