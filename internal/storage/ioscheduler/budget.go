@@ -2,7 +2,6 @@ package ioscheduler
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -125,7 +124,7 @@ func (b *budget) advance(now time.Duration) {
 // charge spends amount. A debt is bounded, so that jobs resume soon after an overload of the WAL.
 func (b *budget) charge(now time.Duration, amount load) {
 	b.advance(now)
-	b.measured.seriesCost += amount.getLinearCost()
+	b.measured.totalCost += amount.getLinearCost()
 	for index := range b.resources {
 		r := &b.resources[index]
 		r.paidUntil = min(max(r.paidUntil, now-b.delayTarget), now+averagingTime) + convertSeconds(r.weigh(amount))
@@ -138,24 +137,26 @@ func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount fl
 	b.flushOperations += operationCount / averagingTime.Seconds()
 }
 
-// getMaxMeasuredInterval bounds the latency that a measured limit adds to a flush, since it may have another cause.
-func (b *budget) getMaxMeasuredInterval() time.Duration { return b.delayTarget / 2 }
-
 // getFlushInterval returns the least time between flushes of operationCount. Flushes leave room for the other work to
-// grow, but never wait for longer than they must on new blocks.
+// grow, but wait no longer than they must on new blocks. A measured limit has no exact price of an operation, so there
+// that bound is between half of delayTarget and all of it.
 func (b *budget) getFlushInterval(operationCount float64) time.Duration {
-	otherUsage := b.getUsage().add(load{operations: -b.flushOperations})
-	getInterval := func(r *resource) time.Duration {
+	otherUsage := b.getOtherUsage()
+	getIntervals := func(r *resource) (interval, bound time.Duration) {
 		share := max(utilization-r.weigh(otherUsage), minShare)
-		return convertSeconds(r.price.operations * min(operationCount/share, newBlockFlushOperationCount/flushShare))
+		return convertSeconds(r.price.operations * operationCount / share), convertSeconds(r.price.operations * newBlockFlushOperationCount / flushShare)
 	}
-	return max(getInterval(&b.resources[operationResource]), min(getInterval(&b.resources[measuredResource]), b.getMaxMeasuredInterval()))
+	declared, declaredBound := getIntervals(&b.resources[operationResource])
+	measured, measuredBound := getIntervals(&b.resources[measuredResource])
+	return max(min(declared, declaredBound), min(measured, max(measuredBound, b.delayTarget/2), b.delayTarget))
 }
 
 // recordFlush adjusts the measured limit to a flush that has ended elapsed after the previous one.
 func (b *budget) recordFlush(now time.Duration, flush Flush, elapsed time.Duration) {
 	b.advance(now)
-	b.measured.recordFlush(now, elapsed, b.delayTarget, flush, b.getUsage().getLinearCost(), slices.ContainsFunc(b.accounts[:], func(a account) bool { return a.isWaiting }))
+	if !b.measured.recordFlush(now, b.delayTarget, flush) {
+		b.measured.growRate(elapsed, b.getOtherUsage().getLinearCost()+minReferenceRate)
+	}
 	if b.resources[measuredResource].price = (load{}); b.measured.rate > 0 {
 		b.resources[measuredResource].price = load{1, OperationCostBytes}.scale(1 / b.measured.rate)
 	}
@@ -207,6 +208,9 @@ func (b *budget) getUsage() load {
 	}
 	return usage
 }
+
+// getOtherUsage returns the usage that does not depend on the number of flushes.
+func (b *budget) getOtherUsage() load { return b.getUsage().add(load{operations: -b.flushOperations}) }
 
 // getGrant returns the bytes per second for elastic work, or 0 without a limit.
 //

@@ -3,56 +3,87 @@ package ioscheduler
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
-var lateGain, xA, xF, xAcc = 20.0, 32e6, 0.85, 1.0
+// growthAcceleration is the gain per second of the relative growth per second of a measured limit. The limit reaches the
+// measured rate again after 3 s, and eight times that after 12 s.
+const growthAcceleration = 0.03
 
-// measuredLimit is a limit below the rate that the disk delivered while the WAL's flushes kept being late, in bytes
-// and OperationCostBytes per operation. It corrects a declared limit too. It has no I/O and no clock.
-type measuredLimit struct {
-	rate float64 // 0 until lateness has lasted.
-	// growthTime is the time for which rate has grown since it was measured. The growth accelerates with it.
-	growthTime time.Duration
-	// unloadedTime is that of the fastest flush. It rises only after rate has left no spare I/O, so no load raises it.
-	unloadedTime time.Duration
-
-	// A series of late flushes: the ends of its first and last one, and the I/O since the first.
-	seriesStart, seriesEnd time.Duration
-	seriesCost             float64
-	// timelyEnd is the end of the last flush that was not late, and fastestTime is the least time of a flush since.
-	timelyEnd, fastestTime time.Duration
+// lateFlush is the end of a late flush, and the disk's total cost until then.
+type lateFlush struct {
+	end       time.Duration
+	totalCost float64
 }
 
-// recordFlush adjusts the limit to a flush that ends at now, elapsed after the previous one. usage is the recent rate.
-func (l *measuredLimit) recordFlush(now, elapsed, delayTarget time.Duration, flush Flush, usage float64, areJobsWaiting bool) {
-	const seriesTime = averagingTime / 2
+// measuredLimit is a limit below the rate that the disk delivered when it was last saturated, in the unit of
+// load.getLinearCost. It corrects a declared limit too. It has no I/O and no clock.
+//
+// A saturated disk has late flushes at equal intervals: at each refill of its token bucket, or all the time behind a
+// queue. Random stalls of the host are not that regular, and less I/O would not prevent them.
+type measuredLimit struct {
+	rate       float64       // 0 if there is no limit.
+	growthTime time.Duration // For which rate has been in use since it was measured.
+	totalCost  float64
+
+	lateFlushes []lateFlush // Since rate was measured, oldest first.
+	// unloadedTime is that of the fastest flush. It rises only if the limit has not ended the lateness, so no load raises it.
+	unloadedTime time.Duration
+	// While every flush is late: the end of the first one, and the time of the fastest.
+	lateSince, fastestLateTime time.Duration
+}
+
+// recordFlush reports whether a flush that ends at now is late, and if so adjusts the limit.
+func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush) (isLate bool) {
+	const historyTime = 4 * averagingTime
 	l.unloadedTime = min(flush.DeviceTime, cmp.Or(l.unloadedTime, delayTarget))
 	// A flush may wait for the sync of the previous one. A lack of processor time delays system calls as it does handoffs.
 	if flush.DeviceTime <= l.unloadedTime+max(delayTarget, l.unloadedTime)+flush.HandoffTime {
-		l.timelyEnd, l.fastestTime = now, 0
-		if maxRate := 2 * (usage + minReferenceRate); l.rate > 0 && l.rate < maxRate {
-			if areJobsWaiting {
-				elapsed = time.Duration(float64(elapsed) * xAcc)
-			}
-			l.growthTime += elapsed
-			l.rate = min(l.rate*math.Exp((lateGain+xA*l.growthTime.Seconds())*elapsed.Seconds()), maxRate)
+		l.lateSince, l.fastestLateTime = 0, 0
+		return false
+	}
+	l.lateSince, l.fastestLateTime = cmp.Or(l.lateSince, now), min(flush.DeviceTime, cmp.Or(l.fastestLateTime, flush.DeviceTime))
+	if now-l.lateSince >= historyTime { // The disk's latency has risen, not its load.
+		*l = measuredLimit{unloadedTime: l.fastestLateTime}
+		return true
+	}
+	l.lateFlushes = slices.DeleteFunc(l.lateFlushes, func(late lateFlush) bool { return now-late.end > historyTime })
+	if first, found := l.findRegularSeries(now, delayTarget); found {
+		l.rate = utilization * max((l.totalCost-first.totalCost)/(now-first.end).Seconds(), OperationBytes)
+		l.growthTime, l.lateFlushes = 0, l.lateFlushes[:0]
+	}
+	l.lateFlushes = append(l.lateFlushes, lateFlush{now, l.totalCost})
+	return true
+}
+
+// findRegularSeries returns the first of three late flushes that precede now at equal intervals.
+func (l *measuredLimit) findRegularSeries(now, tolerance time.Duration) (first lateFlush, found bool) {
+	findNear := func(end time.Duration) (lateFlush, bool) {
+		index, _ := slices.BinarySearchFunc(l.lateFlushes, end-tolerance, func(late lateFlush, end time.Duration) int { return cmp.Compare(late.end, end) })
+		if index == len(l.lateFlushes) {
+			return lateFlush{}, false
 		}
-		return
+		return l.lateFlushes[index], l.lateFlushes[index].end <= end+tolerance
 	}
-	if l.fastestTime == 0 {
-		l.timelyEnd = now
+	for _, first := range slices.Backward(l.lateFlushes) {
+		if span := now - first.end; span >= averagingTime/2 {
+			_, hasSecond := findNear(first.end + span/3)
+			if _, hasThird := findNear(now - span/3); hasSecond && hasThird {
+				return first, true
+			}
+		}
 	}
-	l.fastestTime = min(flush.DeviceTime, cmp.Or(l.fastestTime, flush.DeviceTime))
-	if now-l.timelyEnd >= 4*averagingTime { // The disk has become slower, and less load has not helped.
-		*l = measuredLimit{unloadedTime: l.fastestTime}
-		return
+	return lateFlush{}, false
+}
+
+// growRate raises the limit after elapsed without a late flush. A limit that demand does not approach grows by only 1% a
+// second, so that it outlasts a pause of the load, and ends once it is irrelevant.
+func (l *measuredLimit) growRate(elapsed time.Duration, demand float64) {
+	if l.growthTime += elapsed; l.rate > 2*demand {
+		l.growthTime = averagingTime / 2
 	}
-	isNewSeries := now-l.seriesEnd > seriesTime+flush.DeviceTime
-	if l.seriesEnd = now; !isNewSeries && now-l.seriesStart >= seriesTime {
-		l.rate, l.growthTime, isNewSeries = xF*l.seriesCost/(now-l.seriesStart).Seconds(), 0, true
-	}
-	if isNewSeries {
-		l.seriesStart, l.seriesCost = now, 0
+	if l.rate *= math.Exp(growthAcceleration * l.growthTime.Seconds() * elapsed.Seconds()); l.rate > demand/minShare {
+		l.rate = 0
 	}
 }

@@ -61,15 +61,17 @@ func TestRetainedAppendsAreSortedWithoutReadingTheWAL(t *testing.T) {
 
 func TestCongestedDiskPostponesSortingAndLaterCatchesUp(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 10, 0)
+	h.store.ioScheduler.SetLimits(ioscheduler.Limits{BytesPerSecond: 100e6})
 	isCongested := true
-	var delayFlush func()
-	delayFlush = func() {
+	var fillDisk func()
+	fillDisk = func() {
 		if isCongested {
-			h.store.ioScheduler.RecordFlush(ioscheduler.Flush{DeviceTime: 100 * time.Millisecond, Baseline: time.Millisecond})
-			h.loop.After(5*time.Millisecond, delayFlush)
+			h.store.ioScheduler.StartFlush(500_000, false) // 100 MB/s.
+			h.store.ioScheduler.RecordFlush(ioscheduler.Flush{DeviceTime: time.Millisecond})
+			h.loop.After(5*time.Millisecond, fillDisk)
 		}
 	}
-	delayFlush()
+	fillDisk()
 	h.loop.Advance(time.Second)
 	h.writeSteadily(100, 20_000)
 	if h.runIdle(10 * time.Second); h.store.GetStats().UnsortedBytes < 5<<20 {
