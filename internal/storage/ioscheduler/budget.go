@@ -31,8 +31,9 @@ func (c Cost) getLoad() load { return load{float64(c.Bytes), float64(c.Operation
 // getTransferLoad returns the load of adding sizeBytes to writes that take place anyway.
 func getTransferLoad(sizeBytes float64) load { return load{sizeBytes, sizeBytes / OperationBytes} }
 
-// getLinearCost returns the load in the unit of measuredLimit.
-func (l load) getLinearCost() float64 { return l.bytes + l.operations*OperationCostBytes }
+// getRequiredBandwidth returns the least bandwidth of a typical volume, one with an operation for each
+// OperationCostBytes, that serves the rate l.
+func (l load) getRequiredBandwidth() float64 { return max(l.bytes, l.operations*OperationCostBytes) }
 
 func (l load) add(other load) load {
 	return load{l.bytes + other.bytes, l.operations + other.operations}
@@ -43,7 +44,6 @@ func (l load) scale(factor float64) load { return load{l.bytes * factor, l.opera
 const (
 	byteResource = iota
 	operationResource
-	measuredResource
 	resourceCount
 )
 
@@ -74,7 +74,8 @@ type budget struct {
 	resources [resourceCount]resource
 	limits    Limits
 	measured  measuredLimit
-	// delayTarget is the delay from which a flush is late, and the unused budget that is kept to absorb late timers.
+	// delayTarget is what other work may add to a flush, which is late after twice that. It is also the unused budget
+	// that is kept to absorb late timers.
 	delayTarget time.Duration
 
 	updatedAt       time.Duration
@@ -82,19 +83,21 @@ type budget struct {
 	walBytes        float64 // Per second.
 	flushOperations float64 // Per second, without those that follow from walBytes.
 	urgentUsage     load
-	elasticRate     float64 // The part of walBytes that floods and imports write.
 }
 
-func (b *budget) setLimits(limits Limits) {
-	b.limits = limits
-	getPrice := func(limit uint64) float64 {
-		if limit == 0 {
-			return 0
-		}
-		return 1 / (utilization * float64(limit))
+// getPrice returns the seconds of budget that one unit of a limit takes. A limit of 0 is unknown.
+func getPrice(limit float64) float64 {
+	if limit == 0 {
+		return 0
 	}
-	b.resources[byteResource].price = load{bytes: getPrice(limits.BytesPerSecond)}
-	b.resources[operationResource].price = load{operations: getPrice(limits.OperationsPerSecond)}
+	return 1 / (utilization * limit)
+}
+
+// updatePrices applies the lower of the declared and the measured limits.
+func (b *budget) updatePrices() {
+	measuredPrice := getPrice(b.measured.rate)
+	b.resources[byteResource].price.bytes = max(getPrice(float64(b.limits.BytesPerSecond)), measuredPrice)
+	b.resources[operationResource].price.operations = max(getPrice(float64(b.limits.OperationsPerSecond)), measuredPrice*OperationCostBytes)
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -124,7 +127,7 @@ func (b *budget) advance(now time.Duration) {
 // charge spends amount. A debt is bounded, so that jobs resume soon after an overload of the WAL.
 func (b *budget) charge(now time.Duration, amount load) {
 	b.advance(now)
-	b.measured.totalCost += amount.getLinearCost()
+	b.measured.total = b.measured.total.add(amount)
 	for index := range b.resources {
 		r := &b.resources[index]
 		r.paidUntil = min(max(r.paidUntil, now-b.delayTarget), now+averagingTime) + convertSeconds(r.weigh(amount))
@@ -142,24 +145,22 @@ func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount fl
 // that bound is between half of delayTarget and all of it.
 func (b *budget) getFlushInterval(operationCount float64) time.Duration {
 	otherUsage := b.getOtherUsage()
-	getIntervals := func(r *resource) (interval, bound time.Duration) {
-		share := max(utilization-r.weigh(otherUsage), minShare)
-		return convertSeconds(r.price.operations * operationCount / share), convertSeconds(r.price.operations * newBlockFlushOperationCount / flushShare)
+	getInterval := func(price, otherShare, minBound float64) time.Duration {
+		return convertSeconds(min(price*operationCount/max(utilization-otherShare, minShare), max(price*newBlockFlushOperationCount/flushShare, minBound)))
 	}
-	declared, declaredBound := getIntervals(&b.resources[operationResource])
-	measured, measuredBound := getIntervals(&b.resources[measuredResource])
-	return max(min(declared, declaredBound), min(measured, max(measuredBound, b.delayTarget/2), b.delayTarget))
+	declaredPrice, measuredPrice := getPrice(float64(b.limits.OperationsPerSecond)), getPrice(b.measured.rate)
+	declared := getInterval(declaredPrice, declaredPrice*otherUsage.operations, 0)
+	measured := getInterval(measuredPrice*OperationCostBytes, measuredPrice*otherUsage.getRequiredBandwidth(), b.delayTarget.Seconds()/2)
+	return max(declared, min(measured, b.delayTarget))
 }
 
 // recordFlush adjusts the measured limit to a flush that has ended elapsed after the previous one.
 func (b *budget) recordFlush(now time.Duration, flush Flush, elapsed time.Duration) {
 	b.advance(now)
 	if !b.measured.recordFlush(now, b.delayTarget, flush) {
-		b.measured.growRate(elapsed, b.getOtherUsage().getLinearCost()+minReferenceRate)
+		b.measured.growRate(elapsed, b.getOtherUsage().getRequiredBandwidth()+minReferenceRate)
 	}
-	if b.resources[measuredResource].price = (load{}); b.measured.rate > 0 {
-		b.resources[measuredResource].price = load{1, OperationCostBytes}.scale(1 / b.measured.rate)
-	}
+	b.updatePrices()
 }
 
 func (b *budget) chargeUrgent(now time.Duration, cost Cost) {
@@ -183,12 +184,9 @@ func (b *budget) weigh(l load) (highest float64) {
 	return highest
 }
 
-// getStartTime returns the time from which the budget pays for a job of priority. The measured limit ends at idleTime.
-func (b *budget) getStartTime(priority Priority, idleTime time.Duration) (start time.Duration) {
-	for index, r := range b.resources {
-		if index == measuredResource {
-			r.paidUntil = min(r.paidUntil, idleTime)
-		}
+// getStartTime returns the time from which the budget pays for a job of priority.
+func (b *budget) getStartTime(priority Priority) (start time.Duration) {
+	for _, r := range b.resources {
 		if r.price != (load{}) {
 			start = max(start, r.paidUntil)
 		}
@@ -212,17 +210,17 @@ func (b *budget) getUsage() load {
 // getOtherUsage returns the usage that does not depend on the number of flushes.
 func (b *budget) getOtherUsage() load { return b.getUsage().add(load{operations: -b.flushOperations}) }
 
-// getGrant returns the bytes per second for elastic work, or 0 without a limit.
+// getGrant returns the bytes per second for elastic work, of which the WAL now gets elasticRate, or 0 without a limit.
 //
 // A priority claims what it uses, and half of the budget for the time in which it waits. So the grant falls until jobs
 // rarely wait, and a retained byte pays for its sort. Tenants' reads claim at most half, since they are neighbors too.
-func (b *budget) getGrant() (grant float64) {
+func (b *budget) getGrant(elasticRate float64) (grant float64) {
 	for index := range b.resources {
 		r := &b.resources[index]
 		if r.price == (load{}) {
 			continue
 		}
-		spare := 1 - max(r.weigh(b.getForegroundUsage())-r.weigh(getTransferLoad(b.elasticRate)), 0)
+		spare := 1 - max(r.weigh(b.getForegroundUsage())-r.weigh(getTransferLoad(elasticRate)), 0)
 		var readClaim, backgroundClaim float64
 		for priority, a := range b.accounts {
 			if claim := r.weigh(a.usage) + a.waitFractions[index]/2; Priority(priority) <= Read {

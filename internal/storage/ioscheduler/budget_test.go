@@ -43,10 +43,10 @@ func TestCatchUpPrecedesFloodsWhichKeepTheirMinimum(t *testing.T) {
 		m := newModel(v, v.getLimits())
 		m.hasFloods = true
 		m.Advance(2 * time.Second)
-		m.keepBusy(CatchUp, GetSequentialCost(OperationBytes))
+		m.keepBusy(CatchUp, largeCost)
 		r := m.measure(2*time.Second, 5*time.Second)
 		r.checkP99(t, v.getDeclaredP99())
-		checkAtLeast(t, "rate of the catch-up", r.jobRates[CatchUp].bytes, 0.5*v.getSpareRate())
+		checkAtLeast(t, "rate of the catch-up", r.jobRates[CatchUp].bytes, 0.75*v.getSpareRate())
 		checkAtLeast(t, "rate of floods", r.floodRate, 0.04*v.byteRate)
 	})
 }
@@ -55,7 +55,7 @@ func TestReadersAndFloodsDivideTheSpareBudget(t *testing.T) {
 	forEachVolume(t, func(t *testing.T, v volume) {
 		m := newModel(v, v.getLimits())
 		m.hasFloods = true
-		m.keepBusy(Read, GetSequentialCost(OperationBytes))
+		m.keepBusy(Read, largeCost)
 		r := m.measure(2*time.Second, 5*time.Second)
 		r.checkP99(t, v.getDeclaredP99())
 		checkAtLeast(t, "rate of reads", r.jobRates[Read].bytes, 0.4*v.getSpareRate())
@@ -66,7 +66,7 @@ func TestReadersAndFloodsDivideTheSpareBudget(t *testing.T) {
 func TestScatteredReadsAndFlushesDivideTheDeclaredOperations(t *testing.T) {
 	forEachVolume(t, func(t *testing.T, v volume) {
 		m := newModel(v, v.getLimits())
-		m.keepBusy(Read, Cost{7 * 4096, 7})
+		m.keepBusy(Read, scatteredCost)
 		r := m.measure(2*time.Second, 5*time.Second)
 		r.checkP99(t, v.getDeclaredP99())
 		checkAtLeast(t, "operations of reads", r.jobRates[Read].operations, 0.2*v.operationRate)
@@ -78,7 +78,7 @@ func TestEveryPriorityProgressesWhenPaymentsExceedTheBudget(t *testing.T) {
 		v.paymentRate = 0.87 * v.byteRate
 		m := newModel(v, v.getLimits())
 		for priority := range priorityCount {
-			m.keepBusy(priority, GetSequentialCost(OperationBytes))
+			m.keepBusy(priority, largeCost)
 		}
 		for _, rate := range m.measure(2*time.Second, 5*time.Second).jobRates {
 			checkAtLeast(t, "rate of a priority", rate.bytes, 0.005*v.byteRate)

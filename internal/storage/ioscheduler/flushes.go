@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// delayTargetDivisor is the latency target over the delay of a flush from which it is late.
+// delayTargetDivisor is the latency target over budget.delayTarget.
 const delayTargetDivisor = 5
 
 // SetLatencyTarget sets the commit latency of which other work may take a part.

@@ -7,25 +7,25 @@ import (
 	"time"
 )
 
-// growthAcceleration is the gain per second of the relative growth per second of a measured limit. The limit reaches the
-// measured rate again after 3 s, and eight times that after 12 s.
+// growthAcceleration is the gain per second of the relative growth per second of a measured limit. The budget reaches the
+// measured rate again after 3 s, and seven times that after 12 s.
 const growthAcceleration = 0.03
 
-// lateFlush is the end of a late flush, and the disk's total cost until then.
+// lateFlush is the end of a late flush, and the disk's total I/O until then.
 type lateFlush struct {
-	end       time.Duration
-	totalCost float64
+	end   time.Duration
+	total load
 }
 
-// measuredLimit is a limit below the rate that the disk delivered when it was last saturated, in the unit of
-// load.getLinearCost. It corrects a declared limit too. It has no I/O and no clock.
+// measuredLimit is the rate that the disk delivered when it was last saturated. It stands for a typical volume of that
+// bandwidth, since a stall does not show which resource was scarce. It has no I/O and no clock.
 //
 // A saturated disk has late flushes at equal intervals: at each refill of its token bucket, or all the time behind a
 // queue. Random stalls of the host are not that regular, and less I/O would not prevent them.
 type measuredLimit struct {
 	rate       float64       // 0 if there is no limit.
 	growthTime time.Duration // For which rate has been in use since it was measured.
-	totalCost  float64
+	total      load
 
 	lateFlushes []lateFlush // Since rate was measured, oldest first.
 	// unloadedTime is that of the fastest flush. It rises only if the limit has not ended the lateness, so no load raises it.
@@ -38,8 +38,9 @@ type measuredLimit struct {
 func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush) (isLate bool) {
 	const historyTime = 4 * averagingTime
 	l.unloadedTime = min(flush.DeviceTime, cmp.Or(l.unloadedTime, delayTarget))
-	// A flush may wait for the sync of the previous one. A lack of processor time delays system calls as it does handoffs.
-	if flush.DeviceTime <= l.unloadedTime+max(delayTarget, l.unloadedTime)+flush.HandoffTime {
+	// A flush may wait for the queue of jobs, or for the sync of the previous one.
+	// A lack of processor time delays system calls as it does handoffs.
+	if flush.DeviceTime <= l.unloadedTime+max(2*delayTarget, l.unloadedTime)+flush.HandoffTime {
 		l.lateSince, l.fastestLateTime = 0, 0
 		return false
 	}
@@ -50,10 +51,10 @@ func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush)
 	}
 	l.lateFlushes = slices.DeleteFunc(l.lateFlushes, func(late lateFlush) bool { return now-late.end > historyTime })
 	if first, found := l.findRegularSeries(now, delayTarget); found {
-		l.rate = utilization * max((l.totalCost-first.totalCost)/(now-first.end).Seconds(), OperationBytes)
+		l.rate = max(l.total.add(first.total.scale(-1)).getRequiredBandwidth()/(now-first.end).Seconds(), OperationBytes)
 		l.growthTime, l.lateFlushes = 0, l.lateFlushes[:0]
 	}
-	l.lateFlushes = append(l.lateFlushes, lateFlush{now, l.totalCost})
+	l.lateFlushes = append(l.lateFlushes, lateFlush{now, l.total})
 	return true
 }
 

@@ -58,11 +58,13 @@ type model struct {
 	hasFloods, isRetained     bool
 	floodRate                 float64 // The grant, as the leaders last heard it.
 	averageFloodRate          float64
+	spacedTime                time.Duration // The sum of the least intervals between flushes.
 	lastFlushStart            time.Duration
 	unsortedBytes             int
 	sortCount                 int
 
 	latencies  []time.Duration // Of a payment in each millisecond.
+	flushTimes []time.Duration
 	floodBytes float64
 	completed  [priorityCount]Cost
 }
@@ -117,6 +119,7 @@ func (m *model) startFlush() {
 		cost.OperationCount += newBlockFlushOperationCount - flushOperationCount
 	}
 	interval := m.scheduler.StartFlush(sizeBytes, m.hasNewBlocks)
+	m.spacedTime += interval
 	m.runOperations(cost, func() {
 		nextStart := m.Now() + m.syncTime
 		if sizeBytes >= minOverlapBytes {
@@ -127,7 +130,7 @@ func (m *model) startFlush() {
 			for arrival := previousStart.Truncate(time.Millisecond) + time.Millisecond; arrival <= start; arrival += time.Millisecond {
 				m.latencies = append(m.latencies, m.Now()-arrival)
 			}
-			m.floodBytes += floodBytes
+			m.floodBytes, m.flushTimes = m.floodBytes+floodBytes, append(m.flushTimes, m.Now()-start)
 			m.scheduler.RecordFlush(Flush{DeviceTime: m.Now() - start, HandoffTime: m.handoffTime})
 			m.sortRuns(sizeBytes)
 		})
@@ -185,19 +188,21 @@ func (m *model) keepBusy(priority Priority, cost Cost) {
 
 // result has rates per second.
 type result struct {
-	paymentP99 time.Duration
-	floodRate  float64
-	jobRates   [priorityCount]load
+	paymentP99, flushP99 time.Duration
+	floodRate            float64
+	jobRates             [priorityCount]load
 }
 
 func (m *model) measure(warmup, duration time.Duration) (r result) {
 	m.Advance(warmup)
-	m.latencies, m.floodBytes, m.completed = nil, 0, [priorityCount]Cost{}
+	m.latencies, m.flushTimes, m.floodBytes, m.completed = nil, nil, 0, [priorityCount]Cost{}
 	m.Advance(duration)
 	for priority, cost := range m.completed {
 		r.jobRates[priority] = cost.getLoad().scale(1 / duration.Seconds())
 	}
 	slices.Sort(m.latencies)
+	slices.Sort(m.flushTimes)
+	r.flushP99 = m.flushTimes[len(m.flushTimes)*99/100]
 	r.paymentP99, r.floodRate = m.latencies[len(m.latencies)*99/100], m.floodBytes/duration.Seconds()
 	return r
 }

@@ -161,9 +161,17 @@ func (s *Scheduler) isQueueFull(class *class) bool {
 	return class.queuedBytes+addedBytes > OperationBytes && float64(s.queuedBytes+addedBytes) > maxBytes
 }
 
+// advanceBudget brings the budget up to now. An idle WAL has no measured limit, since no flush could raise it.
+func (s *Scheduler) advanceBudget(now time.Duration) {
+	if s.budget.advance(now); s.IsIdle() {
+		s.budget.measured.rate = 0
+		s.budget.updatePrices()
+	}
+}
+
 // selectPriority returns the priority whose job is next, and when that job may start.
 func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start time.Duration, found bool) {
-	s.budget.advance(now)
+	s.advanceBudget(now)
 	for priority := range priorityCount {
 		class, account := &s.classes[priority], &s.budget.accounts[priority]
 		account.isWaiting = false
@@ -171,7 +179,7 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 			continue
 		}
 		classStart := max(now, min(class.nextStart, s.busyUntil))
-		if budgetStart := s.budget.getStartTime(priority, s.busyUntil); budgetStart > classStart {
+		if budgetStart := s.budget.getStartTime(priority); budgetStart > classStart {
 			classStart, account.isWaiting = budgetStart, true
 		}
 		if !found || classStart < start || classStart == start && s.hasUsedLess(priority, selected) {
