@@ -74,7 +74,7 @@ type budget struct {
 	resources [resourceCount]resource
 	limits    Limits
 	measured  measuredLimit
-	// delayTarget is what other work may add to a flush, which is late after twice that. It is also the unused budget
+	// delayTarget is what other work may add to a flush. It is also the unused budget
 	// that is kept to absorb late timers.
 	delayTarget time.Duration
 
@@ -144,7 +144,7 @@ func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount fl
 // grow, but wait no longer than they must on new blocks. A measured limit has no exact price of an operation, so there
 // that bound is between half of delayTarget and all of it.
 func (b *budget) getFlushInterval(operationCount float64) time.Duration {
-	otherUsage := b.getOtherUsage()
+	otherUsage := b.getUsage().add(load{operations: -b.flushOperations})
 	getInterval := func(price, otherShare, minBound float64) time.Duration {
 		return convertSeconds(min(price*operationCount/max(utilization-otherShare, minShare), max(price*newBlockFlushOperationCount/flushShare, minBound)))
 	}
@@ -157,9 +157,8 @@ func (b *budget) getFlushInterval(operationCount float64) time.Duration {
 // recordFlush adjusts the measured limit to a flush that has ended elapsed after the previous one.
 func (b *budget) recordFlush(now time.Duration, flush Flush, elapsed time.Duration) {
 	b.advance(now)
-	if !b.measured.recordFlush(now, b.delayTarget, flush) {
-		b.measured.growRate(elapsed, b.getOtherUsage().getRequiredBandwidth()+minReferenceRate)
-	}
+	b.measured.recordFlush(now, b.delayTarget, flush)
+	b.measured.growRate(now, elapsed, b.getUsage().getRequiredBandwidth()+minReferenceRate)
 	b.updatePrices()
 }
 
@@ -191,6 +190,9 @@ func (b *budget) getStartTime(priority Priority) (start time.Duration) {
 			start = max(start, r.paidUntil)
 		}
 	}
+	if priority == SmallRead && b.weigh(b.accounts[priority].usage) < 1-flushShare { // It does not wait for a large job's debt.
+		start -= b.delayTarget
+	}
 	return min(start, b.accounts[priority].minSharePaidUntil)
 }
 
@@ -206,9 +208,6 @@ func (b *budget) getUsage() load {
 	}
 	return usage
 }
-
-// getOtherUsage returns the usage that does not depend on the number of flushes.
-func (b *budget) getOtherUsage() load { return b.getUsage().add(load{operations: -b.flushOperations}) }
 
 // getGrant returns the bytes per second for elastic work, of which the WAL now gets elasticRate, or 0 without a limit.
 //

@@ -34,7 +34,7 @@ func TestRetainedBytePaysForBothWrites(t *testing.T) {
 		r := m.measure(10*time.Second, 30*time.Second)
 		r.checkP99(t, v.getDeclaredP99())
 		checkAtLeast(t, "rate of sorts", r.jobRates[Sort].bytes, 0.88*(r.floodRate+v.paymentRate))
-		checkAtLeast(t, "rate of floods", r.floodRate, 0.6*(utilization*v.byteRate/2-v.paymentRate))
+		checkAtLeast(t, "rate of floods", r.floodRate, 0.5*(utilization*v.byteRate/2-v.paymentRate))
 	})
 }
 

@@ -11,6 +11,14 @@ import (
 // measured rate again after 3 s, and seven times that after 12 s.
 const growthAcceleration = 0.03
 
+const (
+	// seriesLength is the number of equal intervals that random stalls hardly produce, and the number of measurements after
+	// which a trial has failed.
+	seriesLength = 6
+	// maxSeriesTime admits a token bucket that is refilled once a second.
+	maxSeriesTime = (seriesLength + 1) * time.Second
+)
+
 // lateFlush is the end of a late flush, and the disk's total I/O until then.
 type lateFlush struct {
 	end   time.Duration
@@ -28,59 +36,85 @@ type measuredLimit struct {
 	total      load
 
 	lateFlushes []lateFlush // Since rate was measured, oldest first.
-	// unloadedTime is that of the fastest flush. It rises only if the limit has not ended the lateness, so no load raises it.
-	unloadedTime time.Duration
-	// While every flush is late: the end of the first one, and the time of the fastest.
-	lateSince, fastestLateTime time.Duration
+	// A trial is consecutive measurements. One ends a saturation, so lateness that outlasts a trial has another cause.
+	trialCount               int
+	measuredRate             float64
+	measuredAt               time.Duration
+	fastestTime, slowestTime time.Duration // Of the flushes since measuredAt.
+	// unloadedTime is that of the fastest flush, and ignoredDelay that of stalls of another cause, until ignoredUntil.
+	// Only a failed trial raises them, so no load does.
+	unloadedTime, ignoredDelay, ignoredUntil time.Duration
 }
 
-// recordFlush reports whether a flush that ends at now is late, and if so adjusts the limit.
-func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush) (isLate bool) {
-	const historyTime = 4 * averagingTime
-	l.unloadedTime = min(flush.DeviceTime, cmp.Or(l.unloadedTime, delayTarget))
-	// A flush may wait for the queue of jobs, or for the sync of the previous one.
+// getTolerance returns the time of a flush beyond unloadedTime from which it is late.
+func (l *measuredLimit) getTolerance(now, delayTarget time.Duration) time.Duration {
+	if l.rate == 0 { // Jobs keep a queue, which a limit would remove.
+		delayTarget *= 2
+	}
+	if now < l.ignoredUntil {
+		delayTarget = max(delayTarget, l.ignoredDelay+delayTarget)
+	}
+	return max(delayTarget, l.unloadedTime) // A flush may wait for the sync of the previous one.
+}
+
+// recordFlush measures the limit if a flush that ends at now completes a series.
+func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush) {
+	l.unloadedTime, l.fastestTime = min(l.unloadedTime, flush.DeviceTime), min(l.fastestTime, flush.DeviceTime)
+	l.slowestTime = max(l.slowestTime, flush.DeviceTime)
 	// A lack of processor time delays system calls as it does handoffs.
-	if flush.DeviceTime <= l.unloadedTime+max(2*delayTarget, l.unloadedTime)+flush.HandoffTime {
-		l.lateSince, l.fastestLateTime = 0, 0
-		return false
+	if flush.DeviceTime <= l.unloadedTime+l.getTolerance(now, delayTarget)+flush.HandoffTime {
+		return
 	}
-	l.lateSince, l.fastestLateTime = cmp.Or(l.lateSince, now), min(flush.DeviceTime, cmp.Or(l.fastestLateTime, flush.DeviceTime))
-	if now-l.lateSince >= historyTime { // The disk's latency has risen, not its load.
-		*l = measuredLimit{unloadedTime: l.fastestLateTime}
-		return true
-	}
-	l.lateFlushes = slices.DeleteFunc(l.lateFlushes, func(late lateFlush) bool { return now-late.end > historyTime })
-	if first, found := l.findRegularSeries(now, delayTarget); found {
-		l.rate = max(l.total.add(first.total.scale(-1)).getRequiredBandwidth()/(now-first.end).Seconds(), OperationBytes)
-		l.growthTime, l.lateFlushes = 0, l.lateFlushes[:0]
+	l.lateFlushes = slices.DeleteFunc(l.lateFlushes, func(late lateFlush) bool { return now-late.end > maxSeriesTime })
+	if first, found := l.findRegularSeries(now, delayTarget/2); found {
+		l.recordMeasurement(now, max(l.total.add(first.total.scale(-1)).getRequiredBandwidth()/(now-first.end).Seconds(), OperationBytes))
 	}
 	l.lateFlushes = append(l.lateFlushes, lateFlush{now, l.total})
-	return true
 }
 
-// findRegularSeries returns the first of three late flushes that precede now at equal intervals.
+// recordMeasurement sets the limit, or removes it if the trial has failed.
+func (l *measuredLimit) recordMeasurement(now time.Duration, rate float64) {
+	// A saturated disk is quiet for a while under its limit, and then delivers the same rate again.
+	if l.rate == 0 || now-l.measuredAt > 2*averagingTime && rate > l.measuredRate*(1+utilization)/2 {
+		l.trialCount = 0
+	}
+	l.rate, l.measuredRate, l.measuredAt, l.growthTime, l.lateFlushes = rate, rate, now, 0, l.lateFlushes[:0]
+	if l.trialCount++; l.trialCount == seriesLength {
+		l.rate, l.unloadedTime = 0, l.fastestTime
+		l.ignoredDelay, l.ignoredUntil = l.slowestTime-l.fastestTime, now+2*maxSeriesTime
+	}
+	l.fastestTime, l.slowestTime = math.MaxInt64, 0
+}
+
+// findRegularSeries returns the first of the late flushes that precede now at equal intervals, within tolerance.
 func (l *measuredLimit) findRegularSeries(now, tolerance time.Duration) (first lateFlush, found bool) {
-	findNear := func(end time.Duration) (lateFlush, bool) {
+	intervalCount := time.Duration(seriesLength)
+	if l.rate > 0 { // The disk is known to saturate.
+		intervalCount /= 2
+	}
+	hasLateFlush := func(end time.Duration) bool {
 		index, _ := slices.BinarySearchFunc(l.lateFlushes, end-tolerance, func(late lateFlush, end time.Duration) int { return cmp.Compare(late.end, end) })
-		if index == len(l.lateFlushes) {
-			return lateFlush{}, false
-		}
-		return l.lateFlushes[index], l.lateFlushes[index].end <= end+tolerance
+		return index < len(l.lateFlushes) && l.lateFlushes[index].end <= end+tolerance
 	}
-	for _, first := range slices.Backward(l.lateFlushes) {
-		if span := now - first.end; span >= averagingTime/2 {
-			_, hasSecond := findNear(first.end + span/3)
-			if _, hasThird := findNear(now - span/3); hasSecond && hasThird {
-				return first, true
-			}
+	for _, first = range slices.Backward(l.lateFlushes) {
+		span := now - first.end
+		found = span >= averagingTime/2
+		for index := time.Duration(1); found && index < intervalCount; index++ {
+			found = hasLateFlush(first.end + span*index/intervalCount)
+		}
+		if found {
+			break
 		}
 	}
-	return lateFlush{}, false
+	return first, found
 }
 
-// growRate raises the limit after elapsed without a late flush. A limit that demand does not approach grows by only 1% a
+// growRate raises the limit for elapsed, unless a series may have begun. A limit that demand does not approach grows by only 1% a
 // second, so that it outlasts a pause of the load, and ends once it is irrelevant.
-func (l *measuredLimit) growRate(elapsed time.Duration, demand float64) {
+func (l *measuredLimit) growRate(now, elapsed time.Duration, demand float64) {
+	if count := len(l.lateFlushes); count > 0 && now-l.lateFlushes[count-1].end < averagingTime/4 {
+		return
+	}
 	if l.growthTime += elapsed; l.rate > 2*demand {
 		l.growthTime = averagingTime / 2
 	}

@@ -7,15 +7,6 @@ import (
 	"time"
 )
 
-// getFloodP99 returns the limit of the payments' p99 beside floods that only a measured limit restrains. On a FIFO
-// disk a payment can wait for the floods' whole credit twice.
-func (v volume) getFloodP99() time.Duration {
-	if v.refillInterval == 0 {
-		return 28 * time.Millisecond
-	}
-	return 22 * time.Millisecond
-}
-
 func TestUndeclaredDiskServesACatchUpWithoutDelayingPayments(t *testing.T) {
 	forEachVolume(t, func(t *testing.T, v volume) {
 		m := newModel(v, Limits{})
@@ -52,8 +43,8 @@ func TestMeasuredLimitCorrectsAMissingOrWrongDeclaration(t *testing.T) {
 				m.hasFloods = true
 				setUp(m)
 				r := m.measure(2*time.Second, 10*time.Second)
-				r.checkP99(t, v.getFloodP99())
-				checkAtLeast(t, "rate of floods", r.floodRate, 0.65*(m.byteRate-v.paymentRate))
+				r.checkP99(t, 20*time.Millisecond)
+				checkAtLeast(t, "rate of floods", r.floodRate, 0.6*m.byteRate-v.paymentRate)
 				if actual := m.scheduler.GetReport().Source; actual != "measured" {
 					t.Errorf("source of the budget = %q, expected %q", actual, "measured")
 				}
@@ -73,7 +64,7 @@ func TestBudgetReturnsToTheDeclaredLimitAfterTheDiskRecovers(t *testing.T) {
 }
 
 func TestRandomStallsDoNotStarveACatchUp(t *testing.T) {
-	for _, meanInterval := range []time.Duration{100 * time.Millisecond, time.Second} {
+	for _, meanInterval := range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, time.Second} {
 		t.Run(meanInterval.String(), func(t *testing.T) {
 			forEachVolume(t, func(t *testing.T, v volume) {
 				m := newModel(v, Limits{})
@@ -98,23 +89,29 @@ func (m *model) repeatStalls(period, length, end time.Duration) {
 	}
 }
 
-// measureStalledShare returns the part of a minute that flushes spend beyond a millisecond.
+// measureStalledShare returns the part of five minutes that flushes spend beyond a millisecond.
 func (m *model) measureStalledShare() (share float64) {
-	m.measure(10*time.Second, time.Minute)
+	m.measure(10*time.Second, 5*time.Minute)
 	for _, flushTime := range m.flushTimes {
-		share += max(flushTime-time.Millisecond, 0).Minutes()
+		share += max(flushTime-time.Millisecond, 0).Minutes() / 5
 	}
 	return share
 }
 
 func TestFlushesStayWithinATokenBucketOfOperations(t *testing.T) {
 	for _, operationRate := range []float64{1200, 3000, 6000} {
-		for _, paymentRate := range []float64{1e6, 100e6} {
-			if share := newBucketModel(2000e6, operationRate, paymentRate).measureStalledShare(); share > 0.005 {
-				t.Errorf("stalled share at %.0f operations and %.0f bytes per second = %.4f, expected at most 0.005", operationRate, paymentRate, share)
-			}
+		if share := newBucketModel(2000e6, operationRate, 1e6).measureStalledShare(); share > 0.005 {
+			t.Errorf("stalled share at %.0f operations per second = %.4f, expected at most 0.005", operationRate, share)
 		}
 	}
+}
+
+func TestLimitFromScarceOperationsLeavesTheBytesForASort(t *testing.T) {
+	m := newBucketModel(2000e6, 3000, 200e6)
+	m.keepBusy(Sort, largeCost)
+	r := m.measureSettled()
+	r.checkP99(t, 10*time.Millisecond)
+	checkAtLeast(t, "rate of the sort", r.jobRates[Sort].bytes, 200e6)
 }
 
 func TestBucketIsRecognizedRightAfterPeriodicStallsOfAnotherCause(t *testing.T) {

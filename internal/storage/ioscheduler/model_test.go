@@ -3,6 +3,7 @@ package ioscheduler
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -95,7 +96,6 @@ func (m *model) startStalls(random *rand.Rand, meanInterval, meanLength time.Dur
 // sendGrant gives the floods the grant of 100 ms ago. Without one, they offer 1.5 times the disk's bandwidth.
 func (m *model) sendGrant() {
 	const statusPeriod = 100 * time.Millisecond
-	m.averageFloodRate += (m.floodRate - m.averageFloodRate) * float64(statusPeriod) / float64(averagingTime+statusPeriod/2)
 	grant := m.scheduler.GetGrant(m.averageFloodRate)
 	m.After(statusPeriod, func() {
 		if m.floodRate = 0; m.hasFloods {
@@ -113,6 +113,7 @@ func (m *model) startFlush() {
 	previousStart, start := m.lastFlushStart, m.Now()
 	m.lastFlushStart = start
 	floodBytes := m.floodRate * min(start-previousStart, creditTime).Seconds()
+	m.averageFloodRate = m.averageFloodRate*math.Exp(-float64(start-previousStart)/float64(averagingTime)) + floodBytes/averagingTime.Seconds()
 	sizeBytes := int(m.paymentRate*(start-previousStart).Seconds() + floodBytes)
 	cost := Cost{sizeBytes, sizeBytes/OperationBytes + flushOperationCount}
 	if m.hasNewBlocks {

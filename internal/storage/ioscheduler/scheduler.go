@@ -190,8 +190,9 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 }
 
 // hasUsedLess orders two priorities that may start a job, so that they divide the budget equally.
+// Maintenance gets only what the others leave, and its minimum.
 func (s *Scheduler) hasUsedLess(first, second Priority) bool {
-	return s.budget.weigh(s.budget.accounts[first].usage) < s.budget.weigh(s.budget.accounts[second].usage)
+	return first != Maintenance && s.budget.weigh(s.budget.accounts[first].usage) < s.budget.weigh(s.budget.accounts[second].usage)
 }
 
 func (s *Scheduler) startJobs() {
