@@ -66,7 +66,7 @@ func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush)
 		return
 	}
 	l.lateFlushes = slices.DeleteFunc(l.lateFlushes, func(late lateFlush) bool { return now-late.end > maxSeriesTime })
-	if first, found := l.findRegularSeries(now, delayTarget/2); found {
+	if first, found := l.findRegularSeries(now, delayTarget/2, flush.DeviceTime); found {
 		l.recordMeasurement(now, max(l.total.add(first.total.scale(-1)).getRequiredBandwidth()/(now-first.end).Seconds(), OperationBytes))
 	}
 	l.lateFlushes = append(l.lateFlushes, lateFlush{now, l.total})
@@ -87,7 +87,8 @@ func (l *measuredLimit) recordMeasurement(now time.Duration, rate float64) {
 }
 
 // findRegularSeries returns the first of the late flushes that precede now at equal intervals, within tolerance.
-func (l *measuredLimit) findRegularSeries(now, tolerance time.Duration) (first lateFlush, found bool) {
+// Stalls of flushTime that take a negligible part of an interval are no saturation.
+func (l *measuredLimit) findRegularSeries(now, tolerance, flushTime time.Duration) (first lateFlush, found bool) {
 	intervalCount := time.Duration(seriesLength)
 	if l.rate > 0 { // The disk is known to saturate.
 		intervalCount /= 2
@@ -98,7 +99,7 @@ func (l *measuredLimit) findRegularSeries(now, tolerance time.Duration) (first l
 	}
 	for _, first = range slices.Backward(l.lateFlushes) {
 		span := now - first.end
-		found = span >= averagingTime/2
+		found = span >= averagingTime/2 && float64(flushTime*intervalCount) >= minShare/2*float64(span)
 		for index := time.Duration(1); found && index < intervalCount; index++ {
 			found = hasLateFlush(first.end + span*index/intervalCount)
 		}

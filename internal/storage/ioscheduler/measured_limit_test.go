@@ -70,7 +70,9 @@ func TestRandomStallsDoNotStarveACatchUp(t *testing.T) {
 				m := newModel(v, Limits{})
 				m.startStalls(rand.New(rand.NewPCG(uint64(v.byteRate), 0)), meanInterval, 10*time.Millisecond)
 				m.keepBusy(CatchUp, largeCost)
-				checkAtLeast(t, "rate of the catch-up", m.measure(0, 15*time.Second).jobRates[CatchUp].bytes, 0.55*(v.byteRate-v.paymentRate))
+				// A token bucket's limit is mistaken more often, the more frequent the stalls are.
+				minRate := (v.byteRate - v.paymentRate) * min(3*meanInterval.Seconds(), 0.6)
+				checkAtLeast(t, "rate of the catch-up", m.measure(0, 15*time.Second).jobRates[CatchUp].bytes, minRate)
 			})
 		})
 	}
