@@ -83,6 +83,7 @@ type budget struct {
 	walBytes        float64 // Per second.
 	flushOperations float64 // Per second, without those that follow from walBytes.
 	urgentUsage     load
+	delayedFraction float64 // The part of the time in flushes that exceed delayTarget.
 }
 
 // getPrice returns the seconds of budget that one unit of a limit takes. A limit of 0 is unknown.
@@ -111,7 +112,7 @@ func (b *budget) advance(now time.Duration) {
 	}
 	decay := math.Exp(-float64(now-b.updatedAt) / float64(averagingTime))
 	b.walBytes, b.flushOperations = decay*b.walBytes, decay*b.flushOperations
-	b.urgentUsage = b.urgentUsage.scale(decay)
+	b.urgentUsage, b.delayedFraction = b.urgentUsage.scale(decay), decay*b.delayedFraction
 	for priority := range b.accounts {
 		a := &b.accounts[priority]
 		a.usage = a.usage.scale(decay)
@@ -157,6 +158,9 @@ func (b *budget) getFlushInterval(operationCount float64) time.Duration {
 // recordFlush adjusts the measured limit to a flush that has ended elapsed after the previous one.
 func (b *budget) recordFlush(now time.Duration, flush Flush, elapsed time.Duration) {
 	b.advance(now)
+	if flush.DeviceTime > b.measured.unloadedTime+b.delayTarget+flush.HandoffTime {
+		b.delayedFraction += min(elapsed, flush.DeviceTime).Seconds() / averagingTime.Seconds()
+	}
 	b.measured.recordFlush(now, b.delayTarget, flush)
 	b.measured.growRate(now, elapsed, b.getUsage().getRequiredBandwidth()+minReferenceRate)
 	b.updatePrices()

@@ -34,7 +34,9 @@ func (s *Scheduler) RecordFlush(flush Flush) {
 	now := s.loop.Now()
 	elapsed := min(now-s.lastFlush, averagingTime)
 	s.lastFlush, s.busyUntil = now, now+averagingTime+2*flush.DeviceTime
-	s.budget.recordFlush(now, flush, elapsed)
+	if s.budget.recordFlush(now, flush, elapsed); s.IsContended() {
+		s.startJobs()
+	}
 }
 
 // GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
@@ -53,9 +55,9 @@ func (s *Scheduler) GetJobBytes() int {
 // IsIdle reports whether the WAL has not flushed recently, so that jobs delay nothing.
 func (s *Scheduler) IsIdle() bool { return s.loop.Now() >= s.busyUntil }
 
-// IsCongested reports whether the budget cannot pay for a sort of all that the WAL writes.
+// IsCongested reports whether flushes are often delayed, or the budget cannot pay for a sort of all that the WAL writes.
 func (s *Scheduler) IsCongested() bool {
-	return !s.IsIdle() && s.budget.weigh(getTransferLoad(2*s.budget.walBytes)) > 1
+	return !s.IsIdle() && (s.budget.delayedFraction > 1-utilization || s.budget.weigh(getTransferLoad(2*s.budget.walBytes)) > 1)
 }
 
 // IsContended reports whether jobs wait for the budget, so that fewer WAL flushes would help them.

@@ -67,7 +67,7 @@ func (l *measuredLimit) recordFlush(now, delayTarget time.Duration, flush Flush)
 	}
 	l.lateFlushes = slices.DeleteFunc(l.lateFlushes, func(late lateFlush) bool { return now-late.end > maxSeriesTime })
 	if first, found := l.findRegularSeries(now, delayTarget/2, flush.DeviceTime); found {
-		l.recordMeasurement(now, max(l.total.add(first.total.scale(-1)).getRequiredBandwidth()/(now-first.end).Seconds(), OperationBytes))
+		l.recordMeasurement(now, max(l.total.add(first.total.scale(-1)).getRequiredBandwidth()/(now-first.end).Seconds(), minReferenceRate))
 	}
 	l.lateFlushes = append(l.lateFlushes, lateFlush{now, l.total})
 }

@@ -47,7 +47,7 @@ const (
 	minOperationBytes = OperationBytes / 4
 	// maxJobCount bounds the running jobs of one priority.
 	maxJobCount = 8
-	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second. A measured limit gains it in each second.
+	// minReferenceRate replaces a lower write rate of the WAL and a lower measured limit, in bytes per second.
 	minReferenceRate = 32e6
 	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
 	loneSortFactor = 1.25
