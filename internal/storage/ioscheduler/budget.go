@@ -74,8 +74,7 @@ type budget struct {
 	resources [resourceCount]resource
 	limits    Limits
 	measured  measuredLimit
-	// delayTarget is what other work may add to a flush. It is also the unused budget
-	// that is kept to absorb late timers.
+	// delayTarget is what other work may add to a flush. It is also the unused budget that is kept for late timers.
 	delayTarget time.Duration
 
 	updatedAt       time.Duration

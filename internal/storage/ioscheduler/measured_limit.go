@@ -7,11 +7,10 @@ import (
 	"time"
 )
 
-// growthAcceleration is the gain per second of the relative growth per second of a measured limit. The budget reaches the
-// measured rate again after 3 s, and seven times that after 12 s.
-const growthAcceleration = 0.03
-
 const (
+	// growthAcceleration is the gain per second of a limit's relative growth per second. The budget reaches the measured
+	// rate again after 3 s, and a wrong limit ends after about 7 s.
+	growthAcceleration = 0.025
 	// seriesLength is the number of equal intervals that random stalls hardly produce, and the number of measurements after
 	// which a trial has failed.
 	seriesLength = 6
@@ -35,7 +34,7 @@ type measuredLimit struct {
 	growthTime time.Duration // For which rate has been in use since it was measured.
 	total      load
 
-	lateFlushes []lateFlush // Since rate was measured, oldest first.
+	lateFlushes []lateFlush // Since measuredAt, oldest first.
 	// A trial is consecutive measurements. One ends a saturation, so lateness that outlasts a trial has another cause.
 	trialCount               int
 	measuredRate             float64
@@ -48,13 +47,14 @@ type measuredLimit struct {
 
 // getTolerance returns the time of a flush beyond unloadedTime from which it is late.
 func (l *measuredLimit) getTolerance(now, delayTarget time.Duration) time.Duration {
+	tolerance := delayTarget
 	if l.rate == 0 { // Jobs keep a queue, which a limit would remove.
-		delayTarget *= 2
+		tolerance *= 2
 	}
 	if now < l.ignoredUntil {
-		delayTarget = max(delayTarget, l.ignoredDelay+delayTarget)
+		tolerance += l.ignoredDelay
 	}
-	return max(delayTarget, l.unloadedTime) // A flush may wait for the sync of the previous one.
+	return max(tolerance, l.unloadedTime) // A flush may wait for the sync of the previous one.
 }
 
 // recordFlush measures the limit if a flush that ends at now completes a series.
@@ -110,16 +110,17 @@ func (l *measuredLimit) findRegularSeries(now, tolerance, flushTime time.Duratio
 	return first, found
 }
 
-// growRate raises the limit for elapsed, unless a series may have begun. A limit that demand does not approach grows by only 1% a
-// second, so that it outlasts a pause of the load, and ends once it is irrelevant.
+// growRate raises the limit for elapsed, unless a series may have begun. The further it is above the measured rate, the
+// faster it grows. A limit that demand does not approach grows slowly, so that it outlasts a pause of the load.
 func (l *measuredLimit) growRate(now, elapsed time.Duration, demand float64) {
-	if count := len(l.lateFlushes); count > 0 && now-l.lateFlushes[count-1].end < averagingTime/4 {
+	if count := len(l.lateFlushes); l.rate == 0 || count > 0 && now-l.lateFlushes[count-1].end < averagingTime/4 {
 		return
 	}
 	if l.growthTime += elapsed; l.rate > 2*demand {
 		l.growthTime = averagingTime / 2
 	}
-	if l.rate *= math.Exp(growthAcceleration * l.growthTime.Seconds() * elapsed.Seconds()); l.rate > demand/minShare {
+	excess := l.rate / l.measuredRate
+	if l.rate *= math.Exp(growthAcceleration * l.growthTime.Seconds() * excess * excess * elapsed.Seconds()); l.rate > demand/minShare {
 		l.rate = 0
 	}
 }

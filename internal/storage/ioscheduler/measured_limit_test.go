@@ -44,7 +44,11 @@ func TestMeasuredLimitCorrectsAMissingOrWrongDeclaration(t *testing.T) {
 				setUp(m)
 				r := m.measure(2*time.Second, 10*time.Second)
 				r.checkP99(t, 20*time.Millisecond)
-				checkAtLeast(t, "rate of floods", r.floodRate, 0.6*m.byteRate-v.paymentRate)
+				minRate := 0.75*m.byteRate - v.paymentRate
+				if v.refillInterval == 0 { // A FIFO disk's flushes can be late well below its bandwidth.
+					minRate /= 3
+				}
+				checkAtLeast(t, "rate of floods", r.floodRate, minRate)
 				if actual := m.scheduler.GetReport().Source; actual != "measured" {
 					t.Errorf("source of the budget = %q, expected %q", actual, "measured")
 				}
@@ -59,8 +63,18 @@ func TestBudgetReturnsToTheDeclaredLimitAfterTheDiskRecovers(t *testing.T) {
 		m.hasFloods, m.byteRate = true, 0.4*v.byteRate
 		m.Advance(3 * time.Second)
 		m.byteRate = v.byteRate
-		checkAtLeast(t, "rate of floods", m.measure(10*time.Second, 2*time.Second).floodRate, 0.9*v.getSpareRate())
+		checkAtLeast(t, "rate of floods", m.measure(7*time.Second, 2*time.Second).floodRate, 0.9*v.getSpareRate())
 	})
+}
+
+func TestLimitFromABriefSlownessEnds(t *testing.T) {
+	m := newQueueModel(2000e6, 100_000, 10e6)
+	m.Advance(time.Second)
+	m.syncTime = 20 * time.Millisecond
+	m.Advance(600 * time.Millisecond)
+	m.syncTime = time.Millisecond
+	m.keepBusy(CatchUp, largeCost)
+	checkAtLeast(t, "rate of the catch-up", m.measure(7*time.Second, time.Second).jobRates[CatchUp].bytes, 1500e6)
 }
 
 func TestRandomStallsDoNotStarveACatchUp(t *testing.T) {
