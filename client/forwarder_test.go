@@ -16,7 +16,7 @@ func startForwarder(t *testing.T) (*mockCluster, *sdk.Client) {
 	cluster, config := startMemoryCluster(t)
 	config.Endpoints, config.Token = []string{cluster.nodes[3].address, cluster.nodes[1].address}, mockToken
 	config.Retry = client.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true}
-	forwarder, err := sdk.NewForwarder(config)
+	forwarder, err := sdk.NewForwarder(config, "")
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = forwarder.Close() })
 	requireNoError(t, forwardAppend(t.Context(), forwarder, "before", false))

@@ -16,6 +16,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/platform/dialer"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/certs"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
@@ -98,6 +99,9 @@ func runWithClient(run func(connection *client.Client, arguments []string) error
 		}
 		defer func() { _ = connection.Close() }()
 
+		if globalFlags.timeout == 0 {
+			awaitFirstLookup(command.Context(), config.Endpoints)
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), cmp.Or(globalFlags.timeout, connectTimeout))
 		defer cancel()
 		if _, err := connection.Cluster().GetRoutes(ctx, &fairlogv1.GetRoutesRequest{}); err != nil {
@@ -115,6 +119,24 @@ func runWithClient(run func(connection *client.Client, arguments []string) error
 			return &exitError{code: exitOutcomeUnknown, cause: err}
 		}
 		return err
+	}
+}
+
+// awaitFirstLookup keeps a slow resolver out of connectTimeout. It returns once the name of one endpoint is
+// resolved, or every lookup has failed. The client then reports the failure.
+func awaitFirstLookup(ctx context.Context, endpoints []string) {
+	results := make(chan error, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			host, _, _ := net.SplitHostPort(endpoint)
+			_, err := dialer.Default.ResolveHost(ctx, host)
+			results <- err
+		}()
+	}
+	for range endpoints {
+		if <-results == nil {
+			return
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
@@ -59,7 +59,7 @@ func TestClientConnectsDespiteSlowNameLookups(t *testing.T) {
 		defer func() { _ = slowClient.Close() }()
 		_, err = slowClient.Cluster().GetStatus(ctx, &fairlogv1.GetStatusRequest{})
 	}
-	knownissue.ExpectFailure(t, "slow-lookup-fails-every-dial", err != nil, "GetStatus = %v, expected a success", err)
+	c.requireNoError(err)
 }
 
 func TestConnectionToTheWrongNodeIsReplaced(t *testing.T) {
@@ -81,5 +81,57 @@ func TestConnectionToTheWrongNodeIsReplaced(t *testing.T) {
 		}
 		isNameUpdated.Store(true)
 	}
-	knownissue.ExpectFailure(t, "reused-ip-pins-connection-to-wrong-node", answeringNodeID == 2, "node %d answers, expected node 1", answeringNodeID)
+	if answeringNodeID != 1 {
+		t.Fatalf("node %d answers, expected node 1", answeringNodeID)
+	}
+}
+
+// startSwitchableProxy relays each connection to the address that target has when it arrives, as a name does.
+func startSwitchableProxy(t *testing.T, target *atomic.Value) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	relayBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go func() {
+		for source, err := listener.Accept(); err == nil; source, err = listener.Accept() {
+			if destination, err := net.Dial("tcp", target.Load().(string)); err != nil {
+				_ = source.Close()
+			} else {
+				go relayBytes(destination, source)
+				go relayBytes(source, destination)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAppendStreamLeavesTheWrongNodeOrCluster(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
+	other := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
+	var target atomic.Value
+	target.Store(c.describeNode(1).GRPCAddress)
+	c.checkCommand("node update 1 --grpc-address "+startSwitchableProxy(t, &target), "", 0, "")
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("group transfer-leader 1 1", "", 0, "")
+	for wrongAddress, expected := range map[string]string{
+		c.describeNode(2).GRPCAddress: "leads to node 2, expected node 1", other.describeNode(1).GRPCAddress: "leads to cluster",
+	} {
+		staleClient, err := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints()[2:], Token: c.GetAdminToken()})
+		c.requireNoError(err)
+		t.Cleanup(func() { _ = staleClient.Close() })
+		target.Store(wrongAddress)
+		request := client.AppendRequest{Tenant: "payments", Records: [][]byte{{1}}, Retry: &client.RetryPolicy{Attempts: 1, Timeout: 700 * time.Millisecond}}
+		if _, err := staleClient.Append(c.newContext(), request); client.GetFailure(err).GetReason() != fairlogv1.Reason_UNAVAILABLE || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Append = %v, expected UNAVAILABLE with %q", err, expected)
+		}
+		target.Store(c.describeNode(1).GRPCAddress)
+		request.Retry = nil
+		_, err = staleClient.Append(c.newContext(), request)
+		c.requireNoError(err)
+	}
 }

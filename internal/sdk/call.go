@@ -108,7 +108,7 @@ type call struct {
 	tokenRedirectCount int
 	isUnknown          bool // Some attempt may have had an effect.
 	lastFailure        *fairlogv1.Failure
-	lastRefusal        *fairlogv1.Failure // The last failure that has started a hold.
+	lastRefusal        *fairlogv1.Failure // The last failure that has started a hold, or a node's last UNAVAILABLE.
 
 	writerLink
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -26,7 +27,8 @@ type Client struct {
 	cancel    context.CancelFunc
 	tenants   tenantCache
 
-	isForwarder bool // See NewForwarder.
+	isForwarder bool                   // See NewForwarder.
+	clusterID   atomic.Pointer[string] // Nil until a node has named it.
 
 	_           cpu.CacheLinePad // Every append reads the fields above, and every batch writes those below.
 	undelivered sync.WaitGroup   // Calls whose results have not been delivered.
@@ -62,18 +64,21 @@ type Client struct {
 
 // New returns a client. It does no I/O: connections are made on first use, so the cluster need not
 // be up yet. ctx does not limit the client's lifetime.
-func New(ctx context.Context, config Config) (*Client, error) {
+func New(ctx context.Context, config Config) (*Client, error) { return newClient(ctx, config, false) }
+
+func newClient(ctx context.Context, config Config, isForwarder bool) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	config.applyDefaults()
 	c := &Client{
-		config:    config,
-		startTime: time.Now(),
-		tenants:   tenantCache{pointBuffer: fairpool.New(config.MaxBufferedBytes), uploadBuffer: fairpool.New(config.MaxUploadBytes)},
-		sweepTime: never,
-		groups:    map[uint32]*group{},
-		nodesByID: map[uint32]*node{},
+		config:      config,
+		isForwarder: isForwarder,
+		startTime:   time.Now(),
+		tenants:     tenantCache{pointBuffer: fairpool.New(config.MaxBufferedBytes), uploadBuffer: fairpool.New(config.MaxUploadBytes)},
+		sweepTime:   never,
+		groups:      map[uint32]*group{},
+		nodesByID:   map[uint32]*node{},
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)

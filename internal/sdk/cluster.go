@@ -133,7 +133,7 @@ func (a anyNodeConnection) Invoke(ctx context.Context, method string, request, r
 			if message, ok := response.(proto.Message); ok {
 				proto.Reset(message) // An earlier attempt may have decoded its response, and the codec merges.
 			}
-			return invokeMethod(ctx, connection, method, request, response, options...)
+			return invokeMethod(withAnyNode(ctx), connection, method, request, response, options...)
 		},
 	}
 	if method == fairlogv1.ClusterService_GetRoutes_FullMethodName {

@@ -7,10 +7,11 @@ import "context"
 //
 // Such a client has one attempt for each call, because its callers retry. Its appends, reads and key queries still leave
 // a silent leader, within that attempt. Their keys make it safe to repeat them, and their outcome stays UNKNOWN until one succeeds.
-func NewForwarder(config Config) (*Client, error) {
-	c, err := New(context.Background(), config)
+func NewForwarder(config Config, clusterID string) (*Client, error) {
+	c, err := newClient(context.Background(), config, true)
 	if err == nil {
-		c.isForwarder, c.preferredNode = true, c.nodes[0]
+		c.preferredNode = c.nodes[0]
+		c.clusterID.Store(&clusterID)
 	}
 	return c, err
 }

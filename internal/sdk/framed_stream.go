@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strconv"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/dialer"
 	"github.com/hollowmere/fairlog/internal/platform/tlshost"
 	"github.com/hollowmere/fairlog/internal/wire/framed"
 )
@@ -34,16 +36,18 @@ type framedStream struct {
 
 // openFramedStream returns a stream that the node has accepted, and that is closed when ctx ends. Its
 // error has a Failure only if the node refused it.
-func (c *Client) openFramedStream(ctx context.Context, address, token string) (*framedStream, error) {
-	deadline := time.Now().Add(reconnectFactor * c.config.SilenceTimeout)
-	plain, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", address)
+func (c *Client) openFramedStream(ctx context.Context, node *node, token string) (*framedStream, error) {
+	c.mutex.Lock()
+	timeout := reconnectFactor * c.getSilenceTimeout(node)
+	c.mutex.Unlock()
+	plain, err := dialer.Default.DialAddress(ctx, node.address, timeout)
 	if err != nil {
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = plain.Close() })
 	socket := plain
 	if c.config.TLS != nil {
-		host, _, _ := net.SplitHostPort(address)
+		host, _, _ := net.SplitHostPort(node.address)
 		config := tlshost.BindHost(c.config.TLS, host)
 		config.NextProtos = []string{"h2"} // The port requires it.
 		socket = tls.Client(plain, config)
@@ -52,7 +56,7 @@ func (c *Client) openFramedStream(ctx context.Context, address, token string) (*
 		Connection: framed.NewConnection(socket), plain: plain.(*net.TCPConn),
 		echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1),
 	}
-	if err := stream.exchangeOpenFrames(token, deadline); err != nil {
+	if err := stream.exchangeOpenFrames(token, node.id.Load(), time.Now().Add(timeout)); err != nil {
 		stopClosing()
 		_ = plain.Close()
 		return nil, err
@@ -60,7 +64,7 @@ func (c *Client) openFramedStream(ctx context.Context, address, token string) (*
 	return stream, nil
 }
 
-func (s *framedStream) exchangeOpenFrames(token string, deadline time.Time) error {
+func (s *framedStream) exchangeOpenFrames(token string, nodeID uint32, deadline time.Time) error {
 	if err := s.SetDeadline(deadline); err != nil {
 		return err
 	}
@@ -70,8 +74,12 @@ func (s *framedStream) exchangeOpenFrames(token string, deadline time.Time) erro
 	if err := s.WriteFrame(framed.Open, []byte("Bearer "+token)); err != nil {
 		return err
 	}
-	if _, err := s.readFrame(framed.Open); err != nil {
+	answeringID, err := s.readFrame(framed.Open)
+	if err != nil {
 		return err
+	}
+	if len(answeringID) > 0 && string(answeringID) != strconv.FormatUint(uint64(nodeID), 10) {
+		return fmt.Errorf("the address leads to node %.10s, expected node %d", answeringID, nodeID)
 	}
 	return s.SetDeadline(time.Time{})
 }

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -47,6 +48,7 @@ const (
 // node is one gRPC address.
 type node struct {
 	address string
+	id      atomic.Uint32 // Of the node that should answer. 0 for an endpoint that is no node's address, such as a load balancer's.
 
 	// Protected by Client.mutex.
 	stream        *appendStream
@@ -132,14 +134,20 @@ func (c *Client) getConnection(node *node, lane lane) (*grpc.ClientConn, error) 
 
 func (n *node) closeConnections() {
 	for lane := range laneCount {
-		n.closeConnection(lane)
+		n.closeConnection(lane, func(*grpc.ClientConn) bool { return true })
 	}
 }
 
-func (n *node) closeConnection(lane lane) {
+// replaceConnection closes a silent connection, unless it is in its first dial or handshake. MinConnectTimeout limits
+// those, and on a slow link a replacement would get no further.
+func (n *node) replaceConnection(lane lane) {
+	n.closeConnection(lane, func(connection *grpc.ClientConn) bool { return connection.GetState() != connectivity.Connecting })
+}
+
+func (n *node) closeConnection(lane lane, shouldClose func(*grpc.ClientConn) bool) {
 	n.connectionMutex.Lock()
 	defer n.connectionMutex.Unlock()
-	if connection := n.connections[lane]; connection != nil {
+	if connection := n.connections[lane]; connection != nil && shouldClose(connection) {
 		_ = connection.Close() // Fails only if it is closed already.
 		n.connections[lane] = nil
 	}
@@ -161,7 +169,8 @@ func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 	}
 	return slices.Concat(options, []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithPerRPCCredentials(tokenCredentials{&c.config}),
+		c.getDialerOption(node.address),
+		grpc.WithPerRPCCredentials(callCredentials{c, node}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
@@ -170,7 +179,7 @@ func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 		grpc.WithDisableServiceConfig(),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
-			MinConnectTimeout: 5 * time.Second,
+			MinConnectTimeout: reconnectFactor*c.config.SilenceTimeout + maxReconnectBackoff, // The limit of scheduleReconnection.
 		}),
 	}, c.config.DialOptions)
 }
@@ -193,13 +202,18 @@ func (c *Client) isTokenReplaced(failure *fairlogv1.Failure, streamToken string)
 	return failure.GetReason() == fairlogv1.Reason_UNAUTHENTICATED && c.config.getCurrentToken() != streamToken
 }
 
-// tokenCredentials adds the bearer token to each RPC.
-type tokenCredentials struct{ config *Config }
+// callCredentials adds the bearer token and the recipient to each RPC.
+type callCredentials struct {
+	client *Client
+	node   *node
+}
 
-func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	token := t.config.getCurrentToken()
+func (c callCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	headers := map[string]string{}
+	c.client.addRecipientHeaders(ctx, c.node, headers)
+	token := c.client.config.getCurrentToken()
 	if token == "" {
-		return map[string]string{}, nil
+		return headers, nil
 	}
 	// gRPC sends no other bytes, and its error would count as an unreachable node. So the node refuses such a token.
 	token = strings.Map(func(character rune) rune {
@@ -208,11 +222,12 @@ func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[st
 		}
 		return character
 	}, token)
-	return map[string]string{"authorization": "Bearer " + token}, nil
+	headers["authorization"] = "Bearer " + token
+	return headers, nil
 }
 
 // RequireTransportSecurity is false because a development cluster has tokens and no TLS.
-func (tokenCredentials) RequireTransportSecurity() bool { return false }
+func (callCredentials) RequireTransportSecurity() bool { return false }
 
 // checkNode reports whether node is up. If it is down, a probe starts that can mark it up again.
 func (c *Client) checkNode(node *node) bool {
@@ -253,7 +268,7 @@ func (c *Client) requestRoutes(node *node, lane lane, timeout time.Duration, ten
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	ctx, cancel := context.WithTimeout(withAnyNode(c.ctx), timeout)
 	defer cancel()
 	return fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{Tenants: tenants, LocalOnly: true}, options...)
 }

@@ -46,7 +46,7 @@ func (c *Client) newProbe(node *node, lane lane) probe {
 	if lane == laneAppend {
 		if node.stream == nil || node.stream.framed == nil {
 			lookup := c.newProbe(node, laneLookup)
-			lookup.lane, lookup.closeConnection = laneMain, func() { node.closeConnection(laneMain) }
+			lookup.lane, lookup.closeConnection = laneMain, func() { node.replaceConnection(laneMain) }
 			return lookup
 		}
 		stream := node.stream
@@ -58,7 +58,7 @@ func (c *Client) newProbe(node *node, lane lane) probe {
 	}
 	return probe{
 		lane:            lane,
-		closeConnection: func() { node.closeConnection(lane) },
+		closeConnection: func() { node.replaceConnection(lane) },
 		sendRequest: func(timeout time.Duration, waitsForConnection bool) error {
 			_, err := c.requestRoutes(node, lane, timeout, nil, grpc.WaitForReady(waitsForConnection))
 			return err
@@ -149,7 +149,9 @@ func (c *Client) probeNode(node *node) {
 		}
 		if mustReconnect {
 			probe.closeConnection()
-			node.closeConnections()
+			for lane := range laneCount {
+				node.replaceConnection(lane)
+			}
 		}
 		latency, err := probe.measureLatency(timeout, wasDown)
 		if wasDown && err == nil && latency > c.config.SilenceTimeout/minSilenceRoundTrips {

@@ -26,6 +26,9 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 	isRedirect := false
 	switch failure.Reason {
 	case fairlogv1.Reason_NOT_LEADER, fairlogv1.Reason_UNAVAILABLE, fairlogv1.Reason_LEADERSHIP_LOST, fairlogv1.Reason_CONNECTION_LOST:
+		if failure.Reason == fairlogv1.Reason_UNAVAILABLE && !call.node.isDown {
+			call.lastRefusal = failure // Only its message has the cause, such as a name that leads to another node.
+		}
 		c.updateRoute(call, failure)
 		isRedirect = true
 	case fairlogv1.Reason_TENANT_MOVING:

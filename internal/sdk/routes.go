@@ -211,9 +211,16 @@ func (c *Client) applyResolution(
 
 // applyTopology caches the nodes and groups of response. A known leader is kept.
 func (c *Client) applyTopology(response *fairlogv1.GetRoutesResponse) {
+	if clusterID := response.GetClusterId(); clusterID != "" {
+		c.clusterID.Store(new(strings.Clone(clusterID)))
+	}
 	for _, described := range response.GetNodes() {
 		if known := c.nodesByID[described.Id]; known == nil || known.address != described.GrpcAddress {
-			c.nodesByID[described.Id] = c.getNode(strings.Clone(described.GrpcAddress))
+			added := c.getNode(strings.Clone(described.GrpcAddress))
+			if previousID := added.id.Swap(described.Id); c.nodesByID[previousID] == added {
+				delete(c.nodesByID, previousID)
+			}
+			c.nodesByID[described.Id] = added
 		}
 	}
 	for _, described := range response.GetGroups() {

@@ -133,8 +133,10 @@ func newTokenRedirect() *fairlogv1.Failure {
 // It uses gRPC where a framed stream cannot be opened, as through an HTTP/2 proxy.
 func (s *appendStream) startRPC(ctx context.Context, token string) (messageStream, error) {
 	if c := s.client; len(c.config.DialOptions) == 0 {
-		stream, err := c.openFramedStream(ctx, s.node.address, token)
-		if err == nil || findFailure(err) != nil {
+		stream, err := c.openFramedStream(ctx, s.node, token)
+		// Only gRPC names the expected cluster, which tells an invalid token from a node of another cluster.
+		failure := findFailure(err)
+		if err == nil || failure != nil && (failure.Reason != fairlogv1.Reason_UNAUTHENTICATED || c.clusterID.Load() == nil) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			s.framed = stream

@@ -13,12 +13,13 @@ const handshakeWork = time.Millisecond
 
 // callHeader is what is known of a call before its request is read.
 type callHeader struct {
-	authorization string
-	source        *connection
-	isLogCall     bool // A method of LogService, or its HTTP route.
-	isMultiplexed bool // Its connection can have other calls at the same time.
-	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
-	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
+	clusterID, nodeID string // The expected recipient. Either can be empty.
+	authorization     string
+	source            *connection
+	isLogCall         bool // A method of LogService, or its HTTP route.
+	isMultiplexed     bool // Its connection can have other calls at the same time.
+	isUnbounded       bool // A stream outside fairlog's services, which can stay open for any time.
+	isReportCall      bool // It exchanges measurements between nodes, and acts for no client.
 
 	forwardedClient clientIdentity
 }

@@ -66,6 +66,9 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 	}
 	hasClusterTime := s.options.HasClusterTime()
 	claims, err := s.verifier.Verify(token)
+	if failure := s.checkRecipient(header, err == nil); failure != nil {
+		return nil, failure
+	}
 	// A node that reaches no peer still serves an operator, by its own clock.
 	if !hasClusterTime && (errors.Is(err, auth.ErrExpired) || err == nil && header.isLogCall && claims.NodeID == 0) {
 		return nil, s.refuseWithoutClusterTime(err)

@@ -89,7 +89,7 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 	if len(request.Tenants) > maxRouteCount {
 		return nil, newStatusError(newTooLarge("tenants has %d names, above the limit of %d", len(request.Tenants), maxRouteCount))
 	}
-	response, replicasByGroup := new(fairlogv1.GetRoutesResponse), map[uint32][]uint32{}
+	response, replicasByGroup := &fairlogv1.GetRoutesResponse{ClusterId: s.clusterID}, map[uint32][]uint32{}
 	isSynced := false
 	slices.Sort(request.Tenants)
 	for _, name := range slices.Compact(request.Tenants) {

@@ -93,6 +93,7 @@ type connection struct {
 	closed               chan struct{}
 	unauthenticatedBytes atomic.Int64
 	isKept               atomic.Bool // The table will not replace it.
+	isMisdirected        atomic.Bool // checkRecipient has scheduled its end.
 	// payer is charged for each read, and delays it while it is in debt. It is the account of the last valid token.
 	payer            atomic.Pointer[tenantlimit.Account]
 	hasSeveralPayers atomic.Bool // It has multiplexed the calls of several accounts.

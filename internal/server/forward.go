@@ -33,9 +33,10 @@ const maxResponseMargin = 500 * time.Millisecond
 // peerClient calls other nodes with this node's credential. The calls have been
 // authorized here. The receiver checks the client's token for a revocation, and never forwards them again.
 type peerClient struct {
-	config   sdk.Config
-	metadata *metadata.State
-	nodeID   uint32
+	config    sdk.Config
+	metadata  *metadata.State
+	nodeID    uint32
+	clusterID string
 
 	mutex  sync.Mutex
 	client *sdk.Client // Created on first use, because an added node starts without metadata.
@@ -44,7 +45,7 @@ type peerClient struct {
 
 func newPeerClient(options Options) (*peerClient, error) {
 	token, err := auth.MintNodeToken(options.Key, options.NodeID)
-	return &peerClient{metadata: options.Metadata, nodeID: options.NodeID, config: sdk.Config{
+	return &peerClient{metadata: options.Metadata, nodeID: options.NodeID, clusterID: formatClusterID(options.Key), config: sdk.Config{
 		Token: token, TLS: options.ClientTLS,
 		Retry: sdk.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
 		// HTTPS_PROXY is meant for the bucket. Peer connections and append streams do not use it either.
@@ -54,7 +55,7 @@ func newPeerClient(options Options) (*peerClient, error) {
 
 // clone returns a client with its own connections.
 func (p *peerClient) clone() *peerClient {
-	return &peerClient{config: p.config, metadata: p.metadata, nodeID: p.nodeID}
+	return &peerClient{config: p.config, metadata: p.metadata, nodeID: p.nodeID, clusterID: p.clusterID}
 }
 
 func (p *peerClient) getClient() (*sdk.Client, *fairlogv1.Failure) {
@@ -72,7 +73,7 @@ func (p *peerClient) getClient() (*sdk.Client, *fairlogv1.Failure) {
 			}
 			config.Endpoints = slices.Insert(config.Endpoints, index, node.GrpcAddress)
 		}
-		created, err := sdk.NewForwarder(config)
+		created, err := sdk.NewForwarder(config, p.clusterID)
 		if err != nil {
 			return nil, newUnavailable("the node cannot reach the cluster yet: %v", err)
 		}

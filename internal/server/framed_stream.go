@@ -90,7 +90,7 @@ func (s *Server) runFramedStream(connectionContext context.Context, socket *fram
 		return failure
 	}
 	if err = socket.SetDeadline(time.Time{}); err == nil {
-		err = socket.WriteFrame(framed.Open, nil)
+		err = socket.WriteFrame(framed.Open, []byte(s.formatNodeID()))
 	}
 	if err == nil {
 		socket.ProgressInterval = progressInterval

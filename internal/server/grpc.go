@@ -90,6 +90,8 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 	remote, _ := peer.FromContext(ctx)
 	admitted, failure := s.admitCall(ctx, callHeader{
 		authorization: getHeader("authorization"),
+		clusterID:     getHeader(sdk.ClusterIDHeader),
+		nodeID:        getHeader(sdk.NodeIDHeader),
 		source:        remote.LocalAddr.(connectionAddress).connection,
 		isLogCall:     strings.Contains(call.FullMethodName, fairlogv1.LogService_ServiceDesc.ServiceName),
 		isMultiplexed: true,

@@ -69,8 +69,8 @@ func TestCallOnAReplacedConnectionContinuesAtTheNextReplica(t *testing.T) {
 	state := metadata.NewState()
 	state.Restore(must(metadata.NewCluster(metadata.Spec{GroupCount: 1, Nodes: []metadata.NodeSpec{
 		{ID: 1, Zone: "a", PeerAddress: "127.0.0.1:1", GRPCAddress: proxyAddress, HTTPAddress: "127.0.0.1:2"},
-		{ID: 2, Zone: "b", PeerAddress: "127.0.0.1:3", GRPCAddress: f.leader.grpcAddress, HTTPAddress: "127.0.0.1:4"},
-		{ID: 3, Zone: "c", PeerAddress: "127.0.0.1:5", GRPCAddress: f.follower.grpcAddress, HTTPAddress: "127.0.0.1:6"},
+		{ID: 2, Zone: "b", PeerAddress: "127.0.0.1:3", GRPCAddress: f.follower.grpcAddress, HTTPAddress: "127.0.0.1:4"},
+		{ID: 3, Zone: "c", PeerAddress: "127.0.0.1:5", GRPCAddress: f.leader.grpcAddress, HTTPAddress: "127.0.0.1:6"},
 	}})))
 	forwarder := &Server{metadata: state, peers: must(newPeerClient(Options{Key: f.key, NodeID: 2, Metadata: state}))}
 	defer forwarder.peers.close()

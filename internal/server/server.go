@@ -76,12 +76,13 @@ type Options struct {
 
 // Server is the API of one node.
 type Server struct {
-	options  Options
-	engine   nodeapi.Engine
-	metadata *metadata.State
-	verifier *auth.Verifier
-	peers    *peerClient
-	counters *counters
+	options   Options
+	engine    nodeapi.Engine
+	metadata  *metadata.State
+	verifier  *auth.Verifier
+	peers     *peerClient
+	counters  *counters
+	clusterID string
 	// largePagePeers forwards the reads of tenants with large pages, so that no small response queues behind one.
 	largePagePeers *peerClient
 	relays         relayTable
@@ -127,10 +128,11 @@ func New(options Options) (*Server, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{
-		options:  options,
-		engine:   options.Engine,
-		metadata: options.Metadata,
-		counters: newCounters(),
+		options:   options,
+		engine:    options.Engine,
+		metadata:  options.Metadata,
+		counters:  newCounters(),
+		clusterID: formatClusterID(options.Key),
 	}
 	err := s.createLimits()
 	if err != nil {

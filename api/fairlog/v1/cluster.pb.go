@@ -118,8 +118,10 @@ type GetRoutesResponse struct {
 	// Every node.
 	Nodes []*GetRoutesResponse_Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The groups of routes.
-	Groups        []*GetRoutesResponse_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	Routes        []*GetRoutesResponse_Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Groups []*GetRoutesResponse_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Routes []*GetRoutesResponse_Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// For the metadata key fairlog-cluster-id. Empty from a node of the release c141ecf.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *GetRoutesResponse) GetRoutes() []*GetRoutesResponse_Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *GetRoutesResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // Tenant has rates in cost per second. A limit of 0 is no limit.
@@ -2740,11 +2749,13 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x10GetRoutesRequest\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x1d\n" +
 	"\n" +
-	"local_only\x18\x02 \x01(\bR\tlocalOnly\"\xf5\x03\n" +
+	"local_only\x18\x02 \x01(\bR\tlocalOnly\"\x94\x04\n" +
 	"\x11GetRoutesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".fairlog.v1.GetRoutesResponse.NodeR\x05nodes\x12;\n" +
 	"\x06groups\x18\x02 \x03(\v2#.fairlog.v1.GetRoutesResponse.GroupR\x06groups\x12;\n" +
-	"\x06routes\x18\x03 \x03(\v2#.fairlog.v1.GetRoutesResponse.RouteR\x06routes\x1a9\n" +
+	"\x06routes\x18\x03 \x03(\v2#.fairlog.v1.GetRoutesResponse.RouteR\x06routes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x1a9\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x1ag\n" +

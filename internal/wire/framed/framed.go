@@ -24,6 +24,7 @@ type Kind byte
 // The kinds of frames.
 const (
 	// Open is each side's first frame. The client's has its authorization header, and the node's accepts the stream.
+	// That one has the node's ID in decimal, or is empty from the release c141ecf.
 	Open Kind = 1 + iota
 	// Message has an AppendBatch or an AppendResultBatch.
 	Message

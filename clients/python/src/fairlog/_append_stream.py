@@ -9,7 +9,7 @@ import grpc
 from fairlog._append import Append
 from fairlog._call import TOKEN_REASONS, AttemptError, find_failure
 from fairlog._errors import create_refusal
-from fairlog._node import Lane, Node, create_metadata
+from fairlog._node import Lane, Node
 from fairlog._types import AppendResult
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import NOT_STORED, UNKNOWN, Failure, Reason
@@ -108,7 +108,7 @@ class AppendStream:
         try:
             channel = await self.node.connect_channel(Lane.MAIN)
             self.token = self.node.session.fetch_token()
-            rpc = log_pb2_grpc.LogServiceStub(channel).AppendStream(metadata=create_metadata(self.token))
+            rpc = log_pb2_grpc.LogServiceStub(channel).AppendStream(metadata=self.node.create_metadata(self.token))
             sender = self.node.session.start_task(self._send_batches(rpc))
             try:
                 while (batch := await rpc.read()) is not grpc.aio.EOF:

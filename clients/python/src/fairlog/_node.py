@@ -28,6 +28,7 @@ _CHANNEL_OPTIONS = (
     ("grpc.use_local_subchannel_pool", 1),  # Each channel has a connection of its own.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.dns_min_time_between_resolutions_ms", 500),  # The default keeps a node's previous IP address for 30 s.
     # Pings replace a half-open connection.
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 10_000),
@@ -65,6 +66,7 @@ class Session:
 
     get_token: Callable[[], str]
     credentials: grpc.ChannelCredentials | None
+    cluster_id: str = ""  # Empty until a node has named it.
     tasks: set[asyncio.Task[Any]] = field(default_factory=set)
 
     def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
@@ -91,20 +93,27 @@ class Session:
             return False
 
 
-def create_metadata(token: str) -> tuple[tuple[str, str], ...]:
-    return ("authorization", f"Bearer {token}"), ("fairlog-no-forward", "1")
-
-
 class Node:
     """One address. Its channels are created on first use."""
 
     def __init__(self, session: Session, address: str) -> None:
         self.session = session
         self.address = address
+        self.id = 0  # Of the node that should answer. 0 for an endpoint that is no node's address.
         self.calls: set[Call] = set()  # Those whose current attempt waits for this node.
         self.is_watched = False
         self.response_time = -math.inf
         self._channels: dict[Lane, grpc.aio.Channel] = {}
+
+    def create_metadata(self, token: str, *, is_for_any_node: bool = False) -> tuple[tuple[str, str], ...]:
+        """Name the recipient of a call. Any other node refuses it and closes the connection, so gRPC dials again."""
+        metadata = {
+            "authorization": f"Bearer {token}",
+            "fairlog-no-forward": "1",
+            "fairlog-cluster-id": self.session.cluster_id,
+            "fairlog-node-id": "" if is_for_any_node or not self.id else str(self.id),
+        }
+        return tuple((key, value) for key, value in metadata.items() if value)
 
     def record_response(self) -> None:
         self.response_time = asyncio.get_running_loop().time()
@@ -133,10 +142,9 @@ class Node:
         """Perform one unary RPC, or raise `AttemptError`."""
         token = self.session.fetch_token()
         invoke = self._get_channel(lane).unary_unary(method, type(request).SerializeToString, response_type.FromString)
+        metadata = self.create_metadata(token, is_for_any_node=isinstance(request, GetRoutesRequest))
         try:
-            response: Response = await invoke(
-                request, timeout=min(time_limit, MAX_RPC_TIMEOUT), metadata=create_metadata(token)
-            )
+            response: Response = await invoke(request, timeout=min(time_limit, MAX_RPC_TIMEOUT), metadata=metadata)
         except grpc.aio.AioRpcError as error:
             raise AttemptError(find_failure(error), token) from None
         self.record_response()

@@ -121,9 +121,11 @@ class Router:
 
     def _apply_topology(self, response: GetRoutesResponse) -> None:
         """Cache the nodes and groups of `response`. A known leader is kept."""
+        self._session.cluster_id = response.cluster_id or self._session.cluster_id
         for node in response.nodes:
             if node.grpc_address not in self.nodes:
                 self.nodes[node.grpc_address] = Node(self._session, node.grpc_address)
+            self.nodes[node.grpc_address].id = node.id
             self._nodes_by_id[node.id] = self.nodes[node.grpc_address]
         for described in response.groups:
             if described.id not in self._groups:

@@ -10,7 +10,7 @@ import grpc
 from fairlog._call import TRANSIENT_REASONS, AttemptError, Call, find_failure
 from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError, create_argument_error
-from fairlog._node import Lane, Node, create_metadata
+from fairlog._node import Lane, Node
 from fairlog._types import Position, RetryPolicy, TailBatch, convert_position, convert_records
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
@@ -152,7 +152,7 @@ class Tail:
         failure = Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the tail stream has ended")
         try:
             channel, stream.token = await node.connect_channel(Lane.TAIL), node.session.fetch_token()
-            rpc = log_pb2_grpc.LogServiceStub(channel).Tail(request, metadata=create_metadata(stream.token))
+            rpc = log_pb2_grpc.LogServiceStub(channel).Tail(request, metadata=node.create_metadata(stream.token))
             try:
                 while (response := await rpc.read()) is not grpc.aio.EOF:
                     node.record_response()

@@ -9,7 +9,7 @@ import xxhash
 
 from fairlog._append import Append
 from fairlog._call import AttemptError, find_failure
-from fairlog._node import Lane, Node, create_metadata
+from fairlog._node import Lane, Node
 from fairlog._types import AppendResult
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
@@ -43,7 +43,7 @@ async def upload_append(append: Append, node: Node) -> AppendResult:
         body_bytes=len(body),
         digest=xxhash.xxh64_intdigest(body),
     )
-    rpc = log_pb2_grpc.LogServiceStub(channel).Upload(metadata=create_metadata(token))
+    rpc = log_pb2_grpc.LogServiceStub(channel).Upload(metadata=node.create_metadata(token))
     failure = Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the upload has ended without a result")
     sent_bytes = 0
     try:

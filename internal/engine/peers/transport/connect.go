@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -91,7 +90,7 @@ func getHost(address string) string {
 func (t *TCP) dialConnection(target dialTarget) (c *connection, err error) {
 	var remote hello
 	target.startTime = time.Now()
-	socket, err := t.dialSocket(target.address)
+	socket, err := t.options.dialer.DialAddress(t.ctx, target.address, connectTimeout)
 	if err == nil {
 		c, remote, err = t.openConnection(socket, &target)
 	}
@@ -103,22 +102,6 @@ func (t *TCP) dialConnection(target dialTarget) (c *connection, err error) {
 		t.failures.logFailure("connecting to a peer failed", target.address, err)
 	}
 	return c, err
-}
-
-// dialSocket applies connectTimeout to each IP address, and leaves the lookup to the resolver's own timeouts.
-func (t *TCP) dialSocket(address string) (socket net.Conn, err error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	ipAddresses, err := t.options.lookupHost(t.ctx, cmp.Or(host, "localhost"))
-	dialer := net.Dialer{Timeout: connectTimeout}
-	for _, ipAddress := range ipAddresses {
-		if socket, err = dialer.DialContext(t.ctx, "tcp", net.JoinHostPort(ipAddress, port)); err == nil {
-			break
-		}
-	}
-	return socket, err
 }
 
 // openConnection authenticates a dialed socket, or an accepted one if target is nil. It closes

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/dialer"
 )
 
 // sendUntilReceived repeats text, as the layers above the transport do.
@@ -74,13 +76,13 @@ func TestSlowNameLookupIsNeededOnce(t *testing.T) {
 	t.Parallel()
 	var lookupCount atomic.Int32
 	first := startNode(t, 1, func(options *Options) {
-		options.lookupHost = func(ctx context.Context, host string) ([]string, error) {
+		options.dialer = dialer.New(func(ctx context.Context, host string) ([]string, error) {
 			if host == "node2.invalid" {
 				lookupCount.Add(1)
 				time.Sleep(2 * connectTimeout)
 			}
 			return []string{"127.0.0.1"}, ctx.Err()
-		}
+		})
 	})
 	second := startNode(t, 2)
 	first.SetAddress(second.id, strings.Replace(second.address, "127.0.0.1", "node2.invalid", 1))

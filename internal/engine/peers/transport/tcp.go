@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/dialer"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
@@ -45,7 +46,7 @@ type Options struct {
 
 	// Tests replace these.
 	idleTimeout time.Duration
-	lookupHost  func(ctx context.Context, host string) ([]string, error)
+	dialer      *dialer.Dialer
 }
 
 // defaultIdleTimeout is the time without frames after which a connection may be closed.
@@ -84,8 +85,8 @@ func NewTCP(options Options) *TCP {
 	options.AdvertiseAddress = cmp.Or(options.AdvertiseAddress, options.Listener.Addr().String())
 	options.MaxQueueBytes = cmp.Or(options.MaxQueueBytes, math.MaxInt)
 	options.idleTimeout = cmp.Or(options.idleTimeout, defaultIdleTimeout)
-	if options.lookupHost == nil {
-		options.lookupHost = net.DefaultResolver.LookupHost
+	if options.dialer == nil {
+		options.dialer = dialer.Default
 	}
 	t := &TCP{
 		options: options, failures: failureLog{logger: options.Logger}, hasHandler: make(chan struct{}),

@@ -23,7 +23,7 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, tenants: _Optional[_Iterable[str]] = ..., local_only: bool = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("nodes", "groups", "routes")
+    __slots__ = ("nodes", "groups", "routes", "cluster_id")
     class Node(_message.Message):
         __slots__ = ("id", "grpc_address")
         ID_FIELD_NUMBER: _ClassVar[int]
@@ -54,10 +54,12 @@ class GetRoutesResponse(_message.Message):
     NODES_FIELD_NUMBER: _ClassVar[int]
     GROUPS_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     nodes: _containers.RepeatedCompositeFieldContainer[GetRoutesResponse.Node]
     groups: _containers.RepeatedCompositeFieldContainer[GetRoutesResponse.Group]
     routes: _containers.RepeatedCompositeFieldContainer[GetRoutesResponse.Route]
-    def __init__(self, nodes: _Optional[_Iterable[_Union[GetRoutesResponse.Node, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[GetRoutesResponse.Group, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[GetRoutesResponse.Route, _Mapping]]] = ...) -> None: ...
+    cluster_id: str
+    def __init__(self, nodes: _Optional[_Iterable[_Union[GetRoutesResponse.Node, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[GetRoutesResponse.Group, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[GetRoutesResponse.Route, _Mapping]]] = ..., cluster_id: _Optional[str] = ...) -> None: ...
 
 class Tenant(_message.Message):
     __slots__ = ("name", "tenant_id", "group_id", "weight", "reserved_rate", "limit_rate", "guaranteed_rate", "storage_quota", "retention_age", "retention_bytes", "key_retention", "target_group_id", "usage", "hold", "restoring", "max_key_age")
