@@ -49,7 +49,9 @@ binaries. Both were wrong. A dump of the frames showed a status that was stable 
 The first rate nearly fills the cores, where larger rounds can hide a cost. The second is too noisy to show less than about 10%; its means differ by 4%.
 
 Three loops append 1 KiB entries to one WAL on tmpfs at about 410 ns for each, and one loop at about 500 (`-bench AppendsOfSeveralLoops`).
-The stress test hangs without the wake-up of appenders, and the race detector reports a removed lock and a release on the wrong loop. No test notices if `ReadCached` omits its pin.
+The stress test hangs without the wake-up of appenders, and the race detector reports a removed lock and a release on the wrong loop. `TestReadCachedPinsItsBufferDuringTheCopy` fails without the pin.
+A second reader found that another loop's `Flush` started nothing if a write-ahead job had submitted its records after the last request, so they stayed unsynced until the next one.
+It now compares with the running flushes (`TestHandleFlushesRecordsThatWereWrittenAhead`). No node has a second loop yet.
 
 **Review by another model.** The checkpoint has every field of c141ecf's. In the tick, `DetectSilence`, the retained logs and the erasure now run later, relative to the shard's steps. 18 kills within 250 ms of a start during an upgrade lost no append. After kills at each millisecond from 2 to 27 of the first start, c141ecf served the directory or refused it by its version, without a quarantine. Not tried: power loss during that start, and a comparison of the fatal stops.
 

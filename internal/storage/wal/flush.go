@@ -39,13 +39,21 @@ func (w *WAL) requestFlush() {
 	w.requestedPosition = w.endPosition.Load()
 	if w.isOnFlushLoop() {
 		w.startJobs()
-	} else if !w.isStartPosted && w.requestedPosition > w.submittedPosition {
+	} else if !w.isStartPosted && w.requestedPosition > w.getFlushingPosition() {
 		w.isStartPosted = true
 		w.options.Loop.Post(w.loop.lockEvent(func() {
 			w.isStartPosted = false
 			w.startJobs()
 		}))
 	}
+}
+
+// getFlushingPosition returns the durable position after the running flushes. Records that were written ahead lie beyond it.
+func (w *sharedLog) getFlushingPosition() uint64 {
+	if len(w.flushes) == 0 {
+		return w.durablePosition.Load()
+	}
+	return w.flushes[len(w.flushes)-1].position
 }
 
 type durableWaiter struct {

@@ -252,3 +252,51 @@ func TestHandleFlushesThroughTheFlushLoopAndCallsBackOnItsOwn(t *testing.T) {
 		t.Errorf("calls = %v, expected %v", calls, expected)
 	}
 }
+
+// A write-ahead job submits the records of another loop without syncing them.
+func TestHandleFlushesRecordsThatWereWrittenAhead(t *testing.T) {
+	f := newFixture(t, 1, 8<<20)
+	handle := f.ForLoop(eventloop.NewManual())
+	f.loop.SyncTime = time.Second
+	for range maxFlushCount {
+		f.appendRecord(minOverlapBytes)
+		f.Flush()
+		f.loop.Advance(2 * writeAheadDelay)
+	}
+	end := handle.Append(make([]byte, minWriteAheadBytes)).End()
+	f.loop.SyncTime = 0           // The probes of a slow disk would start the flush.
+	f.runOnFlushLoop(f.startJobs) // As after the preparation of a segment.
+	if f.loop.Advance(10 * time.Second); f.submittedPosition != end || f.GetDurablePosition() == end {
+		t.Fatalf("submitted position = %d and durable position = %d, expected only the first at %d", f.submittedPosition, f.GetDurablePosition(), end)
+	}
+	handle.Flush()
+	if f.loop.Advance(10 * time.Second); handle.GetDurablePosition() != end {
+		t.Errorf("durable position = %d, expected %d", handle.GetDurablePosition(), end)
+	}
+}
+
+type fillerFunc func(data []byte)
+
+func (fill fillerFunc) FillBuffer(data []byte) { fill(data) }
+
+// ReadCached copies without the mutex, so the flush loop can evict the buffer meanwhile.
+func TestReadCachedPinsItsBufferDuringTheCopy(t *testing.T) {
+	f := newFixture(t, 1, 64<<10)
+	var pinCountDuringCopy int
+	source := bufferpool.AllocateUnfilled(100, fillerFunc(func([]byte) { pinCountDuringCopy = f.openFrame.buffer.pinCount }))
+	defer source.Release()
+	location := f.AppendShared(nil, source.Data, source)
+	if isCached := f.ReadCached(location, make([]byte, location.Length)); !isCached || pinCountDuringCopy != 1 || f.openFrame.buffer.pinCount != 0 {
+		t.Errorf("ReadCached = %t with pinCount %d during the copy and %d after it, expected true, 1 and 0", isCached, pinCountDuringCopy, f.openFrame.buffer.pinCount)
+	}
+}
+
+func TestPinnedBufferKeepsItsBytesAfterItsEviction(t *testing.T) {
+	f := newFixture(t, 1, 64<<10)
+	expected := f.appendRecord(1000)
+	pinned := f.pinBuffer(expected.location)
+	f.commitRecords(100, 3000)
+	if !pinned.isEvicted || !bytes.Equal(pinned.getBytes(expected.location), expected.payload) {
+		t.Errorf("isEvicted = %t, expected an evicted buffer with the appended bytes", pinned.isEvicted)
+	}
+}
