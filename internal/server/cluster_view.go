@@ -146,28 +146,33 @@ func (v *clusterView) findQuorumRisks(nodeID uint32) []string {
 			reasons = append(reasons, fmt.Sprintf("Group %d has no leader.", group.Id))
 			continue
 		}
-		configured := v.addUnappliedExit(leader.ReplicaReport)
-		healthyCount, voterCount := countHealthyVoters(configured, func(voterID uint32) bool {
+		isHealthy := func(configured *fairlogv1.ReplicaReport, voterID uint32) bool {
 			report := v.reports[voterID]
 			return voterID != nodeID && !report.GetStopping() && !hasStalledDisk(report) && v.hasSettledVoter(group, configured, voterID)
-		})
-		if quorum := voterCount/2 + 1; healthyCount < quorum {
-			reasons = append(reasons,
-				fmt.Sprintf("Group %d would have %d healthy voters of %d, and needs %d.", group.Id, healthyCount, voterCount, quorum))
+		}
+		for _, configured := range v.listConfigurations(leader.ReplicaReport, isHealthy) {
+			healthyCount, voterCount := countHealthyVoters(configured, func(voterID uint32) bool { return isHealthy(configured, voterID) })
+			if quorum := voterCount/2 + 1; healthyCount < quorum {
+				reasons = append(reasons,
+					fmt.Sprintf("Group %d would have %d healthy voters of %d, and needs %d.", group.Id, healthyCount, voterCount, quorum))
+				break
+			}
 		}
 	}
 	return reasons
 }
 
-// addUnappliedExit returns leader with the joint configuration that it has left, if a voter has not applied that exit.
-// An election by that voter still needs a majority of both halves.
-func (v *clusterView) addUnappliedExit(leader *fairlogv1.ReplicaReport) *fairlogv1.ReplicaReport {
+// listConfigurations returns leader, and its progress with the joint configuration of each healthy voter that is in one.
+// A voter that has not applied the exit still needs a majority of both halves for an election.
+func (v *clusterView) listConfigurations(leader *fairlogv1.ReplicaReport, isHealthy func(*fairlogv1.ReplicaReport, uint32) bool) []*fairlogv1.ReplicaReport {
+	configurations := []*fairlogv1.ReplicaReport{leader}
 	for _, progress := range leader.Progress {
-		if voter := v.voters[replicaLocation{leader.GroupId, progress.NodeId}]; len(leader.OutgoingVoters) == 0 && len(voter.GetOutgoingVoters()) > 0 {
-			return &fairlogv1.ReplicaReport{Progress: leader.Progress, Voters: voter.Voters, OutgoingVoters: voter.OutgoingVoters}
+		voter := v.voters[replicaLocation{leader.GroupId, progress.NodeId}]
+		if len(voter.GetOutgoingVoters()) > 0 && isCurrent(progress) && isHealthy(leader, progress.NodeId) {
+			configurations = append(configurations, &fairlogv1.ReplicaReport{Progress: leader.Progress, Voters: voter.Voters, OutgoingVoters: voter.OutgoingVoters})
 		}
 	}
-	return leader
+	return configurations
 }
 
 // hasSettledVoter reports whether the node's vote would count in an election of group. During a refill it does not,

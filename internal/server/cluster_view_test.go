@@ -74,6 +74,32 @@ func TestStopIsUnsafeUntilAnotherNodesRefillHasEnded(t *testing.T) {
 	}
 }
 
+func TestUnappliedExitCountsOnlyAtTheRemainingHealthyVoters(t *testing.T) {
+	const lostID, refilledID, secondID, thirdID, drainedID = 1<<16 | 1, 4<<16 | 1, 2<<16 | 2, 3<<16 | 3, 5<<16 | 4
+	current, beforeRefill, beforeDrain := []uint64{refilledID, secondID, thirdID}, []uint64{lostID, secondID, thirdID}, []uint64{refilledID, drainedID, thirdID}
+	for name, test := range map[string]struct {
+		firstOutgoing, thirdOutgoing []uint64
+		stoppedNodeID                uint32
+		expectedRiskCount            int
+	}{
+		"only the stopped node has not applied the exit": {nil, beforeRefill, 3, 0},
+		"two followers have not applied different exits": {beforeDrain, beforeRefill, 2, 1},
+	} {
+		leader := &fairlogv1.ReplicaReport{GroupId: 1, ReplicaId: secondID, Role: "leader"}
+		for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+			leader.Progress = append(leader.Progress, &fairlogv1.ProgressReport{NodeId: nodeID, Voter: true, Reachable: true})
+		}
+		view := newClusterView(nil, []*metadatapb.Group{{Id: 1, MemberReplicas: current}}, map[uint32]*fairlogv1.NodeReport{
+			1: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: refilledID, Role: "follower", Voters: current, OutgoingVoters: test.firstOutgoing}}},
+			2: {Replicas: []*fairlogv1.ReplicaReport{leader}},
+			3: {Replicas: []*fairlogv1.ReplicaReport{{GroupId: 1, ReplicaId: thirdID, Role: "follower", Voters: current, OutgoingVoters: test.thirdOutgoing}}},
+		})
+		if risks := view.findQuorumRisks(test.stoppedNodeID); len(risks) != test.expectedRiskCount {
+			t.Errorf("%s: risks of stopping node %d = %q, expected %d", name, test.stoppedNodeID, risks, test.expectedRiskCount)
+		}
+	}
+}
+
 func TestStatusNamesARefillingNodeAndItsGroupOnce(t *testing.T) {
 	leader := &fairlogv1.ReplicaReport{GroupId: 1, Role: "leader", Progress: []*fairlogv1.ProgressReport{
 		{NodeId: 2, Voter: true, Reachable: true}, {NodeId: 1, Voter: true}, {NodeId: 3, Voter: true, Reachable: true}, {NodeId: 1, Reachable: true, Lagging: true},
