@@ -92,7 +92,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 		// Both releases apply these commands, and must get the same metadata.
 		for _, nodeID := range []uint32{1, 6} {
-			for _, command := range []string{"create mixed-%d-%d", "update mixed-%d-%d --weight 2 --hold", "update mixed-%d-%d --hold=false", "delete mixed-%d-%d --yes"} {
+			for _, command := range []string{
+				"create kept-%d-%d", "update kept-%d-%d --weight 2 --hold", // The final checksums cover only the tenants that remain.
+				"create deleted-%d-%d", "update deleted-%d-%d --hold", "update deleted-%d-%d --hold=false", "delete deleted-%d-%d --yes",
+			} {
 				c.checkCommand(c.addressNode(nodeID, "tenant "+fmt.Sprintf(command, node.ID, nodeID)), "", 0, "")
 			}
 		}

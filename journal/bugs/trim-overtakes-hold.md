@@ -17,3 +17,5 @@ The wait first started at format version 3, so one old node anywhere disabled it
 (`TestHoldWaitsForAnUpgradedLeaderAtFormatVersion2`). It was then still skipped if the leader answered `INVALID_ARGUMENT`, as one of format version 2 did. Such nodes are now refused, so that case is deleted.
 
 **Tests.** `TestHoldStopsATrimThatStartedBeforeIt`, `TestProtectingSettingIsNotConfirmedWhileATrimCanCommit`, `TestHoldIsNotConfirmedWhileTheLeaderLacksIt`, `TestHoldIsNotConfirmedByTheLeadersRefusal`.
+
+**Review by another model.** Only a response without a failure confirms a change. The last test fails if `INVALID_ARGUMENT` does too. Not tried on processes.

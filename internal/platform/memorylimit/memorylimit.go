@@ -72,18 +72,16 @@ func (p Plan) GetMaxTenantCount() int { return (p.TotalBytes - nonTenantBytes) /
 
 // FindAvailableBytes returns the lower of the cgroup's memory.max and memory.high, or else the machine's memory.
 // It fails if that is below MinBytes.
-func FindAvailableBytes() (int, error) {
+func FindAvailableBytes() (int, error) { return findAvailableBytes(cgroup.ReadLimits()) }
+
+func findAvailableBytes(limits cgroup.Limits) (int, error) {
 	availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 	if err != nil {
 		return 0, fmt.Errorf("find the available memory: %w", err)
 	}
-	availableBytes = min(availableBytes, cgroup.ReadLimits().MemoryHighBytes)
-	return int(availableBytes), checkAvailableBytes(availableBytes)
-}
-
-func checkAvailableBytes(availableBytes uint64) error {
+	availableBytes = min(availableBytes, limits.MemoryHighBytes)
 	if availableBytes < MinBytes {
-		return fmt.Errorf("the cgroup or the machine allows %d MiB of memory, expected at least %d MiB", availableBytes>>20, MinBytes>>20)
+		return 0, fmt.Errorf("the cgroup or the machine allows %d MiB of memory, expected at least %d MiB", availableBytes>>20, MinBytes>>20)
 	}
-	return nil
+	return int(availableBytes), nil
 }

@@ -3,6 +3,8 @@ package memorylimit
 import (
 	"slices"
 	"testing"
+
+	"github.com/hollowmere/fairlog/internal/platform/cgroup"
 )
 
 func TestPartsFitTheLimitAndNeverShrinkWithMoreMemory(t *testing.T) {
@@ -30,9 +32,9 @@ func TestAvailableMemoryIsFound(t *testing.T) {
 }
 
 func TestAvailableMemoryBelowTheMinimumIsRefused(t *testing.T) {
-	for availableBytes, isValid := range map[uint64]bool{128 << 20: false, MinBytes: true} {
-		if err := checkAvailableBytes(availableBytes); (err == nil) != isValid {
-			t.Errorf("checkAvailableBytes(%d) = %v, expected isValid=%t", availableBytes, err, isValid)
+	for highBytes, expected := range map[uint64]int{128 << 20: 0, MinBytes: MinBytes} {
+		if actual, err := findAvailableBytes(cgroup.Limits{MemoryHighBytes: highBytes}); actual != expected || (err == nil) != (expected > 0) {
+			t.Errorf("available bytes with memory.high %d = %d, error = %v, expected %d, and an error only with 0", highBytes, actual, err, expected)
 		}
 	}
 }

@@ -123,3 +123,18 @@ func TestOpenNamesTheMistakeOfAURL(t *testing.T) {
 		}
 	}
 }
+
+// A link to itself shows which names Sync visits.
+func TestSyncOfADirectoryBucketVisitsEveryCopiedObject(t *testing.T) {
+	root := t.TempDir()
+	bucket := openBucket(t, "file://"+root)
+	putObjects(t, bucket, "", "copied/1/segment", "other/1/segment")
+	if err := os.Symlink("inaccessible", filepath.Join(root, "copied/1/inaccessible")); err != nil {
+		t.Fatal(err)
+	}
+	for directory, isFailureExpected := range map[string]bool{"copied/": true, "other/": false} {
+		if err := bucket.Sync(directory); (err != nil) != isFailureExpected {
+			t.Errorf("Sync(%q) = %v, expected a failure: %t", directory, err, isFailureExpected)
+		}
+	}
+}

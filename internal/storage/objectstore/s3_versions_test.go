@@ -69,3 +69,25 @@ func TestS3ListsOldVersionsWithTheNullID(t *testing.T) {
 		t.Errorf("versions = %q, error = %v, expected %q", actual, err, expected)
 	}
 }
+
+// The first page ends between the delete marker of an object and its old version.
+func TestS3ListsVersionsAcrossPagesAndNamesTheirLock(t *testing.T) {
+	const entry = "<%[1]s><Key>b</Key><VersionId>%[2]d</VersionId><LastModified>2026-01-0%[2]dT00:00:00Z</LastModified></%[1]s>"
+	pagesByMarkers := map[[2]string]string{
+		{"a", ""}: "<IsTruncated>true</IsTruncated><NextKeyMarker>b</NextKeyMarker><NextVersionIdMarker>2</NextVersionIdMarker>" +
+			fmt.Sprintf(entry, "DeleteMarker", 2),
+		{"b", "2"}: "<IsTruncated>false</IsTruncated>" + fmt.Sprintf(entry, "Version", 1),
+	}
+	bucket := openMockS3(t, func(w http.ResponseWriter, request *http.Request) {
+		query := request.URL.Query()
+		if request.Method == http.MethodHead && query.Get("versionId") == "1" {
+			w.Header().Set("X-Amz-Object-Lock-Legal-Hold", "ON")
+			return
+		}
+		_, _ = io.WriteString(w, "<ListVersionsResult>"+pagesByMarkers[[2]string{query.Get("key-marker"), query.Get("version-id-marker")}]+"</ListVersionsResult>")
+	})
+	actual, err := bucket.FindVersion("", "a", func(Version) bool { return true })
+	if err != nil || actual == nil || actual.Name != "b" || actual.DeleteTime.Format(time.DateOnly) != "2026-01-02" || !strings.Contains(actual.Lock, "legal hold") {
+		t.Errorf("version = %+v, error = %v, expected that of b, deleted on 2026-01-02 and under a legal hold", actual, err)
+	}
+}

@@ -123,6 +123,7 @@ func TestMoveWaitsWhileTheOldBucketIsReadOnly(t *testing.T) {
 		s.restartWithURL("copy", s.machines...)
 		s.expectNoUpload()
 		s.expectProblem(s.findLeader(0), "archive_failing", "permission denied")
+		s.bucket.hasUnsyncedCopy = true // The operator has copied again since the sync of the announcement.
 		old.refusesPuts = false
 		s.expectFinishedMove(old)
 	})
