@@ -422,3 +422,7 @@ It now does so only from `lose-quorum` until the cluster is next found healthy.
 
 No test was removed. Tests that built a log's bytes now call the new encoders, with the same assertions.
 The archive's and the move's unit tests encode descriptors; `internal/lifecycle/log_paths_test.go` and `cmd/fairlog/upgrade_log_copy_test.go` cover the earlier encoding.
+
+## Incomplete usage
+
+The expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit` became `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`. The history now marks that count as a lower bound instead of promising it. Not yet checked by someone else.

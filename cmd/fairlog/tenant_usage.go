@@ -23,7 +23,8 @@ func newTenantUsageCommand() *cobra.Command {
 		Use:   "usage [TENANT]",
 		Short: "Show the rate, share, latency and refusals of one tenant or of all, by minute",
 		Long: "Show the rate, share, latency and refusals of one tenant or of all, by minute.\n" +
-			"The history covers at least 8 days, and lacks up to the last 10 s. A minute without appends has no row.",
+			"The history covers at least 8 days, and lacks up to the last 10 s. A minute without appends has no row.\n" +
+			"A + after APPENDS marks a lower bound, as after a crash of the tenant's leader.",
 		Example: "  fairlog tenant usage payments --from 14:00 --to 14:05\n  fairlog tenant usage --from 1d --summary",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -48,6 +49,9 @@ func newTenantUsageCommand() *cobra.Command {
 			}
 			pending.Rows = append(pending.Rows, page.Rows...)
 			pending.MissingNodeIds = append(pending.MissingNodeIds, page.MissingNodeIds...)
+			for _, interval := range page.IncompleteIntervals { // Pages can share minutes.
+				pending.IncompleteIntervals = addUsageInterval(pending.IncompleteIntervals, interval)
+			}
 			if request.PageToken = page.NextPageToken; request.PageToken == "" {
 				return printUsage(command, pending, *summary)
 			}
@@ -62,6 +66,24 @@ func newTenantUsageCommand() *cobra.Command {
 	return command
 }
 
+// addUsageInterval merges added with the elements of the ascending intervals that it overlaps or touches.
+func addUsageInterval(intervals []*fairlogv1.UsageInterval, added *fairlogv1.UsageInterval) []*fairlogv1.UsageInterval {
+	index := slices.IndexFunc(intervals, func(i *fairlogv1.UsageInterval) bool { return i.EndTime.GetSeconds() >= added.StartTime.GetSeconds() })
+	if index < 0 {
+		return append(intervals, added)
+	}
+	end := index
+	for ; end < len(intervals) && intervals[end].StartTime.Seconds <= added.EndTime.Seconds; end++ {
+		added.StartTime.Seconds = min(added.StartTime.Seconds, intervals[end].StartTime.Seconds)
+		added.EndTime.Seconds = max(added.EndTime.Seconds, intervals[end].EndTime.Seconds)
+	}
+	return slices.Replace(intervals, index, end, added)
+}
+
+func formatMinute(timestamp *timestamppb.Timestamp) string {
+	return timestamp.AsTime().Local().Format("2006-01-02T15:04Z07:00")
+}
+
 // maxBufferedRowCount is the size at which the minutes of all tenants continue in another table or JSON line.
 const maxBufferedRowCount = 100_000
 
@@ -71,6 +93,10 @@ func printUsage(command *cobra.Command, usage *fairlogv1.GetUsageHistoryResponse
 		fmt.Fprintf(command.ErrOrStderr(),
 			"the history of nodes %v could not be read in full, so some appends that they led may be missing\n",
 			usage.MissingNodeIds)
+	}
+	for _, interval := range usage.IncompleteIntervals {
+		fmt.Fprintf(command.ErrOrStderr(), "the history from %s to %s may lack appends and rows, because a group's leader was interrupted\n",
+			formatMinute(interval.StartTime), formatMinute(interval.EndTime))
 	}
 	if len(usage.Rows) == 0 {
 		return printResult(command, usage, "no appends in this interval; the history lacks up to the last 10 s")
@@ -112,14 +138,18 @@ func formatUsageRow(row *fairlogv1.UsageRow) []string {
 	if row.WithinShare {
 		share = "within"
 	}
+	appendCount := fmt.Sprint(row.PointCount + row.BulkCount)
+	if row.Incomplete {
+		appendCount += "+"
+	}
 	var refusals []string
 	for _, reason := range slices.Sorted(maps.Keys(row.RefusalCounts)) {
 		refusals = append(refusals, fmt.Sprintf("%s=%d", escapeText(reason), row.RefusalCounts[reason]))
 	}
 	return []string{
-		row.StartTime.AsTime().Local().Format("2006-01-02T15:04Z07:00"),
+		formatMinute(row.StartTime),
 		cmp.Or(escapeText(row.Tenant), fmt.Sprintf("(deleted, ID %d)", row.TenantId)),
-		fmt.Sprint(row.PointCount + row.BulkCount),
+		appendCount,
 		formatRate(row.PointRate), formatRate(row.PeakPointRate), formatRate(row.GuaranteedRate), formatRate(row.BulkRate), share,
 		formatLatency(row.P50Ms), formatLatency(row.P99Ms), formatLatency(row.MaxMs),
 		fmt.Sprint(row.LateCount), []string{"-", "met", "missed"}[rankVerdict(row)],

@@ -44,6 +44,22 @@ func TestUsageReportsAnOutageWithoutARefusal(t *testing.T) {
 	}
 }
 
+func TestUsageIsExactUntilItsLeaderCrashes(t *testing.T) {
+	t.Parallel()
+	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("append payments", "counted\n", 0, "")
+	before := runner.waitForUsage(func(*fairlogv1.UsageRow) bool { return true })
+	if before.Incomplete != (before.UnavailableMs > 0) { // A starved process can interrupt the leader.
+		t.Errorf("row = %v, expected incomplete only with an outage", before)
+	}
+	runner.checkCommand("append payments", "uncounted\n", 0, "")
+	runner.requireNoError(cluster.Kill(before.NodeIds[0]))
+	runner.requireNoError(cluster.Restart(before.NodeIds[0]))
+	runner.waitForUsage(func(row *fairlogv1.UsageRow) bool { return row.Incomplete })
+	runner.checkCommand("tenant usage payments --summary", "", 0, "+ ")
+}
+
 func TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost(t *testing.T) {
 	t.Parallel()
 	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})

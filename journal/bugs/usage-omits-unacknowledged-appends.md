@@ -14,4 +14,20 @@ The append counts in the minute in which the node learns of it, and has no laten
 
 **Tests.** `TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost`, `TestUnacknowledgedAppendIsCountedOnceIfItIsStored`.
 
-**Review by another model.** The limit is now a known issue, with the expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit`. An exact count would have to be replicated state, since a crash also loses the node's last 12 s.
+**The limit was a wrong answer,** and so was the loss of a crashed node's last 12 s: the history gave a low count as if it were exact.
+
+| Option | Assessment |
+|---|---|
+| Counters in the replicated log's state | Exact, but a log has only offsets and bytes. Counts by class and minute need a new part in commands, snapshots, moves and recoveries. Not built |
+| Every replica counts what it applies | Work for each append on three nodes, and a query must remove duplicates. Not built |
+| **Mark what can be incomplete** | A node stores its coverage together with its counts, so lost counts already leave a gap |
+
+A row is `incomplete` if its group has a gap, or if it has an unknown outcome. A tenant can lose its whole row, so a page also lists the minutes in which any group has a gap.
+Each node adds the coverage of the minute before the query, which reveals a group that the selected minutes lack entirely. A node that stops as a leader ends its coverage with its last counts.
+The mark errs on one side: an outage without any lost count has it too. Nothing is added to the path of an append.
+
+**Tests.** `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`, `TestCoverageEndsWithTheLastStoredCounts`, `TestMinutesWhoseCountsCanBeLostAreIncomplete`, `TestUsageIsExactUntilItsLeaderCrashes`.
+
+**Open.** Gaps are measured on the nodes' clocks. A successor whose clock is behind can cover the gap of a leader that has crashed just after the start of a period.
+
+**Expected to fail.** `TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind`.

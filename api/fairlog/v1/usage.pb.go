@@ -111,8 +111,11 @@ type GetUsageHistoryResponse struct {
 	// Nodes that could not read all of their history, or did not answer, in which case its copies were used.
 	// The rows may lack some of the appends that they led.
 	MissingNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=missing_node_ids,json=missingNodeIds,proto3" json:"missing_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The minutes of this page in which a leader of any group may have stored appends that no node has counted, as before
+	// a crash. A tenant can lack its row there. Ascending.
+	IncompleteIntervals []*UsageInterval `protobuf:"bytes,4,rep,name=incomplete_intervals,json=incompleteIntervals,proto3" json:"incomplete_intervals,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetUsageHistoryResponse) Reset() {
@@ -166,6 +169,66 @@ func (x *GetUsageHistoryResponse) GetMissingNodeIds() []uint32 {
 	return nil
 }
 
+func (x *GetUsageHistoryResponse) GetIncompleteIntervals() []*UsageInterval {
+	if x != nil {
+		return x.IncompleteIntervals
+	}
+	return nil
+}
+
+// UsageInterval is the time from start_time to below end_time.
+type UsageInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageInterval) Reset() {
+	*x = UsageInterval{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageInterval) ProtoMessage() {}
+
+func (x *UsageInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageInterval.ProtoReflect.Descriptor instead.
+func (*UsageInterval) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsageInterval) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *UsageInterval) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
 // UsageRow describes one tenant's appends in one interval. Rates are in cost per second.
 // Latency is from the arrival of a point append at the leader to its commit.
 type UsageRow struct {
@@ -213,13 +276,16 @@ type UsageRow struct {
 	UnavailableMs uint64 `protobuf:"varint,24,opt,name=unavailable_ms,json=unavailableMs,proto3" json:"unavailable_ms,omitempty"`
 	// Attempts that were refused, or left unknown, for a cause that cannot be the tenant's.
 	ClusterFailureCount uint64 `protobuf:"varint,25,opt,name=cluster_failure_count,json=clusterFailureCount,proto3" json:"cluster_failure_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The counts, bytes and rates are lower bounds: the tenant's group had an outage in the interval, or a leader has not
+	// learned whether an append was stored.
+	Incomplete    bool `protobuf:"varint,26,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[2]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +297,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[2]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +310,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{2}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UsageRow) GetTenant() string {
@@ -422,6 +488,13 @@ func (x *UsageRow) GetClusterFailureCount() uint64 {
 	return 0
 }
 
+func (x *UsageRow) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
 // GetNodeUsageRequest selects records of one node's history. Minutes count from the Unix epoch.
 type GetNodeUsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +515,7 @@ type GetNodeUsageRequest struct {
 
 func (x *GetNodeUsageRequest) Reset() {
 	*x = GetNodeUsageRequest{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[3]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +527,7 @@ func (x *GetNodeUsageRequest) String() string {
 func (*GetNodeUsageRequest) ProtoMessage() {}
 
 func (x *GetNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[3]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +540,7 @@ func (x *GetNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{3}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetNodeUsageRequest) GetTenantId() uint64 {
@@ -533,7 +606,7 @@ type GetNodeUsageResponse struct {
 	CopiedSources []*UsageSource `protobuf:"bytes,5,rep,name=copied_sources,json=copiedSources,proto3" json:"copied_sources,omitempty"`
 	// The blocks that made it incomplete. records has nothing of them. Release 77f9a9b leaves it empty.
 	UnreadableBlockIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unreadable_block_ids,json=unreadableBlockIds,proto3" json:"unreadable_block_ids,omitempty"`
-	// Of the minutes of records, and of those between them.
+	// Of the minutes of records and of those between them. Without copied_source, also of the minute before first_minute.
 	Coverage      *UsageCoverage `protobuf:"bytes,7,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -541,7 +614,7 @@ type GetNodeUsageResponse struct {
 
 func (x *GetNodeUsageResponse) Reset() {
 	*x = GetNodeUsageResponse{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[4]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +626,7 @@ func (x *GetNodeUsageResponse) String() string {
 func (*GetNodeUsageResponse) ProtoMessage() {}
 
 func (x *GetNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[4]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +639,7 @@ func (x *GetNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetNodeUsageResponse) GetRecords() []*UsageRecord {
@@ -628,7 +701,7 @@ type UsageCoverage struct {
 
 func (x *UsageCoverage) Reset() {
 	*x = UsageCoverage{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +713,7 @@ func (x *UsageCoverage) String() string {
 func (*UsageCoverage) ProtoMessage() {}
 
 func (x *UsageCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[5]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +726,7 @@ func (x *UsageCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageCoverage.ProtoReflect.Descriptor instead.
 func (*UsageCoverage) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UsageCoverage) GetIntervals() []*UsageCoverage_Interval {
@@ -677,7 +750,7 @@ type UsageSource struct {
 
 func (x *UsageSource) Reset() {
 	*x = UsageSource{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +762,7 @@ func (x *UsageSource) String() string {
 func (*UsageSource) ProtoMessage() {}
 
 func (x *UsageSource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[6]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +775,7 @@ func (x *UsageSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSource.ProtoReflect.Descriptor instead.
 func (*UsageSource) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageSource) GetNodeId() uint32 {
@@ -738,7 +811,7 @@ type UsageBlockSet struct {
 
 func (x *UsageBlockSet) Reset() {
 	*x = UsageBlockSet{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +823,7 @@ func (x *UsageBlockSet) String() string {
 func (*UsageBlockSet) ProtoMessage() {}
 
 func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[7]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +836,7 @@ func (x *UsageBlockSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlockSet.ProtoReflect.Descriptor instead.
 func (*UsageBlockSet) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageBlockSet) GetBlockIds() []uint64 {
@@ -796,7 +869,7 @@ type UsageBlock struct {
 
 func (x *UsageBlock) Reset() {
 	*x = UsageBlock{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +881,7 @@ func (x *UsageBlock) String() string {
 func (*UsageBlock) ProtoMessage() {}
 
 func (x *UsageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[8]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +894,7 @@ func (x *UsageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageBlock.ProtoReflect.Descriptor instead.
 func (*UsageBlock) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UsageBlock) GetMinute() int64 {
@@ -901,7 +974,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[9]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +986,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[9]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +999,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{9}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UsageRecord) GetTenantId() uint64 {
@@ -1074,7 +1147,7 @@ type UsageCoverage_Interval struct {
 
 func (x *UsageCoverage_Interval) Reset() {
 	*x = UsageCoverage_Interval{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[11]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1159,7 @@ func (x *UsageCoverage_Interval) String() string {
 func (*UsageCoverage_Interval) ProtoMessage() {}
 
 func (x *UsageCoverage_Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[11]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1172,7 @@ func (x *UsageCoverage_Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageCoverage_Interval.ProtoReflect.Descriptor instead.
 func (*UsageCoverage_Interval) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{5, 0}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *UsageCoverage_Interval) GetGroupId() uint32 {
@@ -1135,7 +1208,7 @@ type UsageRecord_GroupSpan struct {
 
 func (x *UsageRecord_GroupSpan) Reset() {
 	*x = UsageRecord_GroupSpan{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[14]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1220,7 @@ func (x *UsageRecord_GroupSpan) String() string {
 func (*UsageRecord_GroupSpan) ProtoMessage() {}
 
 func (x *UsageRecord_GroupSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[14]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1233,7 @@ func (x *UsageRecord_GroupSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord_GroupSpan.ProtoReflect.Descriptor instead.
 func (*UsageRecord_GroupSpan) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{9, 2}
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *UsageRecord_GroupSpan) GetGroupId() uint32 {
@@ -1196,11 +1269,16 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\bR\asummary\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\x95\x01\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\xe3\x01\n" +
 	"\x17GetUsageHistoryResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.fairlog.v1.UsageRowR\x04rows\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12(\n" +
-	"\x10missing_node_ids\x18\x03 \x03(\rR\x0emissingNodeIds\"\xe4\a\n" +
+	"\x10missing_node_ids\x18\x03 \x03(\rR\x0emissingNodeIds\x12L\n" +
+	"\x14incomplete_intervals\x18\x04 \x03(\v2\x19.fairlog.v1.UsageIntervalR\x13incompleteIntervals\"\x81\x01\n" +
+	"\rUsageInterval\x129\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x84\b\n" +
 	"\bUsageRow\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x129\n" +
@@ -1234,7 +1312,10 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x0erefusal_counts\x18\x16 \x03(\v2'.fairlog.v1.UsageRow.RefusalCountsEntryR\rrefusalCounts\x12\x19\n" +
 	"\bnode_ids\x18\x17 \x03(\rR\anodeIds\x12%\n" +
 	"\x0eunavailable_ms\x18\x18 \x01(\x04R\runavailableMs\x122\n" +
-	"\x15cluster_failure_count\x18\x19 \x01(\x04R\x13clusterFailureCount\x1a@\n" +
+	"\x15cluster_failure_count\x18\x19 \x01(\x04R\x13clusterFailureCount\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x1a \x01(\bR\n" +
+	"incomplete\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x02\n" +
@@ -1328,47 +1409,51 @@ func file_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
-	(*UsageRow)(nil),                // 2: fairlog.v1.UsageRow
-	(*GetNodeUsageRequest)(nil),     // 3: fairlog.v1.GetNodeUsageRequest
-	(*GetNodeUsageResponse)(nil),    // 4: fairlog.v1.GetNodeUsageResponse
-	(*UsageCoverage)(nil),           // 5: fairlog.v1.UsageCoverage
-	(*UsageSource)(nil),             // 6: fairlog.v1.UsageSource
-	(*UsageBlockSet)(nil),           // 7: fairlog.v1.UsageBlockSet
-	(*UsageBlock)(nil),              // 8: fairlog.v1.UsageBlock
-	(*UsageRecord)(nil),             // 9: fairlog.v1.UsageRecord
-	nil,                             // 10: fairlog.v1.UsageRow.RefusalCountsEntry
-	(*UsageCoverage_Interval)(nil),  // 11: fairlog.v1.UsageCoverage.Interval
-	nil,                             // 12: fairlog.v1.UsageRecord.RefusalCountsEntry
-	nil,                             // 13: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	(*UsageRecord_GroupSpan)(nil),   // 14: fairlog.v1.UsageRecord.GroupSpan
-	(*timestamppb.Timestamp)(nil),   // 15: google.protobuf.Timestamp
+	(*UsageInterval)(nil),           // 2: fairlog.v1.UsageInterval
+	(*UsageRow)(nil),                // 3: fairlog.v1.UsageRow
+	(*GetNodeUsageRequest)(nil),     // 4: fairlog.v1.GetNodeUsageRequest
+	(*GetNodeUsageResponse)(nil),    // 5: fairlog.v1.GetNodeUsageResponse
+	(*UsageCoverage)(nil),           // 6: fairlog.v1.UsageCoverage
+	(*UsageSource)(nil),             // 7: fairlog.v1.UsageSource
+	(*UsageBlockSet)(nil),           // 8: fairlog.v1.UsageBlockSet
+	(*UsageBlock)(nil),              // 9: fairlog.v1.UsageBlock
+	(*UsageRecord)(nil),             // 10: fairlog.v1.UsageRecord
+	nil,                             // 11: fairlog.v1.UsageRow.RefusalCountsEntry
+	(*UsageCoverage_Interval)(nil),  // 12: fairlog.v1.UsageCoverage.Interval
+	nil,                             // 13: fairlog.v1.UsageRecord.RefusalCountsEntry
+	nil,                             // 14: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*UsageRecord_GroupSpan)(nil),   // 15: fairlog.v1.UsageRecord.GroupSpan
+	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
 }
 var file_fairlog_v1_usage_proto_depIdxs = []int32{
-	15, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	15, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	2,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
-	15, // 3: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	15, // 4: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
-	10, // 5: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
-	6,  // 6: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
-	9,  // 7: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
-	6,  // 8: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
-	6,  // 9: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
-	5,  // 10: fairlog.v1.GetNodeUsageResponse.coverage:type_name -> fairlog.v1.UsageCoverage
-	11, // 11: fairlog.v1.UsageCoverage.intervals:type_name -> fairlog.v1.UsageCoverage.Interval
-	7,  // 12: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
-	12, // 13: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	13, // 14: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	14, // 15: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	3,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
+	2,  // 3: fairlog.v1.GetUsageHistoryResponse.incomplete_intervals:type_name -> fairlog.v1.UsageInterval
+	16, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
+	16, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
+	16, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	16, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	11, // 8: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
+	7,  // 9: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
+	10, // 10: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
+	7,  // 11: fairlog.v1.GetNodeUsageResponse.source:type_name -> fairlog.v1.UsageSource
+	7,  // 12: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
+	6,  // 13: fairlog.v1.GetNodeUsageResponse.coverage:type_name -> fairlog.v1.UsageCoverage
+	12, // 14: fairlog.v1.UsageCoverage.intervals:type_name -> fairlog.v1.UsageCoverage.Interval
+	8,  // 15: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
+	13, // 16: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	14, // 17: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	15, // 18: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_usage_proto_init() }
@@ -1382,7 +1467,7 @@ func file_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

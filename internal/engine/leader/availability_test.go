@@ -14,7 +14,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // usageFixture leads the group of tenant "a" from the start of a minute on, and collects its usage.
@@ -104,6 +103,8 @@ func TestMinuteWithAnOutageMissesTheTarget(t *testing.T) {
 		test.interrupt(f)
 		if row := f.finishMinute(); row.UnavailableMs != test.expectedUnavailableMs || row.MissedTarget != test.expectedMissed {
 			t.Errorf("%s: row = %v, expected unavailable_ms %d and missed_target %t", name, row, test.expectedUnavailableMs, test.expectedMissed)
+		} else if row.Incomplete != (row.UnavailableMs > 0) {
+			t.Errorf("%s: row = %v, expected incomplete only with an outage", name, row)
 		}
 	}
 }
@@ -135,14 +136,24 @@ func TestUnacknowledgedAppendIsCountedOnceIfItIsStored(t *testing.T) {
 	}
 }
 
-// The UnacknowledgedAppends of the first leadership end with its process.
-func TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit(t *testing.T) {
+// The UnacknowledgedAppends of the first leadership end with its process. The successor leaves no gap in the coverage.
+func TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit(t *testing.T) {
 	f := startUsageFixture(t)
 	submitAppend(f.Fixture, "a", "inherited")
 	f.runTicks(50 * time.Millisecond)
 	f.Leadership.End(0)
 	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
 	f.ApplyProposals()
-	count := f.finishMinute().PointCount
-	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", count == 200, "point_count = %d, expected 201", count)
+	if row := f.finishMinute(); row.PointCount != 200 || !row.Incomplete {
+		t.Errorf("row = %v, expected 200 of the 201 appends, and incomplete", row)
+	}
+}
+
+func TestCoverageEndsWithTheLastStoredCounts(t *testing.T) {
+	f := startUsageFixture(t)
+	f.runTicks(time.Second)
+	f.Set.FlushUsage()
+	if gaps := f.coverage.ListIncompleteIntervals(f.startTime, f.getTime().Add(time.Millisecond)); len(gaps) != 1 {
+		t.Errorf("incomplete intervals 1 ms after FlushUsage = %v, expected one", gaps)
+	}
 }

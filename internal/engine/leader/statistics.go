@@ -30,7 +30,12 @@ type tenantUsage struct {
 func (s *Set) SetUsageSink(sink func(usage.Period)) { s.statistics.recorder.OnPeriod = sink }
 
 // FlushUsage implements nodeapi.Shard.
-func (s *Set) FlushUsage() { s.statistics.recorder.EndPeriod() }
+func (s *Set) FlushUsage() {
+	for _, leadership := range s.leaderships { // What they store from now on is not counted.
+		leadership.endCoverage(false)
+	}
+	s.statistics.recorder.EndPeriod()
+}
 
 // countRefusal counts the failure of an append.
 func (op *operation) countRefusal(failure *fairlogv1.Failure) {

@@ -199,6 +199,11 @@ func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
 	return record
 }
 
+// hasUnknownOutcome reports whether an append can have been stored after its leader had stopped counting.
+func (c *Counts) hasUnknownOutcome() bool {
+	return c.refusals[fairlogv1.Reason_LEADERSHIP_LOST] > 0 || c.refusals[fairlogv1.Reason_TIMEOUT] > 0 && c.clusterFailureCount > 0
+}
+
 // BuildRow returns the figures of c, which covers duration. The caller sets the name, the times and the nodes.
 func (c *Counts) BuildRow(duration time.Duration) *fairlogv1.UsageRow {
 	findMilliseconds := func(quantile float64) float64 {
@@ -212,7 +217,7 @@ func (c *Counts) BuildRow(duration time.Duration) *fairlogv1.UsageRow {
 		WithinShare: c.isWithinShare(), OverShareCount: c.overShareCount,
 		P50Ms: findMilliseconds(0.5), P99Ms: findMilliseconds(0.99), P999Ms: findMilliseconds(0.999), MaxMs: findMilliseconds(1),
 		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, MissedTarget: c.hasMissedTarget() || c.clusterFailureCount > 0,
-		ClusterFailureCount: c.clusterFailureCount,
-		RefusalCounts:       c.refusals.GetByName(),
+		ClusterFailureCount: c.clusterFailureCount, Incomplete: c.hasUnknownOutcome(),
+		RefusalCounts: c.refusals.GetByName(),
 	}
 }

@@ -7,12 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
 // MaxInterruption is the longest pause of a group's commits, or of a tenant's move, that is not an outage.
 // It is 1% of a minute, as the latency target is a p99.
 const MaxInterruption = 600 * time.Millisecond
+
+const minuteMs = int64(time.Minute / time.Millisecond)
 
 // interval is the Unix milliseconds from start to below end.
 type interval struct{ start, end int64 }
@@ -78,6 +82,40 @@ func (c Coverage) measureGaps(groupID uint32, bounds interval) int64 {
 	return gapMs
 }
 
+// listGaps returns the parts of bounds that no leader of a group has covered. A node stores its coverage together with its
+// counts, so those are the times whose counts can be lost. A new group's coverage begins at the start of a minute,
+// and the time before that is no gap.
+func (c Coverage) listGaps(groupID uint32, bounds interval) (gaps []interval) {
+	intervals := c[groupID]
+	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 {
+		bounds.start = max(bounds.start, intervals[0].start)
+	}
+	for index := searchInterval(intervals, bounds.start); index < len(intervals) && intervals[index].start < bounds.end; index++ {
+		if intervals[index].start > bounds.start {
+			gaps = append(gaps, interval{bounds.start, intervals[index].start})
+		}
+		bounds.start = intervals[index].end
+	}
+	if bounds.start < bounds.end {
+		gaps = append(gaps, bounds)
+	}
+	return gaps
+}
+
+// ListIncompleteIntervals returns the whole minutes in which any group has a gap from start to below end.
+func (c Coverage) ListIncompleteIntervals(start, end time.Time) (result []*fairlogv1.UsageInterval) {
+	union := Coverage{}
+	for groupID := range c {
+		for _, gap := range c.listGaps(groupID, interval{start.UnixMilli(), end.UnixMilli()}) {
+			union.addInterval(0, interval{gap.start / minuteMs * minuteMs, (gap.end + minuteMs - 1) / minuteMs * minuteMs})
+		}
+	}
+	for _, i := range union[0] {
+		result = append(result, &fairlogv1.UsageInterval{StartTime: timestamppb.New(time.UnixMilli(i.start)), EndTime: timestamppb.New(time.UnixMilli(i.end))})
+	}
+	return result
+}
+
 func convertToUnixMs(unixNano int64) int64 { return unixNano / int64(time.Millisecond) }
 
 // CoverGroup records that this node's leader covers a group for duration from unixNano on. That can reach into later periods.
@@ -109,11 +147,13 @@ type minuteSpan struct{ first, last int64 }
 
 // ApplyCoverage adds the outages of the tenant's groups before judgedEnd to row, which BuildRow has returned.
 func (c *Counts) ApplyCoverage(row *fairlogv1.UsageRow, coverage Coverage, judgedEnd time.Time) {
-	const minuteMs = int64(time.Minute / time.Millisecond)
 	for groupID, span := range c.groupSpans {
 		row.UnavailableMs += uint64(coverage.measureGaps(groupID, interval{span.first * minuteMs, min((span.last+1)*minuteMs, judgedEnd.UnixMilli())}))
+		// The minutes outside of span count too, because all of their records can be lost.
+		bounds := interval{row.StartTime.AsTime().UnixMilli(), min(row.EndTime.AsTime().UnixMilli(), judgedEnd.UnixMilli())}
+		row.Incomplete = row.Incomplete || len(coverage.listGaps(groupID, bounds)) > 0
 	}
 	// A tenant that has moved has two groups in one minute.
 	row.UnavailableMs = min(row.UnavailableMs, uint64(row.EndTime.AsTime().Sub(row.StartTime.AsTime()).Milliseconds()))
-	row.MissedTarget = row.MissedTarget || row.UnavailableMs > 0
+	row.MissedTarget, row.Incomplete = row.MissedTarget || row.UnavailableMs > 0, row.Incomplete || row.UnavailableMs > 0
 }

@@ -1,6 +1,7 @@
 package usagehistory
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -8,7 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // leadGroup covers group 1 from start to end after testStart, with one append of tenant 7 in each period.
@@ -48,6 +53,54 @@ func TestGapsBetweenLeadersAreOutages(t *testing.T) {
 		c.expectOutages(true, "14:00 75000 true; ")
 		c.nodes[downNodeID].isDown = false
 	}
+}
+
+// The group is new at 14:01. Its first leader crashes before 14:02:10, and so loses all of that minute.
+func TestMinutesWhoseCountsCanBeLostAreIncomplete(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[1].leadGroup(time.Minute, 2*time.Minute)
+	c.nodes[2].leadGroup(185*time.Second, 5*time.Minute)
+	c.flushNodes()
+	readNode := func(ctx context.Context, nodeID uint32, request *fairlogv1.GetNodeUsageRequest) (*fairlogv1.GetNodeUsageResponse, error) {
+		return c.nodes[nodeID].ReadRecords(ctx, request)
+	}
+	for _, test := range []struct {
+		firstMinute, lastMinute int
+		isSummary               bool
+		expected                string
+	}{
+		{0, 9, false, "14:01 false; 14:03 true; 14:04 false; 14:02-14:04; "},
+		{0, 1, true, "14:00 false; "},
+		{0, 2, true, "14:00 true; 14:02-14:03; "},
+		{2, 2, false, "14:02-14:03; "},
+		{4, 9, true, "14:04 false; "},
+	} {
+		query, err := NewQuery(&fairlogv1.GetUsageHistoryRequest{
+			From: timestamppb.New(testStart.Add(time.Duration(test.firstMinute) * time.Minute)), To: timestamppb.New(testStart.Add(time.Duration(test.lastMinute) * time.Minute)),
+			Summary: test.isSummary,
+		}, 7, testStart.Add(305*time.Second))
+		c.requireNoError(err)
+		page, actual := query.CollectPage(t.Context(), []uint32{1, 2}, readNode), ""
+		for _, row := range page.Rows {
+			actual += fmt.Sprintf("%s %t; ", row.StartTime.AsTime().Format("15:04"), row.Incomplete)
+		}
+		for _, i := range page.IncompleteIntervals {
+			actual += fmt.Sprintf("%s-%s; ", i.StartTime.AsTime().Format("15:04"), i.EndTime.AsTime().Format("15:04"))
+		}
+		if actual != test.expected {
+			t.Errorf("minutes %d to %d, summary=%t: page = %q, expected %q", test.firstMinute, test.lastMinute, test.isSummary, actual, test.expected)
+		}
+	}
+}
+
+// The first leader crashes at 20.2 s, with the counts of 0.2 s. The second starts at 20.9 s, on a clock that is 1 s behind.
+func TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[1].leadGroup(0, 20*time.Second)
+	c.nodes[2].leadGroup(19900*time.Millisecond, time.Minute)
+	c.flushNodes()
+	rows, _ := c.queryAllPages(7, false)
+	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
 }
 
 func TestUnavailableTimeIsWhatNoRandomLeaderHasCovered(t *testing.T) {

@@ -227,10 +227,21 @@ func (q Query) mergeReads(reads []*nodeRead) *fairlogv1.GetUsageHistoryResponse 
 	for _, key := range rows.listKeys() {
 		response.Rows = append(response.Rows, q.buildRow(key.minute, rows.sums[key], coverage))
 	}
+	lastMinute := q.request.LastMinute
+	if rows.lastKey != nil && !q.request.Summary {
+		lastMinute = rows.lastKey.minute
+	}
+	endTime := slices.MinFunc([]time.Time{getStartTime(lastMinute + 1), q.getJudgedEnd()}, time.Time.Compare)
+	response.IncompleteIntervals = coverage.ListIncompleteIntervals(getStartTime(q.request.FirstMinute), endTime)
 	if last := rows.lastKey; last != nil {
 		response.NextPageToken = fmt.Sprintf(pageTokenFormat, last.minute, q.request.LastMinute, last.tenantID+1)
 	}
 	return response
+}
+
+// getJudgedEnd returns the end of the last period that every node has stored. Another node can end a period later than this one.
+func (q Query) getJudgedEnd() time.Time {
+	return q.now.Add(-2 * clock.Tolerance).Truncate(usage.PeriodDuration)
 }
 
 func (q Query) buildRow(minute int64, sum *rowSum, coverage usage.Coverage) *fairlogv1.UsageRow {
@@ -242,8 +253,7 @@ func (q Query) buildRow(minute int64, sum *rowSum, coverage usage.Coverage) *fai
 	duration = max(min(duration, q.now.Truncate(usage.PeriodDuration).Sub(startTime)), usage.PeriodDuration)
 	row := sum.BuildRow(duration)
 	row.StartTime, row.EndTime = timestamppb.New(startTime), timestamppb.New(startTime.Add(duration))
-	// Another node can end a period later than this one.
-	sum.ApplyCoverage(row, coverage, q.now.Add(-2*clock.Tolerance).Truncate(usage.PeriodDuration))
+	sum.ApplyCoverage(row, coverage, q.getJudgedEnd())
 	row.NodeIds = slices.Sorted(slices.Values(sum.nodeIDs))
 	return row
 }

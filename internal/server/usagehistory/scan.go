@@ -68,6 +68,9 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 		}
 	}
 	coverage := usage.Coverage{}
+	if request.CopiedSource == nil { // It reveals a group that the selected minutes lack entirely.
+		coverage = h.readCoverage(request.FirstMinute - 1)
+	}
 	for _, name := range names {
 		if selected := request.CopiedSource.GetBlocks(); selected != nil && !containsBlock(selected, name.blockID) {
 			continue
@@ -109,6 +112,19 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 	}
 	response.Truncated, response.Coverage = rows.lastKey != nil, coverage.BuildRecord()
 	return response
+}
+
+// readCoverage returns the coverage in the readable blocks of minute, copies included.
+func (h *History) readCoverage(minute int64) usage.Coverage {
+	coverage := usage.Coverage{}
+	names, unsaved := h.listBlocks(&fairlogv1.GetNodeUsageRequest{FirstMinute: minute, LastMinute: minute})
+	for _, name := range names {
+		var blockCoverage fairlogv1.UsageCoverage
+		if h.scanNamedBlock(name, unsaved[name], 0, func(*fairlogv1.UsageRecord) bool { return false }, &blockCoverage) == nil {
+			coverage.AddRecord(&blockCoverage)
+		}
+	}
+	return coverage
 }
 
 // getFirstKey returns the lowest key that request selects among the records of minute.

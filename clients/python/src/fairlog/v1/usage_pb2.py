@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16\x66\x61irlog/v1/usage.proto\x12\nfairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x01\n\x16GetUsageHistoryRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12(\n\x04\x66rom\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12&\n\x02to\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07summary\x18\x04 \x01(\x08\x12\x12\n\npage_token\x18\x05 \x01(\t\"p\n\x17GetUsageHistoryResponse\x12\"\n\x04rows\x18\x01 \x03(\x0b\x32\x14.fairlog.v1.UsageRow\x12\x17\n\x0fnext_page_token\x18\x02 \x01(\t\x12\x18\n\x10missing_node_ids\x18\x03 \x03(\r\"\xaf\x05\n\x08UsageRow\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x11\n\ttenant_id\x18\x02 \x01(\x04\x12.\n\nstart_time\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12,\n\x08\x65nd_time\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x13\n\x0bpoint_count\x18\x05 \x01(\x04\x12\x13\n\x0bpoint_bytes\x18\x06 \x01(\x04\x12\x12\n\nbulk_count\x18\x07 \x01(\x04\x12\x12\n\nbulk_bytes\x18\x08 \x01(\x04\x12\x12\n\npoint_rate\x18\t \x01(\x04\x12\x11\n\tbulk_rate\x18\n \x01(\x04\x12\x17\n\x0fpeak_point_rate\x18\x0b \x01(\x04\x12\x17\n\x0fguaranteed_rate\x18\x0c \x01(\x04\x12\x14\n\x0cwithin_share\x18\r \x01(\x08\x12\x18\n\x10over_share_count\x18\x0e \x01(\x04\x12\x0e\n\x06p50_ms\x18\x0f \x01(\x01\x12\x0e\n\x06p99_ms\x18\x10 \x01(\x01\x12\x0f\n\x07p999_ms\x18\x11 \x01(\x01\x12\x0e\n\x06max_ms\x18\x12 \x01(\x01\x12\x12\n\nlate_count\x18\x13 \x01(\x04\x12\x1b\n\x13late_in_share_count\x18\x14 \x01(\x04\x12\x15\n\rmissed_target\x18\x15 \x01(\x08\x12?\n\x0erefusal_counts\x18\x16 \x03(\x0b\x32\'.fairlog.v1.UsageRow.RefusalCountsEntry\x12\x10\n\x08node_ids\x18\x17 \x03(\r\x12\x16\n\x0eunavailable_ms\x18\x18 \x01(\x04\x12\x1d\n\x15\x63luster_failure_count\x18\x19 \x01(\x04\x1a\x34\n\x12RefusalCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"\xc7\x01\n\x13GetNodeUsageRequest\x12\x11\n\ttenant_id\x18\x01 \x01(\x04\x12\x14\n\x0c\x66irst_minute\x18\x02 \x01(\x03\x12\x13\n\x0blast_minute\x18\x03 \x01(\x03\x12\x17\n\x0f\x66irst_tenant_id\x18\x04 \x01(\x04\x12\x0f\n\x07summary\x18\x05 \x01(\x08\x12\x18\n\x10max_record_count\x18\x06 \x01(\r\x12.\n\rcopied_source\x18\x07 \x01(\x0b\x32\x17.fairlog.v1.UsageSource\"\x8c\x02\n\x14GetNodeUsageResponse\x12(\n\x07records\x18\x01 \x03(\x0b\x32\x17.fairlog.v1.UsageRecord\x12\x11\n\ttruncated\x18\x02 \x01(\x08\x12\x12\n\nincomplete\x18\x03 \x01(\x08\x12\'\n\x06source\x18\x04 \x01(\x0b\x32\x17.fairlog.v1.UsageSource\x12/\n\x0e\x63opied_sources\x18\x05 \x03(\x0b\x32\x17.fairlog.v1.UsageSource\x12\x1c\n\x14unreadable_block_ids\x18\x06 \x03(\x06\x12+\n\x08\x63overage\x18\x07 \x01(\x0b\x32\x19.fairlog.v1.UsageCoverage\"\x90\x01\n\rUsageCoverage\x12\x35\n\tintervals\x18\x01 \x03(\x0b\x32\".fairlog.v1.UsageCoverage.Interval\x1aH\n\x08Interval\x12\x10\n\x08group_id\x18\x01 \x01(\r\x12\x15\n\rstart_time_ms\x18\x02 \x01(\x03\x12\x13\n\x0b\x65nd_time_ms\x18\x03 \x01(\x03\"Z\n\x0bUsageSource\x12\x0f\n\x07node_id\x18\x01 \x01(\r\x12\x0f\n\x07\x64isk_id\x18\x02 \x01(\x04\x12)\n\x06\x62locks\x18\x03 \x01(\x0b\x32\x19.fairlog.v1.UsageBlockSet\"5\n\rUsageBlockSet\x12\x11\n\tblock_ids\x18\x01 \x03(\x06\x12\x11\n\trevisions\x18\x02 \x03(\x04\"p\n\nUsageBlock\x12\x0e\n\x06minute\x18\x01 \x01(\x03\x12\x0f\n\x07node_id\x18\x02 \x01(\r\x12\x0f\n\x07\x64isk_id\x18\x03 \x01(\x04\x12\x10\n\x08\x62lock_id\x18\x04 \x01(\x04\x12\x0c\n\x04\x64\x61ta\x18\x05 \x01(\x0c\x12\x10\n\x08revision\x18\x06 \x01(\x04\"\x87\x06\n\x0bUsageRecord\x12\x11\n\ttenant_id\x18\x01 \x01(\x04\x12\x0e\n\x06minute\x18\x02 \x01(\x03\x12\x13\n\x0bpoint_bytes\x18\x03 \x01(\x04\x12\x12\n\nbulk_count\x18\x04 \x01(\x04\x12\x12\n\nbulk_bytes\x18\x05 \x01(\x04\x12\x17\n\x0fpeak_point_rate\x18\x06 \x01(\x04\x12\x17\n\x0fguaranteed_rate\x18\x07 \x01(\x04\x12\x18\n\x10over_share_count\x18\x08 \x01(\x04\x12\x12\n\nlate_count\x18\t \x01(\x04\x12\x1b\n\x13late_in_share_count\x18\n \x01(\x04\x12\x16\n\x0emax_latency_us\x18\x0b \x01(\x04\x12\x14\n\x0c\x66irst_bucket\x18\x0c \x01(\r\x12\x15\n\rbucket_counts\x18\r \x03(\x04\x12\x42\n\x0erefusal_counts\x18\x0e \x03(\x0b\x32*.fairlog.v1.UsageRecord.RefusalCountsEntry\x12\x18\n\x10over_limit_count\x18\x0f \x01(\x04\x12M\n\x14partial_period_bytes\x18\x10 \x03(\x0b\x32/.fairlog.v1.UsageRecord.PartialPeriodBytesEntry\x12\x31\n\x06groups\x18\x11 \x03(\x0b\x32!.fairlog.v1.UsageRecord.GroupSpan\x12\x1d\n\x15\x63luster_failure_count\x18\x12 \x01(\x04\x12\x1c\n\x14unacknowledged_count\x18\x13 \x01(\x04\x1a\x34\n\x12RefusalCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\x05\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a\x39\n\x17PartialPeriodBytesEntry\x12\x0b\n\x03key\x18\x01 \x01(\x03\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1aH\n\tGroupSpan\x12\x10\n\x08group_id\x18\x01 \x01(\r\x12\x14\n\x0c\x66irst_minute\x18\x02 \x01(\x03\x12\x13\n\x0blast_minute\x18\x03 \x01(\x03\x42U\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16\x66\x61irlog/v1/usage.proto\x12\nfairlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x01\n\x16GetUsageHistoryRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12(\n\x04\x66rom\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12&\n\x02to\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07summary\x18\x04 \x01(\x08\x12\x12\n\npage_token\x18\x05 \x01(\t\"\xa9\x01\n\x17GetUsageHistoryResponse\x12\"\n\x04rows\x18\x01 \x03(\x0b\x32\x14.fairlog.v1.UsageRow\x12\x17\n\x0fnext_page_token\x18\x02 \x01(\t\x12\x18\n\x10missing_node_ids\x18\x03 \x03(\r\x12\x37\n\x14incomplete_intervals\x18\x04 \x03(\x0b\x32\x19.fairlog.v1.UsageInterval\"m\n\rUsageInterval\x12.\n\nstart_time\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12,\n\x08\x65nd_time\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\"\xc3\x05\n\x08UsageRow\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x11\n\ttenant_id\x18\x02 \x01(\x04\x12.\n\nstart_time\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12,\n\x08\x65nd_time\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x13\n\x0bpoint_count\x18\x05 \x01(\x04\x12\x13\n\x0bpoint_bytes\x18\x06 \x01(\x04\x12\x12\n\nbulk_count\x18\x07 \x01(\x04\x12\x12\n\nbulk_bytes\x18\x08 \x01(\x04\x12\x12\n\npoint_rate\x18\t \x01(\x04\x12\x11\n\tbulk_rate\x18\n \x01(\x04\x12\x17\n\x0fpeak_point_rate\x18\x0b \x01(\x04\x12\x17\n\x0fguaranteed_rate\x18\x0c \x01(\x04\x12\x14\n\x0cwithin_share\x18\r \x01(\x08\x12\x18\n\x10over_share_count\x18\x0e \x01(\x04\x12\x0e\n\x06p50_ms\x18\x0f \x01(\x01\x12\x0e\n\x06p99_ms\x18\x10 \x01(\x01\x12\x0f\n\x07p999_ms\x18\x11 \x01(\x01\x12\x0e\n\x06max_ms\x18\x12 \x01(\x01\x12\x12\n\nlate_count\x18\x13 \x01(\x04\x12\x1b\n\x13late_in_share_count\x18\x14 \x01(\x04\x12\x15\n\rmissed_target\x18\x15 \x01(\x08\x12?\n\x0erefusal_counts\x18\x16 \x03(\x0b\x32\'.fairlog.v1.UsageRow.RefusalCountsEntry\x12\x10\n\x08node_ids\x18\x17 \x03(\r\x12\x16\n\x0eunavailable_ms\x18\x18 \x01(\x04\x12\x1d\n\x15\x63luster_failure_count\x18\x19 \x01(\x04\x12\x12\n\nincomplete\x18\x1a \x01(\x08\x1a\x34\n\x12RefusalCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"\xc7\x01\n\x13GetNodeUsageRequest\x12\x11\n\ttenant_id\x18\x01 \x01(\x04\x12\x14\n\x0c\x66irst_minute\x18\x02 \x01(\x03\x12\x13\n\x0blast_minute\x18\x03 \x01(\x03\x12\x17\n\x0f\x66irst_tenant_id\x18\x04 \x01(\x04\x12\x0f\n\x07summary\x18\x05 \x01(\x08\x12\x18\n\x10max_record_count\x18\x06 \x01(\r\x12.\n\rcopied_source\x18\x07 \x01(\x0b\x32\x17.fairlog.v1.UsageSource\"\x8c\x02\n\x14GetNodeUsageResponse\x12(\n\x07records\x18\x01 \x03(\x0b\x32\x17.fairlog.v1.UsageRecord\x12\x11\n\ttruncated\x18\x02 \x01(\x08\x12\x12\n\nincomplete\x18\x03 \x01(\x08\x12\'\n\x06source\x18\x04 \x01(\x0b\x32\x17.fairlog.v1.UsageSource\x12/\n\x0e\x63opied_sources\x18\x05 \x03(\x0b\x32\x17.fairlog.v1.UsageSource\x12\x1c\n\x14unreadable_block_ids\x18\x06 \x03(\x06\x12+\n\x08\x63overage\x18\x07 \x01(\x0b\x32\x19.fairlog.v1.UsageCoverage\"\x90\x01\n\rUsageCoverage\x12\x35\n\tintervals\x18\x01 \x03(\x0b\x32\".fairlog.v1.UsageCoverage.Interval\x1aH\n\x08Interval\x12\x10\n\x08group_id\x18\x01 \x01(\r\x12\x15\n\rstart_time_ms\x18\x02 \x01(\x03\x12\x13\n\x0b\x65nd_time_ms\x18\x03 \x01(\x03\"Z\n\x0bUsageSource\x12\x0f\n\x07node_id\x18\x01 \x01(\r\x12\x0f\n\x07\x64isk_id\x18\x02 \x01(\x04\x12)\n\x06\x62locks\x18\x03 \x01(\x0b\x32\x19.fairlog.v1.UsageBlockSet\"5\n\rUsageBlockSet\x12\x11\n\tblock_ids\x18\x01 \x03(\x06\x12\x11\n\trevisions\x18\x02 \x03(\x04\"p\n\nUsageBlock\x12\x0e\n\x06minute\x18\x01 \x01(\x03\x12\x0f\n\x07node_id\x18\x02 \x01(\r\x12\x0f\n\x07\x64isk_id\x18\x03 \x01(\x04\x12\x10\n\x08\x62lock_id\x18\x04 \x01(\x04\x12\x0c\n\x04\x64\x61ta\x18\x05 \x01(\x0c\x12\x10\n\x08revision\x18\x06 \x01(\x04\"\x87\x06\n\x0bUsageRecord\x12\x11\n\ttenant_id\x18\x01 \x01(\x04\x12\x0e\n\x06minute\x18\x02 \x01(\x03\x12\x13\n\x0bpoint_bytes\x18\x03 \x01(\x04\x12\x12\n\nbulk_count\x18\x04 \x01(\x04\x12\x12\n\nbulk_bytes\x18\x05 \x01(\x04\x12\x17\n\x0fpeak_point_rate\x18\x06 \x01(\x04\x12\x17\n\x0fguaranteed_rate\x18\x07 \x01(\x04\x12\x18\n\x10over_share_count\x18\x08 \x01(\x04\x12\x12\n\nlate_count\x18\t \x01(\x04\x12\x1b\n\x13late_in_share_count\x18\n \x01(\x04\x12\x16\n\x0emax_latency_us\x18\x0b \x01(\x04\x12\x14\n\x0c\x66irst_bucket\x18\x0c \x01(\r\x12\x15\n\rbucket_counts\x18\r \x03(\x04\x12\x42\n\x0erefusal_counts\x18\x0e \x03(\x0b\x32*.fairlog.v1.UsageRecord.RefusalCountsEntry\x12\x18\n\x10over_limit_count\x18\x0f \x01(\x04\x12M\n\x14partial_period_bytes\x18\x10 \x03(\x0b\x32/.fairlog.v1.UsageRecord.PartialPeriodBytesEntry\x12\x31\n\x06groups\x18\x11 \x03(\x0b\x32!.fairlog.v1.UsageRecord.GroupSpan\x12\x1d\n\x15\x63luster_failure_count\x18\x12 \x01(\x04\x12\x1c\n\x14unacknowledged_count\x18\x13 \x01(\x04\x1a\x34\n\x12RefusalCountsEntry\x12\x0b\n\x03key\x18\x01 \x01(\x05\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a\x39\n\x17PartialPeriodBytesEntry\x12\x0b\n\x03key\x18\x01 \x01(\x03\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1aH\n\tGroupSpan\x12\x10\n\x08group_id\x18\x01 \x01(\r\x12\x14\n\x0c\x66irst_minute\x18\x02 \x01(\x03\x12\x13\n\x0blast_minute\x18\x03 \x01(\x03\x42U\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -31,32 +31,34 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_USAGERECORD_PARTIALPERIODBYTESENTRY']._serialized_options = b'8\001'
   _globals['_GETUSAGEHISTORYREQUEST']._serialized_start=72
   _globals['_GETUSAGEHISTORYREQUEST']._serialized_end=231
-  _globals['_GETUSAGEHISTORYRESPONSE']._serialized_start=233
-  _globals['_GETUSAGEHISTORYRESPONSE']._serialized_end=345
-  _globals['_USAGEROW']._serialized_start=348
-  _globals['_USAGEROW']._serialized_end=1035
-  _globals['_USAGEROW_REFUSALCOUNTSENTRY']._serialized_start=983
-  _globals['_USAGEROW_REFUSALCOUNTSENTRY']._serialized_end=1035
-  _globals['_GETNODEUSAGEREQUEST']._serialized_start=1038
-  _globals['_GETNODEUSAGEREQUEST']._serialized_end=1237
-  _globals['_GETNODEUSAGERESPONSE']._serialized_start=1240
-  _globals['_GETNODEUSAGERESPONSE']._serialized_end=1508
-  _globals['_USAGECOVERAGE']._serialized_start=1511
-  _globals['_USAGECOVERAGE']._serialized_end=1655
-  _globals['_USAGECOVERAGE_INTERVAL']._serialized_start=1583
-  _globals['_USAGECOVERAGE_INTERVAL']._serialized_end=1655
-  _globals['_USAGESOURCE']._serialized_start=1657
-  _globals['_USAGESOURCE']._serialized_end=1747
-  _globals['_USAGEBLOCKSET']._serialized_start=1749
-  _globals['_USAGEBLOCKSET']._serialized_end=1802
-  _globals['_USAGEBLOCK']._serialized_start=1804
-  _globals['_USAGEBLOCK']._serialized_end=1916
-  _globals['_USAGERECORD']._serialized_start=1919
-  _globals['_USAGERECORD']._serialized_end=2694
-  _globals['_USAGERECORD_REFUSALCOUNTSENTRY']._serialized_start=2509
-  _globals['_USAGERECORD_REFUSALCOUNTSENTRY']._serialized_end=2561
-  _globals['_USAGERECORD_PARTIALPERIODBYTESENTRY']._serialized_start=2563
-  _globals['_USAGERECORD_PARTIALPERIODBYTESENTRY']._serialized_end=2620
-  _globals['_USAGERECORD_GROUPSPAN']._serialized_start=2622
-  _globals['_USAGERECORD_GROUPSPAN']._serialized_end=2694
+  _globals['_GETUSAGEHISTORYRESPONSE']._serialized_start=234
+  _globals['_GETUSAGEHISTORYRESPONSE']._serialized_end=403
+  _globals['_USAGEINTERVAL']._serialized_start=405
+  _globals['_USAGEINTERVAL']._serialized_end=514
+  _globals['_USAGEROW']._serialized_start=517
+  _globals['_USAGEROW']._serialized_end=1224
+  _globals['_USAGEROW_REFUSALCOUNTSENTRY']._serialized_start=1172
+  _globals['_USAGEROW_REFUSALCOUNTSENTRY']._serialized_end=1224
+  _globals['_GETNODEUSAGEREQUEST']._serialized_start=1227
+  _globals['_GETNODEUSAGEREQUEST']._serialized_end=1426
+  _globals['_GETNODEUSAGERESPONSE']._serialized_start=1429
+  _globals['_GETNODEUSAGERESPONSE']._serialized_end=1697
+  _globals['_USAGECOVERAGE']._serialized_start=1700
+  _globals['_USAGECOVERAGE']._serialized_end=1844
+  _globals['_USAGECOVERAGE_INTERVAL']._serialized_start=1772
+  _globals['_USAGECOVERAGE_INTERVAL']._serialized_end=1844
+  _globals['_USAGESOURCE']._serialized_start=1846
+  _globals['_USAGESOURCE']._serialized_end=1936
+  _globals['_USAGEBLOCKSET']._serialized_start=1938
+  _globals['_USAGEBLOCKSET']._serialized_end=1991
+  _globals['_USAGEBLOCK']._serialized_start=1993
+  _globals['_USAGEBLOCK']._serialized_end=2105
+  _globals['_USAGERECORD']._serialized_start=2108
+  _globals['_USAGERECORD']._serialized_end=2883
+  _globals['_USAGERECORD_REFUSALCOUNTSENTRY']._serialized_start=2698
+  _globals['_USAGERECORD_REFUSALCOUNTSENTRY']._serialized_end=2750
+  _globals['_USAGERECORD_PARTIALPERIODBYTESENTRY']._serialized_start=2752
+  _globals['_USAGERECORD_PARTIALPERIODBYTESENTRY']._serialized_end=2809
+  _globals['_USAGERECORD_GROUPSPAN']._serialized_start=2811
+  _globals['_USAGERECORD_GROUPSPAN']._serialized_end=2883
 # @@protoc_insertion_point(module_scope)

@@ -20,17 +20,27 @@ class GetUsageHistoryRequest(_message.Message):
     def __init__(self, tenant: _Optional[str] = ..., to: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., summary: bool = ..., page_token: _Optional[str] = ..., **kwargs) -> None: ...
 
 class GetUsageHistoryResponse(_message.Message):
-    __slots__ = ("rows", "next_page_token", "missing_node_ids")
+    __slots__ = ("rows", "next_page_token", "missing_node_ids", "incomplete_intervals")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     MISSING_NODE_IDS_FIELD_NUMBER: _ClassVar[int]
+    INCOMPLETE_INTERVALS_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[UsageRow]
     next_page_token: str
     missing_node_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, rows: _Optional[_Iterable[_Union[UsageRow, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., missing_node_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    incomplete_intervals: _containers.RepeatedCompositeFieldContainer[UsageInterval]
+    def __init__(self, rows: _Optional[_Iterable[_Union[UsageRow, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., missing_node_ids: _Optional[_Iterable[int]] = ..., incomplete_intervals: _Optional[_Iterable[_Union[UsageInterval, _Mapping]]] = ...) -> None: ...
+
+class UsageInterval(_message.Message):
+    __slots__ = ("start_time", "end_time")
+    START_TIME_FIELD_NUMBER: _ClassVar[int]
+    END_TIME_FIELD_NUMBER: _ClassVar[int]
+    start_time: _timestamp_pb2.Timestamp
+    end_time: _timestamp_pb2.Timestamp
+    def __init__(self, start_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., end_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
 
 class UsageRow(_message.Message):
-    __slots__ = ("tenant", "tenant_id", "start_time", "end_time", "point_count", "point_bytes", "bulk_count", "bulk_bytes", "point_rate", "bulk_rate", "peak_point_rate", "guaranteed_rate", "within_share", "over_share_count", "p50_ms", "p99_ms", "p999_ms", "max_ms", "late_count", "late_in_share_count", "missed_target", "refusal_counts", "node_ids", "unavailable_ms", "cluster_failure_count")
+    __slots__ = ("tenant", "tenant_id", "start_time", "end_time", "point_count", "point_bytes", "bulk_count", "bulk_bytes", "point_rate", "bulk_rate", "peak_point_rate", "guaranteed_rate", "within_share", "over_share_count", "p50_ms", "p99_ms", "p999_ms", "max_ms", "late_count", "late_in_share_count", "missed_target", "refusal_counts", "node_ids", "unavailable_ms", "cluster_failure_count", "incomplete")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -63,6 +73,7 @@ class UsageRow(_message.Message):
     NODE_IDS_FIELD_NUMBER: _ClassVar[int]
     UNAVAILABLE_MS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FAILURE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    INCOMPLETE_FIELD_NUMBER: _ClassVar[int]
     tenant: str
     tenant_id: int
     start_time: _timestamp_pb2.Timestamp
@@ -88,7 +99,8 @@ class UsageRow(_message.Message):
     node_ids: _containers.RepeatedScalarFieldContainer[int]
     unavailable_ms: int
     cluster_failure_count: int
-    def __init__(self, tenant: _Optional[str] = ..., tenant_id: _Optional[int] = ..., start_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., end_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., point_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_count: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., point_rate: _Optional[int] = ..., bulk_rate: _Optional[int] = ..., peak_point_rate: _Optional[int] = ..., guaranteed_rate: _Optional[int] = ..., within_share: bool = ..., over_share_count: _Optional[int] = ..., p50_ms: _Optional[float] = ..., p99_ms: _Optional[float] = ..., p999_ms: _Optional[float] = ..., max_ms: _Optional[float] = ..., late_count: _Optional[int] = ..., late_in_share_count: _Optional[int] = ..., missed_target: bool = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., node_ids: _Optional[_Iterable[int]] = ..., unavailable_ms: _Optional[int] = ..., cluster_failure_count: _Optional[int] = ...) -> None: ...
+    incomplete: bool
+    def __init__(self, tenant: _Optional[str] = ..., tenant_id: _Optional[int] = ..., start_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., end_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., point_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_count: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., point_rate: _Optional[int] = ..., bulk_rate: _Optional[int] = ..., peak_point_rate: _Optional[int] = ..., guaranteed_rate: _Optional[int] = ..., within_share: bool = ..., over_share_count: _Optional[int] = ..., p50_ms: _Optional[float] = ..., p99_ms: _Optional[float] = ..., p999_ms: _Optional[float] = ..., max_ms: _Optional[float] = ..., late_count: _Optional[int] = ..., late_in_share_count: _Optional[int] = ..., missed_target: bool = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., node_ids: _Optional[_Iterable[int]] = ..., unavailable_ms: _Optional[int] = ..., cluster_failure_count: _Optional[int] = ..., incomplete: bool = ...) -> None: ...
 
 class GetNodeUsageRequest(_message.Message):
     __slots__ = ("tenant_id", "first_minute", "last_minute", "first_tenant_id", "summary", "max_record_count", "copied_source")
