@@ -23,10 +23,12 @@ func (osFS) Open(path string, flags OpenFlags) (File, error) {
 	}
 	if flags&Direct != 0 && directFlag != 0 {
 		file, err := os.OpenFile(path, mode|directFlag, 0o600)
-		if err == nil {
+		switch {
+		case err == nil && BlockBytes%(osFile{file}).getDirectAlignment() == 0:
 			return directFile{osFile{file}}, nil
-		}
-		if !errors.Is(err, unix.EINVAL) { // EINVAL: the filesystem has no direct I/O.
+		case err == nil: // Each read and write would fail with EINVAL.
+			_ = file.Close()
+		case !errors.Is(err, unix.EINVAL): // EINVAL: the filesystem has no direct I/O.
 			return nil, err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 // Sync is os.File.Sync, which uses F_FULLFSYNC.
 const directFlag = 0
 
+func (osFile) getDirectAlignment() uint32 { return 1 }
+
 func (f osFile) Allocate(sizeBytes int64) error {
 	currentBytes, err := f.GetSize()
 	if err != nil || currentBytes >= sizeBytes {

@@ -10,6 +10,15 @@ import (
 
 const directFlag = unix.O_DIRECT
 
+// getDirectAlignment returns the alignment in bytes that direct I/O needs, or 1 if the kernel does not report it.
+func (f osFile) getDirectAlignment() uint32 {
+	var stat unix.Statx_t // Stays zero after an error.
+	_ = f.callWithDescriptor("statx", func(descriptor int) error {
+		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat)
+	})
+	return max(stat.Dio_offset_align, stat.Dio_mem_align, 1)
+}
+
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
 func (f osFile) evictCleanPages() error {
