@@ -256,3 +256,21 @@ func TestRecoveryNeedsAnUpgradeOfTheSurvivor(t *testing.T) {
 	c.checkStdout("read payments", "kept\n")
 	c.checkCommand("append payments", "refused\n", exitFailure, "has one voter after a recovery")
 }
+
+// An API client does not make the CLI's check.
+func TestUpgradedNodeForwardsNoRecoveryToAnEarlierRelease(t *testing.T) {
+	c := startRelease(t, metadata.FormatVersion3, 6)
+	c.applyToNodes(c.Kill, 4)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 4)
+	c.waitForOutput(c.addressNode(4, "status"), "format version 3,")
+	connection, err := c.sdk.ConnectNode(c.newContext(), 4)
+	c.requireNoError(err)
+	service := fairlogv1.NewClusterServiceClient(connection)
+	_, recoveryErr := service.RecoverNode(c.newContext(), &fairlogv1.RecoverNodeRequest{NodeId: 3, AcceptDataLoss: true})
+	_, confirmationErr := service.ConfirmDisk(c.newContext(), &fairlogv1.ConfirmDiskRequest{NodeId: 3, AcceptDataLoss: true})
+	for _, actual := range []error{recoveryErr, confirmationErr} {
+		if expected := "node 3 runs an earlier release"; !strings.Contains(fmt.Sprint(actual), expected) {
+			t.Errorf("error = %v, expected %q", actual, expected)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/auth"
@@ -63,14 +64,20 @@ func (s clusterService) UpdateCluster(ctx context.Context, request *fairlogv1.Up
 	return answerEmpty(s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_UpdateCluster{UpdateCluster: request}}))
 }
 
-// connectRunningNode returns the service of another node, for a request that only that node can serve.
-func (s *Server) connectRunningNode(ctx context.Context, nodeID uint32) (fairlogv1.ClusterServiceClient, *fairlogv1.Failure) {
+// connectRunningNode returns the service of another node, for a request that only that node can serve. With isRecovery
+// it refuses a node of format version 3, which would rebuild the metadata beside intact nodes that are down.
+func (s *Server) connectRunningNode(ctx context.Context, nodeID uint32, isRecovery bool) (fairlogv1.ClusterServiceClient, *fairlogv1.Failure) {
 	if s.metadata.GetNode(nodeID) == nil {
 		return nil, cmp.Or(s.checkHasMetadata(ctx), fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "node %d does not exist", nodeID))
 	}
 	// The report proves that the address belongs to that node, so the request is forwarded only once.
-	if report, _ := s.fetchReport(ctx, nodeID); report.GetNodeId() != nodeID {
+	report, _ := s.fetchReport(ctx, nodeID)
+	if report.GetNodeId() != nodeID {
 		return nil, s.refuseAsUnreachable(ctx, nodeID)
+	}
+	if isRecovery && report.MaxFormatVersion < metadata.FormatVersion4 {
+		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
+			"node %d runs an earlier release, whose recovery can lose more writes: restart it with this release first", nodeID)
 	}
 	connection, failure := s.peers.connectNode(ctx, nodeID)
 	return fairlogv1.NewClusterServiceClient(connection), failure

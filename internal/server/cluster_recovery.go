@@ -49,7 +49,7 @@ func describeRecoveryAudit(request *fairlogv1.RecoverNodeRequest, response *fair
 }
 
 func (s *Server) forwardRecovery(ctx context.Context, request *fairlogv1.RecoverNodeRequest) (*fairlogv1.RecoverNodeResponse, *fairlogv1.Failure) {
-	service, failure := s.connectRunningNode(ctx, request.NodeId)
+	service, failure := s.connectRunningNode(ctx, request.NodeId, true)
 	if failure != nil {
 		return nil, failure
 	}

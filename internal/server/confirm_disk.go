@@ -33,7 +33,7 @@ func (s *Server) confirmDiskAtNode(ctx context.Context, request *fairlogv1.Confi
 	if request.NodeId == s.options.NodeID {
 		return s.confirmOwnDisk(ctx, request)
 	}
-	service, failure := s.connectRunningNode(ctx, request.NodeId)
+	service, failure := s.connectRunningNode(ctx, request.NodeId, request.AcceptDataLoss)
 	if failure != nil {
 		return nil, newStatusError(failure)
 	}

@@ -56,19 +56,17 @@ func (n *Node) tickPersistence() {
 	if n.isTickDue(2, 0) && !n.getMetadataShard().IsWriteBacklogged() {
 		n.writeWitnessedMarks()
 	}
-	if n.isTickDue(2*shard.TicksPerSecond, n.id) && n.isMetadataUnsaved() || n.HasUnsavedRevocation() || n.hasUnsavedIncomingMove() {
+	if n.isTickDue(2*shard.TicksPerSecond, n.id) && n.isMetadataUnsaved() || n.HasUnsavedRevocation() || n.isCheckpointAwaited() {
 		n.saveMetadata()
 	}
 }
 
-// hasSavedMove is shard.Conditions.HasSavedMove.
-func (n *Node) hasSavedMove(record *metadatapb.Tenant) bool {
-	return record.TargetLogId < n.persistence.savedNextID
-}
-
-func (n *Node) hasUnsavedIncomingMove() bool {
-	return slices.ContainsFunc(n.metadata.GetMovingTenants(), func(record *metadatapb.Tenant) bool {
-		return n.groupsByID[record.TargetGroupId] != nil && !n.hasSavedMove(record)
+// isCheckpointAwaited reports whether the end of a restore, or a move into one of the node's groups, is unsaved.
+// See leader.Group.HasMajoritySavedID.
+func (n *Node) isCheckpointAwaited() bool {
+	isRestoreUnsaved := n.metadata.GetLastRestoreEpoch() >= max(n.persistence.savedNextID, 1)
+	return isRestoreUnsaved || slices.ContainsFunc(n.metadata.GetMovingTenants(), func(record *metadatapb.Tenant) bool {
+		return n.groupsByID[record.TargetGroupId] != nil && record.TargetLogId >= n.persistence.savedNextID
 	})
 }
 

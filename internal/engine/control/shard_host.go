@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/clock"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/metasync"
 	"github.com/hollowmere/fairlog/internal/engine/shard"
 )
@@ -43,8 +42,6 @@ func (h *shardHost) CountLaterGroups(groupID uint32) int {
 func (h *shardHost) AllowsSingleVoter(replicaID uint64) bool {
 	return replicaID < h.node.membership.singleVoterIDLimit
 }
-
-func (h *shardHost) HasSavedMove(tenant *metadatapb.Tenant) bool { return h.node.hasSavedMove(tenant) }
 
 func (h *shardHost) AdvanceMarks(position uint64) { h.node.advanceMarks(position) }
 

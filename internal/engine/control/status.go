@@ -32,15 +32,15 @@ func (n *Node) applyStatus(p *peers.Peer) {
 	p.Window.Slow = p.Status.Slow
 }
 
-// announceChanges sends a status at once if the disk has turned slow or fast, or the metadata has changed.
+// announceChanges sends a status at once if the disk has turned slow or fast, or the metadata has changed or been saved.
 func (n *Node) announceChanges(now time.Duration) {
 	status := n.self.Status
 	isSlow, version := n.store.WAL.IsSlow(), n.metadata.GetVersion()
-	if isSlow == status.Slow && version == status.MetadataVersion {
+	if isSlow == status.Slow && version == status.MetadataVersion && n.persistence.savedNextID == status.SavedNextId {
 		return
 	}
 	isVersionNew := version != status.MetadataVersion
-	status.Slow, status.MetadataVersion = isSlow, version
+	status.Slow, status.MetadataVersion, status.SavedNextId = isSlow, version, n.persistence.savedNextID
 	n.applyStatus(n.self)
 	n.peers.AnnounceStatus(now, isVersionNew)
 }

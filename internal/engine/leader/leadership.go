@@ -37,6 +37,8 @@ type Group interface {
 	IsReadOnly() bool
 	// HasRunningPeer reports whether the node of another desired replica runs.
 	HasRunningPeer() bool
+	// HasMajoritySavedID reports whether a majority with the leader has a checkpoint of the metadata that allocated id.
+	HasMajoritySavedID(id uint64) bool
 }
 
 // Leadership is all that a leader knows beyond the applied state. It belongs to one Raft term, and is

@@ -61,6 +61,8 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 		serve(nil, s.RefuseAsNotLeader(groupID))
 	case metadata.IsRestoring(record):
 		serve(nil, refuseAsRestoring(record))
+	case leadership.isRestoreUnsaved(record):
+		serve(nil, refuseAsRestoring(record).WithRetryAfter(unsavedRestoreRetryDelay))
 	case leadership.mayHaveEnded(record):
 		failure := refuseAsUnverified(record.Id)
 		if !leadership.IsBlocked() {

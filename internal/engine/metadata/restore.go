@@ -40,6 +40,9 @@ func selectSettings(tenant *metadatapb.Tenant) *metadatapb.Tenant {
 	}
 }
 
+// GetLastRestoreEpoch returns the ID that the last finished restore has allocated, or 0. It takes no lock.
+func (s *State) GetLastRestoreEpoch() uint64 { return s.lastRestoreEpoch.Load() }
+
 // findRestoreEpoch returns the index of the epoch that FinishRestore started, or -1.
 func findRestoreEpoch(tenant *metadatapb.Tenant) int {
 	return slices.IndexFunc(tenant.Epochs, func(epoch *metadatapb.LogEpoch) bool { return epoch.Id == tenant.Origin.GetLogEpoch() })

@@ -34,6 +34,7 @@ type State struct {
 	term              atomic.Uint64
 	topologyVersion   atomic.Uint64
 	revocationVersion atomic.Uint64
+	lastRestoreEpoch  atomic.Uint64
 	formatVersion     atomic.Uint32 // As in metadatapb.Cluster.
 	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
 	isBalancingPaused atomic.Bool
@@ -92,6 +93,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	s.tenantsByLog = make(map[uint64]*metadatapb.Tenant, len(cluster.Tenants))
 	s.searchingTenants = map[uint64]*metadatapb.Tenant{}
 	s.movingTenants, s.shares = nil, shareTable{}
+	s.lastRestoreEpoch.Store(0)
 	s.nodes, s.tombstones = cluster.Nodes, cluster.Tombstones
 	s.archiveState = decodeArchiveState(cluster)
 	s.deletedNames, s.mayHaveLostTenants = cluster.DeletedNames, cluster.MayHaveLostTenants

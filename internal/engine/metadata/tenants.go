@@ -66,6 +66,9 @@ func (s *State) insertTenant(tenant *metadatapb.Tenant) {
 	if isSearching(tenant) {
 		s.searchingTenants[tenant.Id] = tenant
 	}
+	if epochID := tenant.Origin.GetLogEpoch(); epochID > s.lastRestoreEpoch.Load() && !IsRestoring(tenant) {
+		s.lastRestoreEpoch.Store(epochID)
+	}
 	s.shares.countTenant(tenant, 1)
 }
 

@@ -81,8 +81,6 @@ type Conditions interface {
 	CountLaterGroups(groupID uint32) int
 	// AllowsSingleVoter reports whether the operator lets a rebuilt replica acknowledge writes as the only voter.
 	AllowsSingleVoter(replicaID uint64) bool
-	// HasSavedMove reports whether a checkpoint has the metadata that started the move of tenant.
-	HasSavedMove(tenant *metadatapb.Tenant) bool
 }
 
 // Marks is the shard's part in the restart rule. See package rollback.

@@ -8,7 +8,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
@@ -71,6 +70,3 @@ func (s *Shard) ListMoveProblems() (problems []*fairlogv1.Problem) {
 	}
 	return problems
 }
-
-// HasSavedMove implements move.Host.
-func (s *Shard) HasSavedMove(tenant *metadatapb.Tenant) bool { return s.host.HasSavedMove(tenant) }

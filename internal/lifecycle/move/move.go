@@ -45,9 +45,6 @@ type Host interface {
 	CopyLog(round logcopy.Copy, sink logcopy.Sink, done func(ok bool))
 	// HasMemoryForMove reports whether the node can run another move beside those of all its Sets.
 	HasMemoryForMove() bool
-	// HasSavedMove reports whether the node's checkpoint has the start of record's move. A recovery of the metadata group
-	// would otherwise not know the target, which may have acknowledged appends.
-	HasSavedMove(record *metadatapb.Tenant) bool
 }
 
 // Set is the moves into one group during one leader term.
@@ -97,8 +94,8 @@ func (s *Set) StartListed() {
 	for _, record := range s.metadata.GetMovingTenants() {
 		isCommitted := record.Move != nil && !record.Move.Cancelable
 		// A move of format version 1 has no state, and its release can have sealed it without regard to memory.
-		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil ||
-			!isCommitted && (len(s.moves) >= maxGroupMoves || !s.host.HasSavedMove(record) || record.Move != nil && !s.host.HasMemoryForMove()) {
+		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil || !s.leadership.IsMoveSaved(record) ||
+			!isCommitted && (len(s.moves) >= maxGroupMoves || record.Move != nil && !s.host.HasMemoryForMove()) {
 			continue
 		}
 		m := &move{set: s, target: s.leadership.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}

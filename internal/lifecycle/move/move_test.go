@@ -39,8 +39,6 @@ func (m *mockSource) ProposeMetadata(command *metadatapb.Command, done func(*fai
 
 func (m *mockSource) HasMemoryForMove() bool { return true }
 
-func (m *mockSource) HasSavedMove(*metadatapb.Tenant) bool { return true }
-
 func (m *mockSource) CopyLog(_ logcopy.Copy, _ logcopy.Sink, done func(bool)) {
 	m.copyCount++
 	m.fixture.Loop.After(m.copyTime, func() { done(true) })
@@ -106,6 +104,21 @@ func TestCommittedMoveStartsBesideTheLimitOfOtherMoves(t *testing.T) {
 	NewSet(leadertest.GroupID, f.Leadership, f.Loop, f.Metadata, source).StartListed()
 	if len(source.rounds) != maxGroupMoves+1 || source.rounds[maxGroupMoves].LogID != committed.LogId {
 		t.Fatalf("rounds = %+v, expected %d and one for log %d", source.rounds, maxGroupMoves, committed.LogId)
+	}
+}
+
+// A recovery of the metadata group commits moves that have not started.
+func TestCommittedMoveWaitsForSavedMetadataUnlessItsLogExists(t *testing.T) {
+	f, source := startMoves(t, "a")
+	targetLogID := f.Metadata.GetTenantByName("a").TargetLogId
+	update := &metadatapb.UpdateMove{TargetLogId: targetLogID, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
+	f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: update}})
+	for expected, firstUnsavedID := range []uint64{targetLogID, targetLogID + 1, targetLogID} {
+		f.FirstUnsavedID = firstUnsavedID
+		NewSet(leadertest.GroupID, f.Leadership, f.Loop, f.Metadata, source).StartListed()
+		if f.Commit(); len(source.rounds) != expected {
+			t.Fatalf("round count = %d with firstUnsavedID=%d and targetLogID=%d, expected %d", len(source.rounds), firstUnsavedID, targetLogID, expected)
+		}
 	}
 }
 

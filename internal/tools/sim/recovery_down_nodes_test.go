@@ -8,18 +8,16 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // runWithZoneDown runs change while the zone of c is down, and a tenant has three records in groupID. Then the other
 // zones stop, a and b lose their disks, and only the zone of c starts. The recovery must wait for every intact node.
 func runWithZoneDown(t *testing.T, nodeCount, groupCount int, groupID uint32, change func(s *script)) {
-	runKnownLossWithZoneDown(t, "", nodeCount, groupCount, groupID, change)
+	runRecoveryWithZoneDown(t, nodeCount, groupCount, groupID, change, func(*script) {})
 }
 
-// runKnownLossWithZoneDown is runWithZoneDown, and expects a loss unless bugSlug is empty.
-func runKnownLossWithZoneDown(t *testing.T, bugSlug string, nodeCount, groupCount int, groupID uint32, change func(s *script)) {
+// runRecoveryWithZoneDown is runWithZoneDown, and calls afterRecovery before it reads the tenant's records.
+func runRecoveryWithZoneDown(t *testing.T, nodeCount, groupCount int, groupID uint32, change, afterRecovery func(s *script)) {
 	sizes := makeScriptSettings()
 	sizes.nodeCount, sizes.groupCount = nodeCount, groupCount
 	runBareScript(t, sizes, func(s *script) {
@@ -61,11 +59,8 @@ func runKnownLossWithZoneDown(t *testing.T, bugSlug string, nodeCount, groupCoun
 		s.advance(10 * time.Second)
 		s.confirmWaitingDisks()
 		s.advance(5 * time.Second)
-		const format = "end offset after the recovery = %d, expected %d"
-		if bugSlug != "" {
-			knownissue.ExpectFailure(t, bugSlug, s.tenant.endOffset < expected, format, s.tenant.endOffset, expected)
-		}
-		s.assertTrue(s.tenant.endOffset == expected, format, s.tenant.endOffset, expected)
+		s.assertTrue(s.tenant.endOffset == expected, "end offset after the recovery = %d, expected %d", s.tenant.endOffset, expected)
+		afterRecovery(s)
 		s.expectReadable(0, expected)
 		s.appendRecords(2)
 	})
@@ -185,19 +180,5 @@ func TestMetadataRecoveryChecksTheNodesAndZonesThatAreNamedLost(t *testing.T) {
 		plan, failure := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{LostZones: []string{getZone(s.a), getZone(s.b)}})
 		s.assertTrue(failure == nil && len(plan.Command.LostNodes) == 4, "failure = %v and plan = %v, expected four lost nodes", failure, plan)
 		s.recoverLostGroups()
-	})
-}
-
-// Only the target's leader has the metadata with the move, and it loses its disk too. Its follower has every append.
-func TestMetadataRecoveryKeepsAMoveThatOnlyALostLeaderHasSaved(t *testing.T) {
-	runKnownLossWithZoneDown(t, "move-saved-only-by-lost-leader", 6, 2, scriptGroupID, func(s *script) {
-		leader := s.findLeader(sourceGroupID)
-		follower := slices.DeleteFunc(s.listRunningMembers(sourceGroupID), func(m *machine) bool { return m == leader })[0]
-		for _, other := range s.machines {
-			s.getLink(other.id, follower.id).dropsFrame = func(class transport.Class, _ []byte) bool { return class == transport.Bulk }
-		}
-		s.moveAndAppend(sourceGroupID)
-		leader.stopForGood()
-		s.healNetwork()
 	})
 }

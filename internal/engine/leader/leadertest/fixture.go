@@ -25,6 +25,9 @@ const GroupID = 1
 
 // Fixture is a leader of one group, with real storage in memory. It is the Leadership's Log and Group, and the Set's Host.
 type Fixture struct {
+	// FirstUnsavedID is the lowest metadata ID that no majority has saved, or 0 if there is none.
+	FirstUnsavedID uint64
+
 	Loop       *eventloop.Manual
 	Metadata   *metadata.State
 	State      *groupstate.State
@@ -162,6 +165,11 @@ func (f *Fixture) IsWriteBacklogged() bool { return false }
 
 // IsReadOnly implements leader.Group.
 func (f *Fixture) IsReadOnly() bool { return false }
+
+// HasMajoritySavedID implements leader.Group.
+func (f *Fixture) HasMajoritySavedID(id uint64) bool {
+	return f.FirstUnsavedID == 0 || id < f.FirstUnsavedID
+}
 
 // HasRunningPeer implements leader.Group.
 func (f *Fixture) HasRunningPeer() bool { return true }

@@ -232,8 +232,10 @@ type Status struct {
 	// mark only if it still holds exactly this one.
 	VerifiedMark    []byte `protobuf:"bytes,70,opt,name=verified_mark,json=verifiedMark,proto3" json:"verified_mark,omitempty"`
 	MetadataVersion uint64 `protobuf:"varint,7,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
-	UnixNano        int64  `protobuf:"varint,8,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
-	Slow            bool   `protobuf:"varint,9,opt,name=slow,proto3" json:"slow,omitempty"`
+	// The ID counter of the metadata in the sender's checkpoint. A program of format version 3 leaves it 0.
+	SavedNextId uint64 `protobuf:"varint,190,opt,name=saved_next_id,json=savedNextId,proto3" json:"saved_next_id,omitempty"`
+	UnixNano    int64  `protobuf:"varint,8,opt,name=unix_nano,json=unixNano,proto3" json:"unix_nano,omitempty"`
+	Slow        bool   `protobuf:"varint,9,opt,name=slow,proto3" json:"slow,omitempty"`
 	// A storage.SpaceLevel.
 	SpaceLevel uint32 `protobuf:"varint,10,opt,name=space_level,json=spaceLevel,proto3" json:"space_level,omitempty"`
 	// storage.Space.IsNearlyLow. A program of format version 3 leaves it false.
@@ -362,6 +364,13 @@ func (x *Status) GetVerifiedMark() []byte {
 func (x *Status) GetMetadataVersion() uint64 {
 	if x != nil {
 		return x.MetadataVersion
+	}
+	return 0
+}
+
+func (x *Status) GetSavedNextId() uint64 {
+	if x != nil {
+		return x.SavedNextId
 	}
 	return 0
 }
@@ -1482,7 +1491,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xe3\t\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x88\n" +
+	"\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1492,7 +1502,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\vneeds_reply\x18\x06 \x01(\bR\n" +
 	"needsReply\x12#\n" +
 	"\rverified_mark\x18F \x01(\fR\fverifiedMark\x12)\n" +
-	"\x10metadata_version\x18\a \x01(\x04R\x0fmetadataVersion\x12\x1b\n" +
+	"\x10metadata_version\x18\a \x01(\x04R\x0fmetadataVersion\x12#\n" +
+	"\rsaved_next_id\x18\xbe\x01 \x01(\x04R\vsavedNextId\x12\x1b\n" +
 	"\tunix_nano\x18\b \x01(\x03R\bunixNano\x12\x12\n" +
 	"\x04slow\x18\t \x01(\bR\x04slow\x12\x1f\n" +
 	"\vspace_level\x18\n" +

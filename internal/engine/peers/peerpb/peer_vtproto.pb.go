@@ -53,6 +53,7 @@ func (m *Status) CloneVT() *Status {
 	r.WitnessedBootId = m.WitnessedBootId
 	r.NeedsReply = m.NeedsReply
 	r.MetadataVersion = m.MetadataVersion
+	r.SavedNextId = m.SavedNextId
 	r.UnixNano = m.UnixNano
 	r.Slow = m.Slow
 	r.SpaceLevel = m.SpaceLevel
@@ -510,6 +511,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedNextId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedNextId))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.BulkGrant != 0 {
 		i -= 8
@@ -1805,6 +1813,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.BulkGrant != 0 {
 		n += 10
+	}
+	if m.SavedNextId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedNextId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3223,6 +3234,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkGrant = float64(math.Float64frombits(v))
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedNextId", wireType)
+			}
+			m.SavedNextId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedNextId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6489,6 +6519,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkGrant = float64(math.Float64frombits(v))
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedNextId", wireType)
+			}
+			m.SavedNextId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedNextId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
