@@ -426,3 +426,10 @@ The archive's and the move's unit tests encode descriptors; `internal/lifecycle/
 ## Incomplete usage
 
 The expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit` became `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`. The history now marks that count as a lower bound instead of promising it. Not yet checked by someone else.
+## Metadata that only a lost leader had saved
+
+Nobody else has checked this row yet.
+
+| Changed | Reason | Successor |
+|---|---|---|
+| `TestMetadataRecoveryKeepsAMoveThatOnlyALostLeaderHasSaved`, an expected failure | The move now waits, so its two appends would go to the source, whose two running members the test destroys | The follower gets the metadata only if the move has not ended after 5 s, and the appends follow the move. With only the leader's checkpoint awaited, it still keeps 3 of 5 |

@@ -14,6 +14,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
@@ -273,4 +274,21 @@ func TestUpgradedNodeForwardsNoRecoveryToAnEarlierRelease(t *testing.T) {
 			t.Errorf("error = %v, expected %q", actual, expected)
 		}
 	}
+}
+
+// Nodes 2 and 4 are intact and upgraded, but cannot object while they are down.
+func TestSurvivorRefusesARecoveryBesideDownNodesBeforeItsUpgrade(t *testing.T) {
+	c := startRelease(t, metadata.FormatVersion3, 6)
+	c.applyToNodes(c.Kill, 2, 4, 6)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 2, 4, 6)
+	c.waitForOutput(c.addressNode(6, "status"), "format version 3,")
+	c.applyToNodes(c.Kill, 1, 2, 3, 4)
+	connection, err := c.sdk.ConnectNode(c.newContext(), 5)
+	c.requireNoError(err)
+	var response *fairlogv1.RecoverNodeResponse
+	c.waitUntil(c.newContext(), "a recovery or its refusal", func() bool {
+		response, err = fairlogv1.NewClusterServiceClient(connection).RecoverNode(c.newContext(), &fairlogv1.RecoverNodeRequest{NodeId: 5, AcceptDataLoss: true})
+		return len(response.GetGroups()) > 0 || strings.Contains(fmt.Sprint(err), "can have later metadata")
+	})
+	knownissue.ExpectFailure(t, "released-survivor-ignores-down-nodes", err == nil, "the recovery has rebuilt %v, expected a refusal", response.GetGroups())
 }

@@ -31,5 +31,5 @@ Followers are not awaited, so the move is still lost if the leader's disk is los
 
 **Tests.** `recovery_down_nodes_test.go`, and `TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss` on processes.
 
-**Review.** The case that no test built [loses appends](move-saved-only-by-lost-leader.md). `confirm-disk --accept-data-loss` with the new flags worked on six processes. It marks the disk as an old copy before it checks `--lost-zones`, by reading.
+**Review.** The case that no test built [lost appends](move-saved-only-by-lost-leader.md), so a majority is now awaited. `confirm-disk --accept-data-loss` with the new flags worked on six processes. It marks the disk as an old copy before it checks `--lost-zones`, by reading.
 A survivor of c141ecf ignores both rules while the CLI claimed them, so the CLI now refuses it (`TestRecoveryNeedsAnUpgradeOfTheSurvivor`). Not tried: a metadata recovery beside down nodes under load.
