@@ -289,6 +289,7 @@ func (e *mockEngine) RankTenants(done func()) { done() }
 
 func (e *mockEngine) GetReport() *fairlogv1.NodeReport {
 	report := &fairlogv1.NodeReport{NodeId: e.nodeID, DiskId: e.metadata.GetNode(e.nodeID).GetDiskId(), Ready: true, Disk: &fairlogv1.DiskReport{Slow: e.isSlow}}
+	report.MaxFormatVersion = metadata.MaxFormatVersion
 	for _, group := range e.metadata.GetGroups() {
 		replica := &fairlogv1.ReplicaReport{GroupId: group.Id, Role: "follower", LeaderNodeId: e.leaderNodeID, Term: 1}
 		for _, replicaID := range group.MemberReplicas {

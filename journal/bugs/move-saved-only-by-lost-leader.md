@@ -22,10 +22,11 @@ It replaced `HasSavedMove` in three interfaces.
 
 | Metadata | Finding |
 |---|---|
-| The end of a restore | The same hole, and unreported. The tenant was restoring again after the recovery, and a recovery of its group drops such a log. Nodes now save the end at once, and the tenant gets `TENANT_MOVING` until a majority has. The check is skipped once the log has grown |
+| The end of a restore | The same hole, and unreported. The tenant was restoring again after the recovery, and a recovery of its group drops such a log. Nodes now save the end at once, and the tenant's requests wait until a majority has, for as long as during an election. The check is skipped once the log has grown |
 | A tenant's creation | No append is lost: the log returns as `recovered-ID`, without its name and settings. A wait would delay each new tenant's first payment by a checkpoint |
 | A group's addition | No hole: a node saves the metadata before it creates its replica |
 
+A first version refused those requests, so an append right after a restore failed in `TestSuspendedRetentionStopsOnlyItsTenantBeforeADiskIsLow`.
 Keeping the active log of an unfinished restore in the salvage was rejected. The repeated restore would end beyond its archive, and advise the tenant's deletion.
 
 **Cost.** A move starts after the slower of two checkpoints instead of the leader's. A restore causes checkpoints on every node while tenants finish. Neither was measured.

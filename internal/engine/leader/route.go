@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -20,7 +21,8 @@ const (
 type routeTable struct {
 	tenants         idmap.Map[tenant] // Cache of routeRequest by tenant ID, valid for metadataVersion.
 	metadataVersion uint64
-	// deferred has, by group ID, the requests that wait for this node to win an election and apply the inherited log.
+	// deferred has, by group ID, the requests that wait for this node to win an election and apply the inherited log,
+	// or for a majority to save the end of a restore.
 	deferred map[uint32][]deferredRequest
 }
 
@@ -39,14 +41,23 @@ type deferredRequest struct {
 	serve    func(*tenant, *fairlogv1.Failure)
 }
 
+func (r deferredRequest) hasSameTenant(other deferredRequest) bool {
+	return r.tenantID == other.tenantID
+}
+
 // routeRequest calls serve with the tenant if this node leads it, and otherwise with a refusal. While
-// the node is becoming the leader, the call waits.
+// the node is becoming the leader, or the end of the tenant's restore is unsaved, the call waits.
 func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failure)) {
 	s.loop.AssertOwner()
 	if t := s.findRoutedTenant(tenantID); t != nil {
 		serve(t, nil)
 		return
 	}
+	s.routeUncached(deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
+}
+
+func (s *Set) routeUncached(request deferredRequest) {
+	tenantID, serve := request.tenantID, request.serve
 	record := s.metadata.GetTenant(tenantID)
 	if record == nil {
 		serve(nil, refuseAsUnknownTenant(tenantID))
@@ -56,13 +67,17 @@ func (s *Set) routeRequest(tenantID uint64, serve func(*tenant, *fairlogv1.Failu
 	leadership, deferred := s.findLeadership(groupID), s.routes.deferred[groupID]
 	switch {
 	case s.host.IsBecomingLeader(groupID) && len(deferred) < maxDeferredRequests:
-		s.routes.deferred[groupID] = append(deferred, deferredRequest{deadline: s.loop.Now() + deferTimeout, tenantID: tenantID, serve: serve})
+		s.routes.deferred[groupID] = append(deferred, request)
 	case leadership == nil:
 		serve(nil, s.RefuseAsNotLeader(groupID))
 	case metadata.IsRestoring(record):
 		serve(nil, refuseAsRestoring(record))
-	case leadership.isRestoreUnsaved(record):
-		serve(nil, refuseAsRestoring(record).WithRetryAfter(unsavedRestoreRetryDelay))
+	case leadership.isRestoreUnsaved(record) || slices.ContainsFunc(deferred, request.hasSameTenant): // The latter keeps their order.
+		if len(deferred) < maxDeferredRequests && s.loop.Now() < request.deadline {
+			s.routes.deferred[groupID] = append(deferred, request)
+		} else {
+			serve(nil, refuseAsRestoring(record))
+		}
 	case leadership.mayHaveEnded(record):
 		failure := refuseAsUnverified(record.Id)
 		if !leadership.IsBlocked() {
@@ -91,7 +106,7 @@ func (s *Set) RetryDeferred(groupID uint32) {
 	}
 	delete(s.routes.deferred, groupID)
 	for _, request := range requests {
-		s.routeRequest(request.tenantID, request.serve)
+		s.routeUncached(request)
 	}
 }
 

@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"time"
-
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
@@ -10,9 +8,6 @@ import (
 // A recovery of the metadata group discards a move's target that it does not know, and a restore that it does not know to
 // have finished. So neither log takes an append until a majority of its group has saved that metadata. The group's state
 // shows whether an earlier leader has made the check, so a failover does not wait again.
-
-// unsavedRestoreRetryDelay is the retry hint while the members of a group write a checkpoint.
-const unsavedRestoreRetryDelay = 50 * time.Millisecond
 
 // IsMoveSaved reports whether the target log of record's move may be opened.
 func (leadership *Leadership) IsMoveSaved(record *metadatapb.Tenant) bool {
