@@ -433,3 +433,6 @@ Nobody else has checked this row yet.
 | Changed | Reason | Successor |
 |---|---|---|
 | `TestMetadataRecoveryKeepsAMoveThatOnlyALostLeaderHasSaved`, an expected failure | The move now waits, so its two appends would go to the source, whose two running members the test destroys | The follower gets the metadata only if the move has not ended after 5 s, and the appends follow the move. With only the leader's checkpoint awaited, it still keeps 3 of 5 |
+## Late uploads
+
+`TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure` now makes the bucket ignore cancellations, with the same assertions. An isolated node cancels its upload, so the late upload that the test waits for would not arrive. Not yet checked by someone else.

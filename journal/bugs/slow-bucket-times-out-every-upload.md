@@ -16,6 +16,6 @@ So the upload of such a node could still arrive after the erasure.
 
 **Review by another model.** It did, for a segment and for a pack, in the simulator (`TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure`). The erasure now runs at once as before, but is confirmed only if every registered node
 had announced the deletion's metadata version, or confirmed its disk, before the four intervals began. Otherwise it is repeated then. `erase_time` waited for such a node's disk anyway.
-Still left to the hourly sweep: a removed node, a node that is paused again within those intervals, and a request that the server completes long after its cancellation. Not tried: a slow link to a real server.
+That left a removed node, a node that is paused again within those intervals, and a request that the server completes long after its cancellation. See [the later fix](upload-arrives-after-erase-time.md). Not tried: a slow link to a real server.
 
 **Tests.** `TestS3TimeoutFollowsProgress`, `TestCancelPutsEndsOnlyTheRunningS3Puts`, `TestSlowUploadDoesNotArriveAfterTheErasure`.

@@ -12,7 +12,7 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 	n := h.Node
 	switch request.Method {
 	case peerpb.Request_PING:
-		respond(nil, nil)
+		respond(&peerpb.Response{Version: n.getOnlyShard().Archiver.GetSettledVersion()}, nil)
 	case peerpb.Request_GET_LOAD:
 		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
 	case peerpb.Request_FIND_CHALLENGE:

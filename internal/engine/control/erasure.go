@@ -46,7 +46,7 @@ func (n *Node) findDroppedVersion() (version uint64) {
 	return version
 }
 
-// tickErasure records in the metadata which deleted tenants have left the node's files.
+// tickErasure records in the metadata which deleted tenants have left the node's files and its uploads.
 func (n *Node) tickErasure() {
 	if !n.isTickDue(shard.TicksPerSecond, n.id) {
 		return
@@ -61,7 +61,7 @@ func (n *Node) tickErasure() {
 	dropped := n.store.Logs.ListDroppedLogs()
 	unerasedCount, _ := n.store.DescribeErasure()
 	hasQuarantinedFiles := unerasedCount > len(dropped)
-	isWaiting := hasQuarantinedFiles || slices.Contains(dropped, w.request)
+	isWaiting := hasQuarantinedFiles || slices.Contains(dropped, w.request) || n.getOnlyShard().Archiver.GetSettledVersion() < w.version
 	if w.isConfirming || isWaiting || w.version == 0 && !n.metadata.HasUnrecordedErasure() {
 		return
 	}

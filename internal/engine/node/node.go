@@ -102,7 +102,6 @@ func (n *Node) newShard(config Config, indexes *groupstate.Indexes) *shard.Shard
 			return archiver.NewService(archiver.Config{
 				Options: config.Archive, NodeID: config.NodeID, Host: archiverHost, Loop: config.Loop, Store: config.Store,
 				Metadata: config.Metadata, HashSecret: config.HashSecret, Random: config.Random, Logger: config.Logger,
-				GetPeerMetadataVersion: func(nodeID uint32) uint64 { return peers.GetPeer(nodeID).Status.MetadataVersion },
 			})
 		},
 	})

@@ -31,6 +31,9 @@ type coordinator struct {
 	nextSweepAt   time.Duration
 	confirmation  *erasureConfirmation
 
+	settledVersion uint64               // The last result of findSettledVersion.
+	peerJobs       map[uint32]*peerJobs // By node ID.
+
 	nextChangeCheckAt time.Duration
 	abandonmentErr    error // Of the last detectLostChange.
 	bucketCopy        *bucketCopy
@@ -49,6 +52,7 @@ func (c *coordinator) startDueWork(now time.Duration) {
 		return
 	}
 	state, current := c.config.Metadata, c.getArchive()
+	c.settledVersion = c.findSettledVersion()
 	switch {
 	case c.isWriting || now < c.nextWriteAt:
 	case current == nil && state.HasFormatVersion(metadata.MinFormatVersion):

@@ -9,7 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 )
 
-// erasureDelayIntervals lets the uploads that were in progress at a deletion arrive before the erasure.
+// erasureDelayIntervals lets the bucket complete the requests that a node has abandoned, and a removed node cancel its own.
 const erasureDelayIntervals = 4
 
 // erasure removes the current objects of the tenants that were deleted up to version. Only its job accesses it.
@@ -69,20 +69,8 @@ func (c *coordinator) markEarlierErasures(a *archive.Archive) {
 	})
 }
 
-// findKnownVersion returns the metadata version up to which every node knows the deletions, and so cancels its uploads.
-func (c *coordinator) findKnownVersion() uint64 {
-	state := c.config.Metadata
-	version := state.GetVersion()
-	for _, node := range state.GetNodes() {
-		if unerased := state.ListUnerased(node.Id); len(unerased) > 0 && metadata.IsRegistered(node) {
-			version = min(version, max(unerased[0].Version-1, c.config.GetPeerMetadataVersion(node.Id)))
-		}
-	}
-	return version
-}
-
 // planErasure returns the erasure of the marked tenants, or nil. It does not wait for a node that is paused, cut off or down,
-// but is repeated once that node knows the deletion.
+// but is repeated once the earlier jobs of that node have ended.
 func (c *coordinator) planErasure() *erasure {
 	unswept := c.config.Metadata.ListUnerased(metadata.ArchiveNodeID)
 	countThrough := func(version uint64) int {
@@ -93,7 +81,7 @@ func (c *coordinator) planErasure() *erasure {
 		return nil
 	}
 	version := unswept[len(unswept)-1].Version
-	finalVersion := min(version, c.findKnownVersion())
+	finalVersion := min(version, c.settledVersion)
 	if version <= c.confirmation.erasedVersion && finalVersion < unswept[0].Version {
 		return nil
 	}
@@ -123,7 +111,7 @@ func (c *coordinator) advanceErasure(now time.Duration, a *archive.Archive) {
 			return
 		}
 	}
-	if now >= c.nextSweepAt { // A process that was paused can upload a segment at any later time.
+	if now >= c.nextSweepAt { // A removed node or the bucket's server can complete an upload at any later time.
 		c.isErasing, c.nextSweepAt = true, now+maxSegmentDelayIntervals*c.config.Interval
 		c.runJob(func() error { return c.sweepBucket(a) }, func(error) { c.isErasing = false })
 		return

@@ -70,7 +70,7 @@ func (g *Group) redactChain(t *tracker, chain archive.Chain, chained groupstate.
 	}
 	s.uploads.runningCount++
 	s.uploads.reservedBytes += s.getObjectBytes()
-	s.runPutJob([]uint64{chain.TenantID}, func() error { return chain.RedactExpired(chained, previous) }, func(err error) {
+	s.runPutJob(g, []uint64{chain.TenantID}, func() error { return chain.RedactExpired(chained, previous) }, func(err error) {
 		s.uploads.runningCount--
 		if s.uploads.reservedBytes -= s.getObjectBytes(); err == nil {
 			t.expired = chained

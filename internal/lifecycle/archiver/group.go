@@ -96,13 +96,13 @@ func (s *Service) StartGroup(groupID uint32, termNumber uint64, term Term, state
 	g := &Group{service: s, id: groupID, termNumber: termNumber, term: term, state: state, trackers: map[uint64]*tracker{}}
 	g.listedNonces = map[uint64]uint64{}
 	if g.startedAt = s.config.Loop.Now(); groupID == metadata.GroupID {
-		g.coordinator = &coordinator{Service: s, group: g}
+		g.coordinator = &coordinator{Service: s, group: g, peerJobs: map[uint32]*peerJobs{}}
 	}
 	s.groups = append(s.groups, g)
 	return g
 }
 
-// End must precede the end of the Term. Uploads in progress continue, but no entry names them.
+// End must precede the end of the Term. No entry names the uploads in progress, and slow ones are canceled.
 func (g *Group) End() {
 	s := g.service
 	g.hasEnded = true

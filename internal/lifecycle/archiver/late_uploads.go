@@ -3,20 +3,65 @@ package archiver
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 )
 
-// An upload on a slow link has no deadline, so it could arrive after the erasure of one of its tenants. A node therefore
-// cancels it within erasureDelayIntervals of the deletion. Faster uploads end by themselves.
+// An upload on a slow link has no deadline, so the last erasure of a tenant begins only after each node has reported
+// that its jobs from before the deletion have ended. To end them, a node cancels a slow upload of a deleted tenant. It also
+// cancels one whose leadership has ended, because an isolated node learns of neither a deletion nor its own removal.
+// See journal/bugs/upload-arrives-after-erase-time.md.
+
+// GetSettledVersion returns a metadata version such that no running or later job stores records of a tenant that was
+// deleted up to it. A node returns it in each response to PING, and confirms no later deletion.
+func (s *Service) GetSettledVersion() uint64 {
+	if len(s.jobVersions) > 0 {
+		return s.jobVersions[0]
+	}
+	return s.config.Metadata.GetVersion()
+}
+
+// peerJobs is what the coordinator knows of another node's jobs.
+type peerJobs struct {
+	settledVersion uint64 // 0 if the node runs a program of format version 3.
+	isCalling      bool
+}
+
+// findSettledVersion returns the lowest GetSettledVersion of all nodes, as far as it is known. It calls the nodes that
+// an erasure waits for.
+func (c *coordinator) findSettledVersion() uint64 {
+	state, version := c.config.Metadata, c.GetSettledVersion()
+	for _, node := range state.GetNodes() {
+		unerased := state.ListUnerased(node.Id)
+		if len(unerased) == 0 || node.Id == c.config.NodeID || !metadata.IsRegistered(node) {
+			continue
+		}
+		if c.peerJobs[node.Id] == nil {
+			c.peerJobs[node.Id] = new(peerJobs)
+		}
+		peer := c.peerJobs[node.Id]
+		version = min(version, max(unerased[0].Version-1, peer.settledVersion))
+		if !peer.isCalling && peer.settledVersion < unerased[len(unerased)-1].Version {
+			peer.isCalling = true
+			c.config.Host.CallPeer(node.Id, &peerpb.Request{Method: peerpb.Request_PING}, c.config.Interval, func(response *peerpb.Response) {
+				peer.isCalling, peer.settledVersion = false, max(peer.settledVersion, response.Version)
+			})
+		}
+	}
+	return version
+}
 
 // putJob is a running job that stores records of tenants.
 type putJob struct {
+	group       *Group
 	tenantIDs   []uint64
 	nextCheckAt time.Duration
 }
 
 // runPutJob is runJob for work that stores records of tenantIDs.
-func (s *Service) runPutJob(tenantIDs []uint64, work func() error, done func(error)) {
-	job := &putJob{tenantIDs: tenantIDs, nextCheckAt: s.config.Loop.Now() + erasureDelayIntervals/2*s.config.Interval}
+func (s *Service) runPutJob(g *Group, tenantIDs []uint64, work func() error, done func(error)) {
+	job := &putJob{group: g, tenantIDs: tenantIDs, nextCheckAt: s.config.Loop.Now() + erasureDelayIntervals/2*s.config.Interval}
 	s.uploads.putJobs = append(s.uploads.putJobs, job)
 	s.runJob(work, func(err error) {
 		s.uploads.putJobs = slices.DeleteFunc(s.uploads.putJobs, func(other *putJob) bool { return other == job })
@@ -30,7 +75,8 @@ func (s *Service) cancelLateUploads(now time.Duration) {
 			continue
 		}
 		job.nextCheckAt = now + s.config.Interval
-		if slices.ContainsFunc(job.tenantIDs, func(tenantID uint64) bool { return s.config.Metadata.GetTenant(tenantID) == nil }) {
+		isDeleted := func(tenantID uint64) bool { return s.config.Metadata.GetTenant(tenantID) == nil }
+		if job.group.hasEnded || slices.ContainsFunc(job.tenantIDs, isDeleted) {
 			s.config.Bucket.CancelPuts()
 		}
 	}

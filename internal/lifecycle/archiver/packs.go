@@ -196,6 +196,9 @@ func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	if len(kept) == 0 {
 		return archive.Part{}, nil
 	}
+	if slices.ContainsFunc(kept, func(part archive.Part) bool { return p.metadata.IsErasurePending(part.TenantId) }) {
+		return kept[0], nil // The tenant is about to be marked, and a copy of its part could arrive after the erasure.
+	}
 	expired, err := p.findExpired(kept)
 	if err != nil || len(expired) == 0 && !slices.ContainsFunc(parts, func(part archive.Part) bool { return p.isDeleted[part.TenantId] }) {
 		return kept[0], err

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -88,8 +89,6 @@ type Config struct {
 	HashSecret [16]byte
 	Random     *rand.Rand
 	Logger     *slog.Logger
-	// GetPeerMetadataVersion returns the metadata version that a node, which can be this one, has last announced.
-	GetPeerMetadataVersion func(nodeID uint32) uint64
 }
 
 // Service is the archiving of one node.
@@ -101,6 +100,8 @@ type Service struct {
 	exports exportQueue
 	reads   readSet
 	catalog catalogAge
+	// jobVersions has the metadata version at the start of each running runJob, oldest first.
+	jobVersions []uint64
 
 	verifications verificationQueue
 	challenges    challengeAttempts
@@ -184,7 +185,11 @@ func (s *Service) Tick(now time.Duration) {
 // bucket answers again.
 func (s *Service) runJob(work func() error, done func(error)) {
 	var err error
+	version := s.config.Metadata.GetVersion()
+	s.jobVersions = append(s.jobVersions, version)
 	s.config.Loop.Go(func() { err = work() }, func() {
+		index := slices.Index(s.jobVersions, version)
+		s.jobVersions = slices.Delete(s.jobVersions, index, index+1)
 		if err != nil {
 			s.recordError(err)
 		}

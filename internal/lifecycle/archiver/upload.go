@@ -172,7 +172,7 @@ func (u *upload) storeObject() {
 	for _, p := range parts {
 		tenantIDs = append(tenantIDs, p.log.TenantID)
 	}
-	u.runPutJob(tenantIDs, func() (err error) {
+	u.runPutJob(g, tenantIDs, func() (err error) {
 		if u.kind == kindSegment {
 			sizeBytes, err = chain.PutSegment(id, &u.builder, first.manifest, first.progress.End)
 			return err

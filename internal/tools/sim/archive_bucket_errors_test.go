@@ -57,6 +57,7 @@ func TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure(t *testing.T) {
 				s.store(s.newWrite(deleted, 1, sizeBytes))
 				s.advance(2 * archiveInterval)
 				s.bucket.putDelay = 0
+				s.bucket.ignoresCancellation = true
 				uploader.setIsolated(true)
 				s.waitForLeader(uploader)
 				deleted.isDeleted = true

@@ -27,6 +27,10 @@ type bucket struct {
 	simulation  *simulation
 	stepCount   int // Each request has a step before its effect and one after it.
 	cancelCount int // Of the calls of CancelPuts.
+	// delayedPutCount counts the calls of Put that putDelay has applied to.
+	delayedPutCount int
+	// ignoresCancellation makes CancelPuts do nothing, as in a directory on a stalled volume.
+	ignoresCancellation bool
 	// copiesByURL has the separate buckets of a script. Any other URL names this one.
 	copiesByURL map[string]*bucket
 	// hasSeparateCredentials lets each node access only the bucket of its own URL.
@@ -121,7 +125,8 @@ func (b *bucket) Put(name string, data []byte) error {
 		return fs.ErrPermission
 	}
 	if s, cancelCount := b.simulation, b.cancelCount; b.putDelay > 0 && s.jobs.current != nil {
-		if !s.jobs.current.process.machine.disk.sleep(b.putDelay) || b.cancelCount != cancelCount {
+		b.delayedPutCount++
+		if !s.jobs.current.process.machine.disk.sleep(b.putDelay) || b.cancelCount != cancelCount && !b.ignoresCancellation {
 			return context.Canceled
 		}
 	}

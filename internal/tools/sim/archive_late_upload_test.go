@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+// lateUpload is an upload of node a, which ends at endAt unless it is canceled.
+type lateUpload struct {
+	*script
+	deleted *tenant
+	endAt   time.Duration
+}
+
+// runLateUpload runs body for a pack and for a segment, at the start of its upload.
+func runLateUpload(t *testing.T, body func(t *testing.T, u lateUpload)) {
+	for _, sizeBytes := range []int{1, objectBytes} {
+		t.Run(fmt.Sprint("sizeBytes=", sizeBytes), func(t *testing.T) {
+			const uploadDuration = time.Minute
+			settings := makeScriptSettings()
+			settings.groupCount, settings.archive.Interval, settings.archive.MemoryBytes = 2, time.Second, 8*objectBytes
+			runScriptWith(t, settings, func(s *script) {
+				deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+				s.addNode(s.a.zone)
+				s.advance(10 * time.Second)
+				s.moveLeader(s.a)
+				s.moveMetadataLeader(s.b)
+				s.advance(10 * time.Second)
+				s.bucket.putDelay = uploadDuration
+				s.store(s.newWrite(deleted, 1, sizeBytes))
+				s.waitFor("the upload", func() bool { return s.bucket.delayedPutCount > 0 })
+				s.bucket.putDelay = 0
+				body(t, lateUpload{s, deleted, s.now + uploadDuration})
+			})
+		})
+	}
+}
+
+func (u lateUpload) deleteUploadedTenant() {
+	u.deleted.isDeleted = true
+	u.deleteTenantAt(u.b, u.deleted).expectSuccess()
+}
+
+func (u lateUpload) removeUploader() {
+	removal := &metadatapb.Command_RemoveNode{RemoveNode: &fairlogv1.NodeRequest{NodeId: u.a.id}}
+	isRemoved := func() bool { return u.metadata.GetNode(u.a.id).Lifecycle == metadatapb.Node_REMOVED }
+	u.proposeUntil(&metadatapb.Command{Operation: removal}, isRemoved, nil)
+	u.waitFor("the removal", isRemoved)
+}
+
+func (u lateUpload) hasEraseTime() bool { return !u.metadata.IsErasurePending(u.deleted.id) }
+
+func (u lateUpload) isStored() bool {
+	return len(u.listSegments(u.deleted)) > 0 || u.openBucketView().packed[u.deleted.id] != nil
+}
+
+func (u lateUpload) waitForUploadEnd() { u.advance(u.endAt + time.Millisecond - u.now) }
+
+func (u lateUpload) expectNoCopyAtEraseTime() {
+	u.waitFor("erase_time", u.hasEraseTime)
+	u.assertTrue(!u.isStored(), "tenant %d has an erase_time, but the bucket has its late upload", u.deleted.id)
+}
+
+func TestErasureWaitsForAnUploaderThatIsPausedAfterLearningOfTheDeletion(t *testing.T) {
+	runLateUpload(t, func(_ *testing.T, u lateUpload) {
+		u.deleteUploadedTenant()
+		u.advance(1500 * time.Millisecond)
+		u.a.process.isPaused = true
+		u.waitForUploadEnd()
+		u.assertTrue(u.isStored(), "the late upload of tenant %d has not arrived", u.deleted.id)
+		u.a.process.resumeLoop()
+		u.expectNoCopyAtEraseTime()
+	})
+}
+
+func TestErasureWaitsForAnUploadThatCannotBeCanceled(t *testing.T) {
+	runLateUpload(t, func(_ *testing.T, u lateUpload) {
+		u.bucket.ignoresCancellation = true
+		u.deleteUploadedTenant()
+		u.waitForUploadEnd()
+		u.expectNoCopyAtEraseTime()
+	})
+}
+
+func TestUploadOfAnIsolatedAndRemovedNodeDoesNotArriveAfterTheErasure(t *testing.T) {
+	runLateUpload(t, func(_ *testing.T, u lateUpload) {
+		u.a.setIsolated(true)
+		u.waitForLeader(u.a)
+		u.deleteUploadedTenant()
+		u.removeUploader()
+		u.waitForUploadEnd()
+		u.expectNoCopyAtEraseTime()
+		u.removeNode(u.a)
+	})
+}
+
+// To the cluster, a paused node that has been removed is the same as a request that the bucket's server completes late.
+func TestUploadOfAPausedAndRemovedNodeDoesNotArriveAfterTheErasure(t *testing.T) {
+	runLateUpload(t, func(t *testing.T, u lateUpload) {
+		u.a.process.isPaused = true
+		u.waitForLeader(u.a)
+		u.deleteUploadedTenant()
+		u.removeUploader()
+		u.waitForUploadEnd()
+		isReproduced := u.hasEraseTime() && u.isStored()
+		u.removeNode(u.a)
+		u.advance(250 * time.Second)
+		u.assertTrue(!u.isStored(), "the bucket has tenant %d 250 intervals after its late upload", u.deleted.id)
+		knownissue.ExpectFailure(t, "upload-arrives-after-erase-time", isReproduced, "an upload of tenant %d has arrived after erase_time", u.deleted.id)
+	})
+}
