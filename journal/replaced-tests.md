@@ -436,3 +436,10 @@ Nobody else has checked this row yet.
 ## Late uploads
 
 `TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure` now makes the bucket ignore cancellations, with the same assertions. An isolated node cancels its upload, so the late upload that the test waits for would not arrive. Not yet checked by someone else.
+
+## The recipient of a call
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestCallOnAReplacedConnectionContinuesAtTheNextReplica` | Nodes 2 and 3 of its metadata exchange their gRPC addresses. Timing and assertions are the same | Neither address led to a node with that ID, which nodes now refuse |
+| `TestClientConnectsDespiteSlowNameLookups`, `TestConnectionToTheWrongNodeIsReplaced` | No longer expected failures | [Fixed](dialing.md) |
