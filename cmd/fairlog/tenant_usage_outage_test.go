@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
@@ -85,5 +86,20 @@ func TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost(t *testing.T) {
 	row := runner.waitForUsage(func(row *fairlogv1.UsageRow) bool { return row.PointCount >= 2 })
 	if row.PointCount != 2 || !row.MissedTarget {
 		t.Errorf("row = %v, expected 2 appends and missed_target", row)
+	}
+}
+
+func TestIncompleteIntervalsOfPagesAreMerged(t *testing.T) {
+	var intervals []*fairlogv1.UsageInterval
+	for _, bounds := range [][2]int64{{3, 4}, {6, 7}, {3, 4}, {0, 1}, {7, 9}, {2, 3}, {11, 12}} {
+		added := &fairlogv1.UsageInterval{StartTime: timestamppb.New(time.Unix(bounds[0], 0)), EndTime: timestamppb.New(time.Unix(bounds[1], 0))}
+		intervals = addUsageInterval(intervals, added)
+	}
+	actual := ""
+	for _, interval := range intervals {
+		actual += fmt.Sprintf("%d-%d ", interval.StartTime.Seconds, interval.EndTime.Seconds)
+	}
+	if expected := "0-1 2-4 6-9 11-12 "; actual != expected {
+		t.Errorf("intervals = %q, expected %q", actual, expected)
 	}
 }
