@@ -26,6 +26,14 @@ type Loop interface {
 	Go(work, done func())
 	// SetBatchHook sets the function that runs on the loop after each batch of events.
 	SetBatchHook(hook func())
-	// AssertOwner states that the caller runs on this loop. Only the simulator can check that.
+	// PauseSiblings waits until each other loop of the node is between two events, and keeps it there until the
+	// running event or batch hook ends. The caller may use their state meanwhile, and each of them then runs a batch.
+	// Only the node's first loop has this right, so state that changes only during a pause needs no lock.
+	// It has no effect before the loops run, or while they are paused or serial.
+	PauseSiblings()
+	// SetSerial makes the loops of the node run one at a time, so that each may use the state of all, or ends that.
+	// A change must be made on the first loop.
+	SetSerial(isSerial bool)
+	// AssertOwner states that the caller may use the state of this loop. Only the simulator can check that.
 	AssertOwner()
 }

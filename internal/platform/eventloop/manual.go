@@ -54,6 +54,12 @@ func (m *Manual) Go(work, done func()) {
 // SetBatchHook implements Loop.
 func (m *Manual) SetBatchHook(hook func()) { m.batchHook = hook }
 
+// PauseSiblings implements Loop.
+func (m *Manual) PauseSiblings() {}
+
+// SetSerial implements Loop.
+func (m *Manual) SetSerial(bool) {}
+
 // AssertOwner implements Loop.
 func (m *Manual) AssertOwner() {}
 
@@ -91,17 +97,11 @@ func (m *Manual) runBatches() {
 		if len(batch) == 0 {
 			return
 		}
-		runBatch(batch, &m.batchHook)
-	}
-}
-
-// runBatch runs events and then the hook, which an event may have replaced.
-func runBatch(events []func(), hook *func()) {
-	for index, event := range events {
-		events[index] = nil
-		event()
-	}
-	if *hook != nil {
-		(*hook)()
+		for _, event := range batch {
+			event()
+		}
+		if m.batchHook != nil {
+			m.batchHook()
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
@@ -22,8 +21,8 @@ const maxInlineBatches = 2
 // One goroutine at a time owns the loop and runs its events: that of Run, or a caller of PostAndRun.
 // Post never blocks, so each source of events bounds how many it has in the queue.
 type Runner struct {
-	startTime     time.Time
-	clockOffset   *atomic.Int64
+	siblings      *siblings
+	hasStarted    bool // Run has been called.
 	timers        timerHeap
 	batchHook     func()
 	workerGroup   sync.WaitGroup
@@ -41,25 +40,27 @@ type Runner struct {
 }
 
 // NewRunner returns a Runner whose clock starts now.
-func NewRunner() *Runner { return newRunner(time.Now(), new(atomic.Int64)) }
+func NewRunner() *Runner { return newRunner(&siblings{startTime: time.Now()}) }
 
-// NewSibling returns another loop with the clocks of r.
-func (r *Runner) NewSibling() *Runner { return newRunner(r.startTime, r.clockOffset) }
+// NewSibling returns another loop with the clocks of r. It must precede Run, of any of them.
+func (r *Runner) NewSibling() *Runner { return newRunner(r.siblings) }
 
-func newRunner(startTime time.Time, clockOffset *atomic.Int64) *Runner {
-	return &Runner{startTime: startTime, clockOffset: clockOffset,
+func newRunner(shared *siblings) *Runner {
+	r := &Runner{siblings: shared,
 		alarm: precisetimer.New(), alarmDeadline: math.MaxInt64,
 		handoff: make(chan struct{}, 1), stopped: make(chan struct{})}
+	shared.runners = append(shared.runners, r)
+	return r
 }
 
 // Now implements Loop. It is safe for concurrent use.
-func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }
+func (r *Runner) Now() time.Duration { return time.Since(r.siblings.startTime) }
 
 // UnixNano implements Loop.
-func (r *Runner) UnixNano() int64 { return time.Now().UnixNano() + r.clockOffset.Load() }
+func (r *Runner) UnixNano() int64 { return time.Now().UnixNano() + r.siblings.clockOffset.Load() }
 
 // InjectClockOffset makes UnixNano differ from the system's clock by offset. It is safe for concurrent use.
-func (r *Runner) InjectClockOffset(offset time.Duration) { r.clockOffset.Store(int64(offset)) }
+func (r *Runner) InjectClockOffset(offset time.Duration) { r.siblings.clockOffset.Store(int64(offset)) }
 
 // After implements Loop.
 func (r *Runner) After(delay time.Duration, event func()) {
@@ -106,10 +107,6 @@ func (r *Runner) addEvent(event func()) (isOwner bool) {
 
 // releaseIfIdle ends the caller's ownership of the loop if nothing is due, and reports whether it did.
 func (r *Runner) releaseIfIdle() bool {
-	if deadline, hasTimer := r.timers.getNextDeadline(); hasTimer && deadline < r.alarmDeadline {
-		r.alarm.Reset(deadline - r.Now())
-		r.alarmDeadline = deadline
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isIdle = len(r.events) == 0 && !r.isStopped
@@ -121,11 +118,25 @@ func (r *Runner) runNextBatch() (isStopped bool) {
 	r.mutex.Lock()
 	r.batch, r.events, isStopped = r.events, r.batch[:0], r.isStopped
 	r.mutex.Unlock()
-	if !isStopped {
-		r.batch = r.timers.popExpired(r.Now(), r.batch)
-		runBatch(r.batch, &r.batchHook)
+	if isStopped {
+		return true
 	}
-	return isStopped
+	r.acquireLock()
+	r.batch = r.timers.popExpired(r.Now(), r.batch)
+	for index, event := range r.batch {
+		r.batch[index] = nil
+		event()
+		r.finishEvent()
+	}
+	if r.batchHook != nil {
+		r.batchHook()
+	}
+	if deadline, hasTimer := r.timers.getNextDeadline(); hasTimer && deadline < r.alarmDeadline {
+		r.alarm.Reset(deadline - r.Now())
+		r.alarmDeadline = deadline
+	}
+	r.releaseLock()
+	return false
 }
 
 // Run runs events until ctx ends, and may be called once. It discards the events that remain, and
@@ -142,6 +153,7 @@ func (r *Runner) Run(ctx context.Context) {
 			r.handoff <- struct{}{}
 		}
 	})()
+	r.hasStarted = true
 	clearAlarm := func() { r.alarmDeadline = math.MaxInt64 }
 	for isOwner := true; ; {
 		for ; isOwner; isOwner = !r.releaseIfIdle() {

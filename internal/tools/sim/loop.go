@@ -57,10 +57,35 @@ func (l *loop) Go(work, done func()) {
 
 func (l *loop) SetBatchHook(hook func()) { l.batchHook = hook }
 
+func (l *loop) PauseSiblings() {
+	p := l.owner
+	if p.loops[0].AssertOwner(); p.runningLoop != nil {
+		p.areSiblingsPaused = true
+	}
+}
+
+func (l *loop) SetSerial(isSerial bool) {
+	if p := l.owner; isSerial != p.isSerial {
+		l.PauseSiblings()
+		p.isSerial = isSerial
+	}
+}
+
+// finishEvent ends a pause of the siblings.
+func (l *loop) finishEvent() {
+	p := l.owner
+	if p.areSiblingsPaused && l == p.loops[0] {
+		for _, sibling := range p.loops[1:] {
+			sibling.scheduleBatch()
+		}
+	}
+	p.areSiblingsPaused = false
+}
+
 // AssertOwner accepts a caller outside the process, such as its boot, a script or a checker.
 func (l *loop) AssertOwner() {
 	p, s := l.owner, l.owner.simulation
-	if p.runningLoop != nil && p.runningLoop != l {
+	if p.runningLoop != nil && p.runningLoop != l && !p.areSiblingsPaused && !p.isSerial {
 		s.fail(checkOwnership, "loop %d of node %d uses the state of loop %d", slices.Index(p.loops, p.runningLoop), p.machine.id, slices.Index(p.loops, l))
 	}
 	if job := s.jobs.current; job != nil && job.process == p {
@@ -85,10 +110,12 @@ func (l *loop) runBatch() {
 	l.events, p.runningLoop = l.spareEvents[:0], l
 	for _, event := range batch {
 		event()
+		l.finishEvent()
 	}
 	clear(batch)
 	l.spareEvents = batch
 	l.batchHook()
+	l.finishEvent()
 	p.runningLoop = nil
 	if s := p.simulation; p.metadata.GetVersion() > s.metadata.GetVersion() && !p.machine.isForeign {
 		s.metadata = p.metadata

@@ -34,6 +34,8 @@ type process struct {
 	runningLoop *loop     // Nil between two batches.
 	workers     []*worker // Of all loops.
 
+	areSiblingsPaused, isSerial bool // See eventloop.Loop.
+
 	handler       transport.Handler
 	gate          transport.Gate
 	admitted      map[uint32][]byte // The last introduction of each node that the gate accepted.
