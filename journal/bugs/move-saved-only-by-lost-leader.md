@@ -29,9 +29,21 @@ It replaced `HasSavedMove` in three interfaces.
 A first version refused those requests, so an append right after a restore failed in `TestSuspendedRetentionStopsOnlyItsTenantBeforeADiskIsLow`.
 Keeping the active log of an unfinished restore in the salvage was rejected. The repeated restore would end beyond its archive, and advise the tenant's deletion.
 
-**Cost.** A move starts after the slower of two checkpoints instead of the leader's. A restore causes checkpoints on every node while tenants finish. Neither was measured.
+**Cost.** A move starts after the slower of two checkpoints instead of the leader's. A restore causes checkpoints on every node while tenants finish.
+On three local nodes with 8 groups and no load, alternately with 97e72d84: a restore of 300 tenants of 20 KB took 0.84, 0.62 and 0.65 s against 0.65, 0.46 and 0.56 s.
+`tenant move` of one took 0.29 to 0.30 s against 0.28 to 0.32 s. The effect of those checkpoints on other tenants' latency was not measured.
 
 **Limits.** The majority that has saved the metadata can differ from the one that acknowledges an append. If both of its disks are lost with the metadata group, the third replica's appends are dropped, unless another node has saved it.
-No test builds that. Awaiting all voters would stop moves beside any down node. A node of c141ecf reports no checkpoints and counts as having saved everything, so the hole remains in a group until its nodes are upgraded.
+That is open, and not inherent: the group has lost its quorum, but its survivor has the appends, and the third option would keep them.
+`TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` keeps 3 of 5 appends, and the report has the offset. `TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore` keeps none, and the tenant is restoring again.
+From reading, the report then lists it as a tenant that may have lost writes, without an offset. Both are expected failures.
+Awaiting all voters would stop moves beside any down node. A node of c141ecf reports no checkpoints and counts as having saved everything, so the hole remains in a group until its nodes are upgraded.
 
 **Tests.** `recovery_unsaved_metadata_test.go`, and `TestCommittedMoveWaitsForSavedMetadataUnlessItsLogExists`. With only the leader's checkpoint awaited, the two tests of moves and both cases of the restore fail.
+
+**Review by another model.** No new outage on processes: 300 restored tenants that had not grown were readable after a restore beside a down node, a failover, a restart of only two nodes, and a refill.
+Moves ended beside a down node and during a refill. Restores and moves also worked in a group of one upgraded node and one of c141ecf.
+A restored log that has not grown is checked again by each new leader, from the checkpoints that the nodes have loaded (`TestRestoredTenantServesAfterRestartsBesideADownVoter`).
+In the simulator it was readable beside a down and a full voter, and on a recovery's single voter.
+With one node down and fsyncs of 300 ms on another, the first appends to 16 restored tenants took 2.7 s against 0.75 s in 97e72d84, and none failed. With 50 ms they took 0.57 against 0.30 s.
+Moves took 10.1 and 6.8 s against 9.3 and 6.4 s at 300 ms. Each is one run on a busy machine.

@@ -18,6 +18,16 @@ func runWithZoneDown(t *testing.T, nodeCount, groupCount int, groupID uint32, ch
 
 // runRecoveryWithZoneDown is runWithZoneDown, and calls afterRecovery before it reads the tenant's records.
 func runRecoveryWithZoneDown(t *testing.T, nodeCount, groupCount int, groupID uint32, change, afterRecovery func(s *script)) {
+	recoverWithZoneDown(t, nodeCount, groupCount, groupID, change, func(s *script, expected uint64) {
+		s.assertTrue(s.tenant.endOffset == expected, "end offset after the recovery = %d, expected %d", s.tenant.endOffset, expected)
+		afterRecovery(s)
+		s.expectReadable(0, expected)
+		s.appendRecords(2)
+	})
+}
+
+// recoverWithZoneDown is runWithZoneDown, and leaves the checks to checkLog, with the end offset before the loss.
+func recoverWithZoneDown(t *testing.T, nodeCount, groupCount int, groupID uint32, change func(s *script), checkLog func(s *script, expected uint64)) {
 	sizes := makeScriptSettings()
 	sizes.nodeCount, sizes.groupCount = nodeCount, groupCount
 	runBareScript(t, sizes, func(s *script) {
@@ -59,10 +69,7 @@ func runRecoveryWithZoneDown(t *testing.T, nodeCount, groupCount int, groupID ui
 		s.advance(10 * time.Second)
 		s.confirmWaitingDisks()
 		s.advance(5 * time.Second)
-		s.assertTrue(s.tenant.endOffset == expected, "end offset after the recovery = %d, expected %d", s.tenant.endOffset, expected)
-		afterRecovery(s)
-		s.expectReadable(0, expected)
-		s.appendRecords(2)
+		checkLog(s, expected)
 	})
 }
 

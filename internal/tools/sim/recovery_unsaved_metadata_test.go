@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // withholdMetadata lets receivers, which are outside the metadata group, get Raft entries but no metadata.
@@ -83,25 +84,34 @@ func TestMetadataRecoveryKeepsTheLogOfATenantThatOnlyALostLeaderHasSaved(t *test
 	}, (*script).expectRecoveredTenant)
 }
 
+// startEmptyRestore replaces s.tenant by one in sourceGroupID, and lets the running nodes save its unfinished restore.
+func (s *script) startEmptyRestore() {
+	const tenantID = 1 << 40
+	start := &metadatapb.StartRestore{NextId: 1 << 41, Tenant: &metadatapb.Tenant{
+		Name: "restored", Weight: 1, KeyRetentionNs: int64(metadata.MinKeyRetention),
+		Origin: &metadatapb.Origin{ArchiveId: "source", TenantId: tenantID, HashSecret: make([]byte, 16)},
+	}}
+	s.applyCommand(&metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}},
+		func() bool { return s.metadata.GetTenant(tenantID) != nil })
+	s.assertTrue(s.metadata.GetTenant(tenantID).GroupId == sourceGroupID, "the restore is not in group %d", sourceGroupID)
+	s.tenant = &tenant{id: tenantID, request: &fairlogv1.CreateTenantRequest{Name: "restored"}}
+	s.model.tenantsByID[tenantID] = s.tenant
+	s.advance(5 * time.Second)
+}
+
+func (s *script) finishEmptyRestore() {
+	s.applyCommand(&metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: &metadatapb.FinishRestore{TenantId: s.tenant.id}}},
+		func() bool { return !metadata.IsRestoring(s.metadata.GetTenant(s.tenant.id)) })
+}
+
 // The follower has saved the start of the restore. A recovery of its group drops the log of an unfinished restore.
 func TestMetadataRecoveryKeepsARestoreWhoseEndOnlyALostLeaderHasSaved(t *testing.T) {
 	for name, isGroupRebuilt := range map[string]bool{"with a quorum": false, "in a rebuilt group": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
-				const tenantID = 1 << 40
-				start := &metadatapb.StartRestore{NextId: 1 << 41, Tenant: &metadatapb.Tenant{
-					Name: "restored", Weight: 1, KeyRetentionNs: int64(metadata.MinKeyRetention),
-					Origin: &metadatapb.Origin{ArchiveId: "source", TenantId: tenantID, HashSecret: make([]byte, 16)},
-				}}
-				s.applyCommand(&metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}},
-					func() bool { return s.metadata.GetTenant(tenantID) != nil })
-				s.assertTrue(s.metadata.GetTenant(tenantID).GroupId == sourceGroupID, "the restore is not in group %d", sourceGroupID)
-				s.tenant = &tenant{id: tenantID, request: &fairlogv1.CreateTenantRequest{Name: "restored"}}
-				s.model.tenantsByID[tenantID] = s.tenant
-				s.advance(5 * time.Second)
+				s.startEmptyRestore()
 				leader := s.withholdMetadataFromFollower()
-				s.applyCommand(&metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: &metadatapb.FinishRestore{TenantId: tenantID}}},
-					func() bool { return !metadata.IsRestoring(s.metadata.GetTenant(tenantID)) })
+				s.finishEmptyRestore()
 				payment := s.newPayment()
 				s.storeWrite(payment, func() {})
 				if s.advance(time.Second); payment.key.stored == nil {
@@ -131,4 +141,73 @@ func TestMetadataRecoveryKeepsAGroupWhoseAdditionALostLeaderHasSaved(t *testing.
 		s.healNetwork()
 		s.moveAndAppend(addedGroupID)
 	}, func(*script) {})
+}
+
+// loseMembersThatSaved runs change while the running follower of sourceGroupID gets no metadata, and its member in the zone of c
+// runs too. Only that follower keeps its disk.
+func (s *script) loseMembersThatSaved(change func()) {
+	leader, members := s.withholdMetadataFromFollower(), s.listMemberMachines(sourceGroupID)
+	returned := members[slices.IndexFunc(members, func(m *machine) bool { return m.zone == s.c.zone })]
+	returned.restartNode()
+	s.advance(3 * time.Second)
+	change()
+	survivor := slices.DeleteFunc(members, func(m *machine) bool { return m == leader || m == returned })[0]
+	endOffset := survivor.findLog(sourceGroupID, s.metadata.GetTenant(s.tenant.id).LogId).EndOffset
+	s.assertTrue(endOffset == s.tenant.endOffset, "end offset at the survivor = %d, expected %d", endOffset, s.tenant.endOffset)
+	leader.stopForGood()
+	returned.stopForGood()
+	s.healNetwork()
+}
+
+// expectLossOfSurvivingAppends reads the recovered log itself, because the model discards what it expects a recovery to lose.
+func (s *script) expectLossOfSurvivingAppends(t *testing.T, expected uint64) {
+	record, actual := s.metadata.GetTenant(s.tenant.id), uint64(0)
+	if log := s.findLeader(record.GroupId).findLog(record.GroupId, record.LogId); log != nil {
+		actual = log.EndOffset
+	}
+	knownissue.ExpectFailure(t, "move-saved-only-by-lost-leader", actual < expected, "end offset after the recovery = %d, expected %d", actual, expected)
+}
+
+func TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove(t *testing.T) {
+	recoverWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
+		s.loseMembersThatSaved(func() { s.moveAndAppend(sourceGroupID) })
+	}, func(s *script, expected uint64) {
+		epochs := s.metadata.GetTenant(s.tenant.id).Epochs // The report lists the start of the new epoch.
+		s.assertTrue(len(epochs) > 0 && epochs[len(epochs)-1].StartOffset <= s.tenant.endOffset, "epochs = %v, expected one that starts by offset %d", epochs, s.tenant.endOffset)
+		s.expectLossOfSurvivingAppends(t, expected)
+	})
+}
+
+func TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore(t *testing.T) {
+	recoverWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
+		s.startEmptyRestore()
+		s.loseMembersThatSaved(func() {
+			s.finishEmptyRestore()
+			s.appendRecords(2)
+			s.advance(time.Second)
+		})
+	}, func(s *script, expected uint64) { s.expectLossOfSurvivingAppends(t, expected) })
+}
+
+// The log has not grown, so each new leader checks the saved metadata again. The follower has missed the end of the restore.
+func TestRestoredTenantServesAfterRestartsBesideADownVoter(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 6, 2
+	runBareScript(t, sizes, func(s *script) {
+		s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID})
+		s.startEmptyRestore()
+		leader := s.findLeader(sourceGroupID)
+		followers := slices.DeleteFunc(s.listMemberMachines(sourceGroupID), func(m *machine) bool { return m == leader })
+		followers[0].stopNode(false)
+		s.finishEmptyRestore()
+		s.advance(3 * time.Second)
+		followers[0].restartNode()
+		s.advance(3 * time.Second)
+		leader.stopNode(false)
+		for _, m := range followers {
+			m.stopNode(false)
+			m.restartNode()
+		}
+		s.appendRecords(2)
+	})
 }
