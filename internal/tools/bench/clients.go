@@ -11,7 +11,9 @@ import (
 
 const (
 	// maxSenderRate is the open-loop rate above which a client gets another sender.
-	maxSenderRate      = 250_000
+	maxSenderRate = 250_000
+	// maxFanOutRate is the same limit for a sender that serves many clients, whose appends are not batched.
+	maxFanOutRate      = 25_000
 	connectConcurrency = 8
 )
 
@@ -75,11 +77,29 @@ func (g *generator) connect(ctx context.Context, newClient clientFactory) error 
 		if err != nil {
 			return fmt.Errorf("connect a client of population %q: %w", p.Name, err)
 		}
+		if p.Tokens == workload.TokensPerTenant && p.IsWriter() && p.Concurrency == 0 {
+			g.assignFanOutLoad(p, sets, seeds)
+			continue
+		}
 		for _, set := range sets {
 			g.assignLoad(p, set, seeds)
 		}
 	}
 	return nil
+}
+
+// assignFanOutLoad gives an open loop with a client set for each member to senders that each serve all of the sets.
+// The arrivals are the same Poisson processes. A sender for each client would add a timer and a wake-up to each append.
+func (g *generator) assignFanOutLoad(p *population, sets []clientSet, seeds *rand.Rand) {
+	for _, set := range sets {
+		set.members[0].clients = set.clients
+	}
+	senderCount := max(1, int(math.Ceil(p.getRate()/maxFanOutRate)))
+	for index := range senderCount {
+		s := newSender(g, p, nil, index, senderCount, seeds)
+		s.members, s.rate = p.members, p.getRate()/float64(senderCount)
+		g.senders = append(g.senders, s)
+	}
 }
 
 func (g *generator) assignLoad(p *population, set clientSet, seeds *rand.Rand) {

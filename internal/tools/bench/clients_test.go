@@ -54,7 +54,9 @@ populations:
 		g.generateLoad(t.Context())
 		appendCounts := map[string]uint64{}
 		for _, s := range g.senders {
-			appendCounts[s.members[0].name] += s.history.entryCount
+			for sequence := range s.history.entryCount {
+				appendCounts[g.tenants[s.history.getEntry(sequence).getTenantIndex()].name]++
+			}
 		}
 		for name, expected := range map[string]uint64{"p1-a-1": 6000, "p1-a-2": 3000, "p1-a-3": 2000, "p2-b-1": 3000, "p2-b-2": 3000} {
 			checkNear(t, "appends of "+name, appendCounts[name], expected, 0.06)

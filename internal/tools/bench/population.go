@@ -56,7 +56,8 @@ func (t *tenant) getLastAck() acknowledgedAppend {
 // member is a tenant's state within one population.
 type member struct {
 	*tenant
-	rate       float64 // Of an open loop.
+	rate       float64     // Of an open loop.
+	clients    []logClient // Set if the population's senders have no client of their own.
 	latencies  *report.Histogram
 	readOffset atomic.Uint64 // The next page of a population that reads from start.
 }

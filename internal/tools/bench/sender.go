@@ -25,14 +25,14 @@ const (
 	maxOpenLoopReadCount = 256
 )
 
-// sender is one goroutine's part of a population's load, sent through one client.
+// sender is one goroutine's part of a population's load.
 type sender struct {
 	generator          *generator
 	population         *population
-	client             logClient
-	members            []member // All of the population, or the one whose token client has.
-	rate               float64  // Of an open loop.
-	index, senderCount int      // Among the senders of members.
+	client             logClient // Nil if it uses member.clients.
+	members            []member  // All of the population, or the one whose token client has.
+	rate               float64   // Of an open loop.
+	index, senderCount int       // Among the senders of members.
 	random             *rand.Rand
 	randomSource       rand.PCG // Embedded, because separate allocations would share a cache line between senders.
 	retry              client.RetryPolicy
@@ -178,13 +178,20 @@ func (s *sender) send(ctx context.Context, o *operation, now time.Duration) {
 	}
 	o.entry, o.key = s.history.addEntry(o.member.index, now)
 	o.records, o.payloadBytes = p.records.makeRecords(o.records, o.key)
-	s.client.AppendAsync(context.Background(), client.AppendRequest{
+	s.chooseClient(o.member).AppendAsync(context.Background(), client.AppendRequest{
 		Tenant:  o.member.name,
 		Key:     o.key,
 		Records: o.records,
 		Bulk:    p.Class == workload.ClassBulk,
 		Retry:   &s.retry,
 	}, o.onAppendDone)
+}
+
+func (s *sender) chooseClient(m *member) logClient {
+	if s.client != nil {
+		return s.client
+	}
+	return m.clients[s.random.IntN(len(m.clients))]
 }
 
 // finish records the operation, which ended at end and succeeded if failure is nil, and releases it.
