@@ -80,3 +80,31 @@ func TestSearchDialsRestartedReplicasThatNoNodeNames(t *testing.T) {
 	}
 	requireNoError(t, <-finished)
 }
+
+func TestAppendFindsTheSuccessorOfAStoppedLeaderWithoutALookup(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{SilenceTimeout: time.Minute})
+	requireAppend(t, c, "a", "before")
+	lookupCount := cluster.getEventCount("GetRoutes")
+	cluster.nodes[1].server.Stop()
+	cluster.setLeader(1, 2)
+	requireAppend(t, c, "a", "after")
+	requireEqual(t, "lookups", cluster.getEventCount("GetRoutes"), lookupCount)
+}
+
+func TestReplicasThatRefuseStreamsAreNotDialedInALoop(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{SilenceTimeout: time.Minute})
+	requireAppend(t, c, "a", "before")
+	cluster.update(func() { cluster.streamFailure = fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "injected") })
+	cluster.nodes[1].server.Stop()
+	cluster.setLeader(1, 0)
+	finished := startAppend(newContext(t), c, newRequest("a", "during"))
+	cluster.waitUntil("the client polls", func() bool { return cluster.eventCounts["GetRoutes"] > 10 })
+	if actual := cluster.getEventCount("AppendStream"); actual > 3 {
+		t.Errorf("append streams = %d, expected at most 3", actual)
+	}
+	cluster.update(func() { cluster.streamFailure = nil })
+	cluster.setLeader(1, 2)
+	requireNoError(t, <-finished)
+}

@@ -50,6 +50,8 @@ type node struct {
 	address string
 	id      atomic.Uint32 // Of the node that should answer. 0 for an endpoint that is no node's address, such as a load balancer's.
 
+	sharedResponseTime *sharedResponseTime
+
 	// Protected by Client.mutex.
 	stream        *appendStream
 	responseTime  time.Duration
@@ -104,7 +106,7 @@ func (c *Client) getNode(address string) *node {
 	if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.address == address }); index >= 0 {
 		return c.nodes[index]
 	}
-	c.nodes = append(c.nodes, &node{address: address})
+	c.nodes = append(c.nodes, &node{address: address, sharedResponseTime: getSharedResponseTime(address)})
 	return c.nodes[len(c.nodes)-1]
 }
 

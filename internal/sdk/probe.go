@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
@@ -47,13 +48,14 @@ func (c *Client) newProbe(node *node, lane lane) probe {
 		if node.stream == nil || node.stream.framed == nil {
 			lookup := c.newProbe(node, laneLookup)
 			lookup.lane, lookup.closeConnection = laneMain, func() { node.replaceConnection(laneMain) }
+			if node.stream.isConnecting() {
+				return newHandshakeProbe(node.stream, lookup)
+			}
 			return lookup
 		}
 		stream := node.stream
 		return probe{lane: lane, closeConnection: stream.cancel, sendRequest: func(timeout time.Duration, _ bool) error {
-			ctx, cancel := context.WithTimeout(stream.ctx, timeout)
-			defer cancel()
-			return stream.framed.pingNode(ctx)
+			return stream.pingNode(timeout)
 		}}
 	}
 	return probe{
@@ -66,12 +68,39 @@ func (c *Client) newProbe(node *node, lane lane) probe {
 	}
 }
 
+// newHandshakeProbe takes the handshake of stream as the node's answer, and uses fallback only if that fails.
+// After a change of leader, a second connection would wait in the node's queue of handshakes too, and lengthen it.
+func newHandshakeProbe(stream *appendStream, fallback probe) probe {
+	handshake := fallback
+	handshake.sendRequest = func(timeout time.Duration, waitsForConnection bool) error {
+		deadline := time.Now().Add(timeout)
+		select {
+		case <-stream.framedResult:
+		case <-time.After(timeout):
+			return fmt.Errorf("open the append stream: %w", context.DeadlineExceeded)
+		}
+		if stream.framed == nil {
+			return fallback.sendRequest(time.Until(deadline), waitsForConnection)
+		}
+		return stream.pingNode(time.Until(deadline))
+	}
+	return handshake
+}
+
+// pingNode requires a framed stream.
+func (s *appendStream) pingNode(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	return s.framed.pingNode(ctx)
+}
+
 // recordUnreadResponses keeps an overloaded client from suspecting its nodes, which would add handshakes and lookups
 // to its load. Its timers still fire, because the runtime serves them before it polls any socket.
 func (c *Client) recordUnreadResponses() {
 	for _, node := range c.nodes {
+		c.adoptSharedResponse(node)
 		if stream := node.stream; stream != nil && stream.framed != nil && stream.inFlight.getCount() > 0 {
-			silence := c.now - node.lanes[laneAppend].getResponseTime()
+			silence := c.now - node.responseTime
 			if silence >= c.getSuspicionDelay() && hasUnreadBytes(stream.framed.plain) {
 				node.recordResponse(laneAppend, c.now)
 			}
@@ -169,7 +198,7 @@ func (c *Client) probeNode(node *node) {
 		}
 		reason := failure.GetReason()
 		hasFailed := reason == fairlogv1.Reason_TIMEOUT || reason == fairlogv1.Reason_CONNECTION_LOST
-		if hasFailed && node.getActivityTime() <= startTime {
+		if c.adoptSharedResponse(node); hasFailed && node.getActivityTime() <= startTime {
 			c.markNodeDown(node, failure)
 			c.abandonCalls(node)
 			return

@@ -72,6 +72,8 @@ func (c *Client) routeCall(call *call) *node {
 		return tenant.group.leader
 	case call.skipsSearch:
 		c.finishCall(call, LeaderUnknown, nil)
+	case call.class == classPoint && call.redirectCount < maxHintCount && c.guessLeader(tenant.group):
+		return tenant.group.leader
 	default:
 		waitInList(&tenant.group.waitingCalls, call)
 		c.startSearch(tenant.group)

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,6 +39,30 @@ type group struct {
 	searchEndTime   time.Duration
 	replicaIndex    int
 	queriedNodes    []*node // Have an unanswered request of a search.
+}
+
+// guessLeader makes a random replica the group's leader if another is down and the client has no stream to one that is up.
+// It reports whether it did. A lookup would need a handshake too, for a connection that carries no append, and
+// a follower's refusal names the leader.
+func (c *Client) guessLeader(group *group) bool {
+	var candidates []*node
+	hasDownReplica := false
+	for _, nodeID := range group.replicaNodeIDs {
+		switch replica := c.nodesByID[nodeID]; {
+		case replica == nil:
+		case replica.isDown:
+			hasDownReplica = true
+		case replica.stream != nil:
+			return false
+		default:
+			candidates = append(candidates, replica)
+		}
+	}
+	if group.isSearching || !hasDownReplica || len(candidates) == 0 {
+		return false
+	}
+	group.leader = candidates[rand.IntN(len(candidates))]
+	return true
 }
 
 // startSearch polls the group's replicas until one names itself as the leader. Meanwhile the group's

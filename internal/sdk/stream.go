@@ -33,6 +33,8 @@ type appendStream struct {
 	cancel context.CancelFunc // Ends the stream.
 	wake   chan struct{}      // Signaled when an idle sender has work, or queue reaches fullBatchBytes.
 	inbox  inbox
+	// framedResult is closed, under Client.mutex, once the attempt to open a framed stream has ended or is omitted.
+	framedResult chan struct{}
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
 	framed    *framedStream // Nil until one is accepted, and with gRPC.
@@ -53,7 +55,7 @@ type appendStream struct {
 // openStream returns the node's stream, which it starts if there is none.
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
-		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1)}
+		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), framedResult: make(chan struct{})}
 		node.stream.ctx, node.stream.cancel = context.WithCancel(c.ctx)
 		c.streamCount++
 		go node.stream.runStream()
@@ -132,18 +134,23 @@ func newTokenRedirect() *fairlogv1.Failure {
 //
 // It uses gRPC where a framed stream cannot be opened, as through an HTTP/2 proxy.
 func (s *appendStream) startRPC(ctx context.Context, token string) (messageStream, error) {
-	if c := s.client; len(c.config.DialOptions) == 0 {
-		stream, err := c.openFramedStream(ctx, s.node, token)
-		// Only gRPC names the expected cluster, which tells an invalid token from a node of another cluster.
-		failure := findFailure(err)
-		if err == nil || failure != nil && (failure.Reason != fairlogv1.Reason_UNAUTHENTICATED || c.clusterID.Load() == nil) {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			s.framed = stream
-			return stream, err
-		}
+	c := s.client
+	var stream *framedStream
+	var err error
+	if len(c.config.DialOptions) == 0 {
+		stream, err = c.openFramedStream(ctx, s.node, token)
 	}
-	connection, err := s.client.getConnection(s.node, laneMain)
+	c.lock()
+	if s.framed = stream; stream != nil {
+		s.node.recordResponse(laneAppend, c.now)
+	}
+	close(s.framedResult)
+	c.mutex.Unlock()
+	// Only gRPC names the expected cluster, which tells an invalid token from a node of another cluster.
+	if failure := findFailure(err); stream != nil || failure != nil && (failure.Reason != fairlogv1.Reason_UNAUTHENTICATED || c.clusterID.Load() == nil) {
+		return stream, err
+	}
+	connection, err := c.getConnection(s.node, laneMain)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +163,19 @@ func (s *appendStream) startRPC(ctx context.Context, token string) (messageStrea
 		return nil, cmp.Or(err, io.EOF)
 	}
 	return rpc, nil
+}
+
+// isConnecting reports whether s is waiting for the handshake of a framed stream. s may be nil.
+func (s *appendStream) isConnecting() bool {
+	if s == nil {
+		return false
+	}
+	select {
+	case <-s.framedResult:
+		return false
+	default:
+		return true
+	}
 }
 
 // sendBatches sends the queue until the stream ends.
@@ -279,7 +299,9 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 			}
 		}
 		c.lock()
-		s.node.recordResponse(laneAppend, c.now)
+		if s.node.recordResponse(laneAppend, c.now); s.framed != nil {
+			c.shareResponse(s.node)
+		}
 		s.prefetchCalls(batch.Results)
 		for _, result := range batch.Results {
 			// The result of an attempt that has timed out has no call.

@@ -30,8 +30,8 @@ type takeoverWatch struct {
 func (c *Client) watchIfSilent(call *call) {
 	node, delay := call.node, c.getSuspicionDelay()
 	silence := c.now - max(node.responseTime, call.dispatchTime)
-	// Only the nodes forward, so their lookups are too few to need nextWatchTime.
-	mayWatch := call.isForwarded || call.class == classPoint && c.now >= c.nextWatchTime
+	// Only the nodes forward, so their lookups are too few to need nextWatchTime, or to delay the handshakes of a new leader.
+	mayWatch := call.isForwarded || call.class == classPoint && c.now >= c.nextWatchTime && !node.stream.isConnecting()
 	if node.isWatched || node.isDown || silence < delay || !mayWatch {
 		return
 	}
@@ -48,6 +48,7 @@ func (c *Client) watchIfSilent(call *call) {
 
 // isNodeSilent requires Client.mutex.
 func (w *takeoverWatch) isNodeSilent() bool {
+	w.client.adoptSharedResponse(w.node)
 	hasAnswered := w.hasEcho || w.node.responseTime > w.startTime
 	return !hasAnswered && !w.node.isDown && w.client.now < w.startTime+w.client.config.SilenceTimeout
 }
@@ -70,6 +71,9 @@ func (w *takeoverWatch) pollReplica(lookupDelay time.Duration) {
 		}
 		c.lock()
 		if leaderNodeID != 0 && c.nodesByID[leaderNodeID] != w.node && w.isNodeSilent() {
+			if group := w.tenant.group; group != nil && group.leader == w.node {
+				group.leader = c.nodesByID[leaderNodeID]
+			}
 			c.markNodeDown(w.node, newSilenceFailure(w.node))
 			c.abandonCalls(w.node)
 			return
