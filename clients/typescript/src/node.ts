@@ -1,0 +1,290 @@
+/** The connections to one node. */
+
+import { isIP } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { checkServerIdentity, type SecureContext } from "node:tls";
+import {
+  create,
+  type DescMessage,
+  type DescMethod,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
+import { BinaryReader } from "@bufbuild/protobuf/wire";
+import { AnySchema, anyUnpack } from "@bufbuild/protobuf/wkt";
+import * as grpc from "@grpc/grpc-js";
+import { Deferred, subscribeToAbort } from "./async.js";
+import { AttemptError, type Call } from "./call.js";
+import { createRefusal, createUnknownFailure } from "./errors.js";
+import { ClusterService, type GetRoutesResponse } from "./generated/fairlog/v1/cluster_pb.js";
+import { type Failure, FailureSchema, Reason } from "./generated/fairlog/v1/failure_pb.js";
+
+const CONNECT_POLL_INTERVAL_MS = 5;
+const LOOKUP_TIMEOUT_MS = 5000;
+const MAX_RPC_TIMEOUT_MS = 86_400_000;
+const STATUS_DETAILS_FIELD = 3;
+
+const CHANNEL_OPTIONS: grpc.ChannelOptions = {
+  "grpc.max_receive_message_length": 128 << 20, // The page of the largest append has about 100 MiB.
+  "grpc-node.flow_control_window": 4 << 20,
+  "grpc.use_local_subchannel_pool": 1, // Each channel has a connection of its own.
+  "grpc.enable_retries": 0, // Only the SDK may repeat a send, because it counts them.
+  "grpc.enable_channelz": 0,
+  "grpc.service_config_disable_resolution": 1,
+  "grpc.initial_reconnect_backoff_ms": 100,
+  "grpc.max_reconnect_backoff_ms": 500,
+  "grpc.dns_min_time_between_resolutions_ms": 500, // The default keeps a node's previous IP address for 30 s.
+  "grpc.keepalive_time_ms": 5000, // Pings replace a half-open connection.
+  "grpc.keepalive_timeout_ms": 10_000,
+};
+
+const REASONS_BY_CODE: { [code in grpc.status]?: Reason } = {
+  [grpc.status.DEADLINE_EXCEEDED]: Reason.TIMEOUT,
+  [grpc.status.INVALID_ARGUMENT]: Reason.INVALID_ARGUMENT,
+  [grpc.status.PERMISSION_DENIED]: Reason.PERMISSION_DENIED,
+  [grpc.status.RESOURCE_EXHAUSTED]: Reason.TOO_LARGE,
+  [grpc.status.UNAUTHENTICATED]: Reason.UNAUTHENTICATED,
+  [grpc.status.UNIMPLEMENTED]: Reason.INVALID_ARGUMENT,
+};
+
+export const CLOSED = createRefusal(Reason.UNAVAILABLE, "the client is closed");
+
+/**
+ * A node has a connection for each lane, so that large messages do not delay small ones.
+ * Tails have their own, because a node closes the connection of a consumer that stops reading.
+ */
+export type Lane = "main" | "upload" | "read" | "tail";
+
+export type Method<Input extends DescMessage, Output extends DescMessage> = DescMethod & {
+  input: Input;
+  output: Output;
+};
+
+/** What the parts of one client share. */
+export class Session {
+  /** Empty until a node has named it. */
+  clusterId = "";
+  isClosed = false;
+
+  constructor(
+    private readonly getToken: () => string,
+    readonly secureContext: SecureContext | undefined,
+  ) {}
+
+  /** Returns the current token. An exception of `getToken` refuses the attempt. */
+  fetchToken(): string {
+    try {
+      const token = this.getToken();
+      if (typeof token !== "string") throw new TypeError(`token is of type ${typeof token}, expected a string`);
+      if (!/^[ -~]*$/.test(token.trim())) throw new TypeError("token is not printable ASCII");
+      return token.trim();
+    } catch (error) {
+      throw new AttemptError(createRefusal(Reason.UNAUTHENTICATED, `cannot get the token: ${error}`));
+    }
+  }
+
+  isTokenReplaced(token: string | undefined): boolean {
+    try {
+      return token !== undefined && this.fetchToken() !== token;
+    } catch {
+      return false;
+    }
+  }
+}
+
+/** One address. Its channels are created on first use. */
+export class Node {
+  /** Of the node that should answer. 0 for an endpoint that is no node's address. */
+  id = 0;
+  /** Those whose current attempt waits for this node. */
+  readonly calls = new Set<Call>();
+  isWatched = false;
+  responseTime = -Infinity;
+  private readonly channels = new Map<Lane, grpc.Client>();
+  private readonly pendingConnections = new Map<Lane, Promise<void>>();
+  private readonly rpcs = new Set<grpc.Call>();
+
+  constructor(
+    readonly session: Session,
+    readonly address: string,
+  ) {}
+
+  /** Waits until the lane has a connection. A failure to connect is a refusal, because nothing was sent. */
+  connectChannel(lane: Lane): Promise<void> {
+    let connection = this.pendingConnections.get(lane);
+    if (!connection) {
+      connection = this.pollChannel(lane).finally(() => this.pendingConnections.delete(lane));
+      this.pendingConnections.set(lane, connection);
+    }
+    return connection;
+  }
+
+  private async pollChannel(lane: Lane): Promise<void> {
+    for (;;) {
+      const state = this.getChannel(lane).getChannel().getConnectivityState(true);
+      if (state === grpc.connectivityState.READY) return;
+      if (state === grpc.connectivityState.TRANSIENT_FAILURE) {
+        throw new AttemptError(createRefusal(Reason.UNAVAILABLE, `no connection to node ${this.address}`));
+      }
+      await sleep(CONNECT_POLL_INTERVAL_MS);
+    }
+  }
+
+  /** Starts a unary RPC. `response` is rejected with an `AttemptError`, which this method can throw too. */
+  invokeMethod<Input extends DescMessage, Output extends DescMessage>(
+    lane: Lane,
+    method: Method<Input, Output>,
+    request: MessageInitShape<Input>,
+    timeoutMs: number,
+  ): { response: Promise<MessageShape<Output>>; cancel: () => void } {
+    const token = this.session.fetchToken();
+    const response = new Deferred<MessageShape<Output>>();
+    const rpc = this.getChannel(lane).makeUnaryRequest(
+      ...describeMethod(method),
+      request,
+      this.createMetadata(token, method),
+      { deadline: Date.now() + Math.ceil(Math.min(timeoutMs, MAX_RPC_TIMEOUT_MS)) },
+      (error, message) => {
+        if (error) return response.reject(new AttemptError(findFailure(error), token));
+        this.responseTime = performance.now();
+        response.resolve(message as MessageShape<Output>);
+      },
+    );
+    this.trackRpc(rpc);
+    return { response: response.promise, cancel: () => rpc.cancel() };
+  }
+
+  /**
+   * Starts a streaming RPC on a lane that is connected, or throws an `AttemptError`.
+   * gRPC discards unread messages when a status other than OK arrives, so `onEnd` does not imply that all were seen.
+   */
+  openStream<Input extends DescMessage, Output extends DescMessage>(
+    lane: Lane,
+    method: Method<Input, Output>,
+    token: string,
+    onMessage: (message: MessageShape<Output>) => void,
+    onEnd: (failure: Failure) => void,
+  ): grpc.ClientDuplexStream<MessageInitShape<Input>, MessageShape<Output>> {
+    const metadata = this.createMetadata(token, method);
+    const rpc = this.getChannel(lane).makeBidiStreamRequest(...describeMethod(method), metadata);
+    let failure = createUnknownFailure(Reason.CONNECTION_LOST, `node ${this.address} has ended ${method.name}`);
+    rpc.on("data", (message: MessageShape<Output>) => {
+      this.responseTime = performance.now();
+      onMessage(message);
+    });
+    rpc.on("error", (error: Error | grpc.ServiceError) => {
+      if ("metadata" in error) failure = findFailure(error);
+    });
+    rpc.on("end", () => onEnd(failure));
+    this.trackRpc(rpc);
+    return rpc;
+  }
+
+  /** Calls GetRoutes. The error is returned, so that the promise may be left unawaited. */
+  async fetchRoutes(
+    tenants: string[],
+    localOnly: boolean,
+    signal: AbortSignal,
+  ): Promise<GetRoutesResponse | AttemptError> {
+    let unsubscribe: (() => void) | undefined;
+    try {
+      const rpc = this.invokeMethod("main", ClusterService.method.getRoutes, { tenants, localOnly }, LOOKUP_TIMEOUT_MS);
+      unsubscribe = subscribeToAbort(signal, rpc.cancel);
+      return await rpc.response;
+    } catch (error) {
+      return requireAttemptError(error);
+    } finally {
+      unsubscribe?.();
+    }
+  }
+
+  closeChannels(): void {
+    for (const rpc of this.rpcs) rpc.cancel();
+    for (const channel of this.channels.values()) channel.close();
+    this.channels.clear();
+  }
+
+  private trackRpc(rpc: grpc.Call): void {
+    this.rpcs.add(rpc);
+    rpc.on("status", () => this.rpcs.delete(rpc));
+  }
+
+  /** Names the recipient of a call. Any other node refuses it and closes the connection, so gRPC dials again. */
+  private createMetadata(token: string, method: DescMethod): grpc.Metadata {
+    const metadata = new grpc.Metadata();
+    metadata.set("authorization", `Bearer ${token}`);
+    metadata.set("fairlog-no-forward", "1");
+    if (this.session.clusterId) metadata.set("fairlog-cluster-id", this.session.clusterId);
+    if (this.id && method !== ClusterService.method.getRoutes) metadata.set("fairlog-node-id", String(this.id));
+    return metadata;
+  }
+
+  private getChannel(lane: Lane): grpc.Client {
+    if (this.session.isClosed) throw new AttemptError(CLOSED);
+    let channel = this.channels.get(lane);
+    if (!channel) {
+      channel = createChannel(this.address, this.session.secureContext);
+      this.channels.set(lane, channel);
+    }
+    return channel;
+  }
+}
+
+/** Returns `error` if it is the failure of an attempt, and throws it otherwise. */
+export function requireAttemptError(error: unknown): AttemptError {
+  if (error instanceof AttemptError) return error;
+  throw error;
+}
+
+function createChannel(address: string, secureContext: SecureContext | undefined): grpc.Client {
+  const target = `dns:${address}`;
+  if (!secureContext) return new grpc.Client(target, grpc.credentials.createInsecure(), CHANNEL_OPTIONS);
+  // gRPC sends the host as the TLS server name, where newer versions of Node.js refuse an IP address.
+  // The certificate is verified for the host whatever name is sent.
+  const host = address.replace(/^\[|\]?:\d+$/g, "");
+  const credentials = grpc.credentials.createFromSecureContext(secureContext, {
+    checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+  });
+  const serverName = isIP(host) ? "fairlog.invalid" : host;
+  const options = { "grpc.ssl_target_name_override": serverName, "grpc.default_authority": address };
+  return new grpc.Client(target, credentials, { ...CHANNEL_OPTIONS, ...options });
+}
+
+/** Returns the path, the serializer and the deserializer of `method`. */
+function describeMethod<Input extends DescMessage, Output extends DescMessage>(method: Method<Input, Output>) {
+  const input: Input = method.input;
+  const output: Output = method.output;
+  return [
+    `/${method.parent.typeName}/${method.name}`,
+    (request: MessageInitShape<Input>): Buffer => {
+      const bytes = toBinary(input, create(input, request));
+      return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
+    },
+    (bytes: Buffer): MessageShape<Output> => fromBinary(output, bytes),
+  ] as const;
+}
+
+/** Returns the `Failure` in the details of `status`. Without one, the outcome is unknown. */
+function findFailure(status: grpc.StatusObject): Failure {
+  for (const details of status.metadata.get("grpc-status-details-bin")) {
+    // Reading the one field of google.rpc.Status saves a dependency.
+    const reader = new BinaryReader(details as Buffer);
+    try {
+      while (reader.pos < reader.len) {
+        const [fieldNumber, wireType] = reader.tag();
+        if (fieldNumber !== STATUS_DETAILS_FIELD) {
+          reader.skip(wireType, fieldNumber);
+          continue;
+        }
+        const failure = anyUnpack(fromBinary(AnySchema, reader.bytes()), FailureSchema);
+        if (failure) return failure;
+      }
+    } catch {
+      // Malformed details state no outcome.
+    }
+  }
+  const reason = REASONS_BY_CODE[status.code] ?? Reason.CONNECTION_LOST;
+  return createUnknownFailure(reason, status.details || grpc.status[status.code]);
+}

@@ -1,0 +1,134 @@
+/** The values that calls take and return. */
+
+import type { FairlogError } from "./errors.js";
+import type { Offset, Position } from "./position.js";
+
+/** An idempotency key of 1 to 255 bytes. A result has bytes only if the key is not UTF-8. */
+export type Key = string | Uint8Array;
+
+/** The data of a record. A string is stored as UTF-8. */
+export type RecordData = string | Uint8Array;
+
+/** The limits of a call. Redirects and the wait for a leader are part of one attempt. */
+export interface RetryOptions {
+  /** Limit of the call. The default is 30 s, and 600 s for a bulk append. */
+  timeoutMs?: number;
+  /** Limit of one attempt. The default is 5 s, 120 s for a bulk append, and `timeoutMs` for a read. */
+  attemptTimeoutMs?: number;
+  /** The default is no limit. */
+  maxAttempts?: number;
+}
+
+export interface CallOptions extends RetryOptions {
+  /** Ends the call with its true outcome. The error has the reason TIMEOUT, and the signal's reason as its `cause`. */
+  signal?: AbortSignal;
+}
+
+export interface AppendOptions extends CallOptions {
+  /** The idempotency key. The default is `generateKey()`. */
+  key?: Key;
+  /** At most 16 entries, of 4 KiB in total. */
+  headers?: Readonly<Record<string, string>>;
+  /** Stores the append only if this is the end of the log. */
+  expectedOffset?: Position | Offset;
+  /** Stores the append only after the one with this key. */
+  afterKey?: Key;
+  /** The `nextPosition` of an earlier append. This append fails if a recovery has discarded a record before it. */
+  afterPosition?: Position;
+  /** The token from `resolveKey`, if that has fenced `key`. */
+  fenceToken?: bigint;
+  /** When `key` was first sent. The default is the time in a key that is a UUIDv7, and otherwise now. */
+  firstSentTime?: Date;
+  /** If not 0, it must be the ID of the tenant. */
+  tenantId?: bigint;
+  /** Uploads the append in the bulk class whatever its size. */
+  bulk?: boolean;
+  /** Called after each chunk of a bulk append. */
+  onProgress?: (sentBytes: number, totalBytes: number) => void;
+}
+
+/** An append that is stored on a majority of its replicas. */
+export interface AppendResult {
+  firstOffset: bigint;
+  recordCount: number;
+  /** An earlier attempt or call stored the append. */
+  duplicate: boolean;
+  /** The position after the append. */
+  nextPosition: Position;
+  key: Key;
+  firstSentTime: Date;
+}
+
+/** Take `tenantId` and `firstSentTime` from the append's error. */
+export interface KeyOptions extends CallOptions {
+  tenantId?: bigint;
+  /** Without it or a UUIDv7 key, a missing key is EXPIRED once the tenant has forgotten any key. */
+  firstSentTime?: Date;
+}
+
+export interface StoredKey {
+  state: "STORED";
+  firstOffset: bigint;
+  recordCount: number;
+  tenantId: bigint;
+}
+
+/** The tenant no longer holds keys that old. */
+export interface ExpiredKey {
+  state: "EXPIRED";
+  tenantId: bigint;
+}
+
+/** NOT_STORED is final: no earlier attempt can be stored, and a new one must have `fenceToken`. */
+export type ResolveKeyResult = StoredKey | ExpiredKey | { state: "NOT_STORED"; fenceToken: bigint; tenantId: bigint };
+
+/** NOT_FOUND is not final: a delayed attempt can still be stored. */
+export type LookupKeyResult = StoredKey | ExpiredKey | { state: "NOT_FOUND"; tenantId: bigint };
+
+/** A committed record. The fields from `commitTime` on describe its append. */
+export interface LogRecord {
+  offset: bigint;
+  /** A view of the response's buffer. Copy it to keep a small record of a large page. */
+  data: Buffer;
+  /** `commitTimeNs`, rounded down to milliseconds. */
+  commitTime: Date;
+  /** Nanoseconds since the Unix epoch. */
+  commitTimeNs: bigint;
+  key: Key;
+  headers: Readonly<Record<string, string>>;
+  appendFirstOffset: bigint;
+  appendRecordCount: number;
+}
+
+export interface ReadOptions extends CallOptions {
+  /** The default is 1 MiB, and the maximum 16 MiB. A page exceeds it only if its first append does. */
+  maxBytes?: number;
+}
+
+/** Records up to an append boundary. The log continues while `nextPosition.offset` is below `endOffset`. */
+export interface Page {
+  records: LogRecord[];
+  nextPosition: Position;
+  startOffset: bigint;
+  endOffset: bigint;
+}
+
+export interface TailOptions extends Pick<ReadOptions, "maxBytes" | "signal"> {
+  /** Receives an error that ends one tenant while the others go on. Without it, the iterator throws that error. */
+  onError?: (error: FairlogError) => void;
+}
+
+/** Whole appends of one tenant, and the position at which to resume after them. */
+export interface TailBatch {
+  tenant: string;
+  records: LogRecord[];
+  nextPosition: Position;
+}
+
+/** An append's limits start once its predecessor is stored. `signal` fails the first pending append. */
+export interface WriterOptions extends CallOptions {
+  /** The default is 1,024. */
+  maxPendingAppends?: number;
+}
+
+export type SubmitOptions = Omit<AppendOptions, "afterKey" | "signal">;

@@ -1,0 +1,129 @@
+/** Tests against a scripted node, for sequences of answers that a cluster gives only by chance. */
+
+import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
+import { test } from "node:test";
+import { timestampDate } from "@bufbuild/protobuf/wkt";
+import { Outcome, Reason } from "fairlog/v1/failure_pb";
+import { type FailureFields, MockNode } from "./mock-node.js";
+
+const { NOT_STORED, UNKNOWN } = Outcome;
+
+const refusedRetries: [FailureFields | undefined, Reason, string][] = [
+  [{ outcome: NOT_STORED, reason: Reason.NOT_LEADER }, Reason.DISK_FULL, "NotStoredError"],
+  [{ outcome: UNKNOWN, reason: Reason.LEADERSHIP_LOST }, Reason.DISK_FULL, "OutcomeUnknownError"],
+  [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.OFFSET_MISMATCH, "OutcomeUnknownError"],
+  [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.TENANT_NOT_FOUND, "OutcomeUnknownError"],
+  [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.KEY_CONFLICT, "KeyConflictError"],
+  [undefined, Reason.DISK_FULL, "OutcomeUnknownError"],
+];
+for (const [firstFailure, lastReason, name] of refusedRetries) {
+  test(`${Reason[lastReason]} after ${Reason[firstFailure?.reason ?? -1] ?? "no answer"} is a ${name}`, async () => {
+    await using node = await MockNode.start();
+    const record = Buffer.from("a");
+    const outcome = node.client.append("t", [record], { attemptTimeoutMs: 1000 });
+    const first = await node.receiveAppend();
+    record.fill(0);
+    if (firstFailure) node.failAppend(first, firstFailure);
+    const second = await node.receiveAppend();
+    node.failAppend(second, { outcome: NOT_STORED, reason: lastReason });
+    const firstSentTime = first.firstSentTime && timestampDate(first.firstSentTime);
+    await assert.rejects(outcome, { name, key: first.idempotencyKey, firstSentTime, tenantId: 7n });
+    assert.deepEqual({ ...second, requestId: first.requestId, timeoutMs: first.timeoutMs }, first);
+  });
+}
+
+test("a stream's final refusal leaves its unanswered appends unknown", async () => {
+  await using node = await MockNode.start();
+  const outcome = node.client.append("t", ["a"]);
+  await node.receiveAppend();
+  node.endStream({ outcome: NOT_STORED, reason: Reason.UNAUTHENTICATED });
+  await assert.rejects(outcome, { name: "OutcomeUnknownError", reason: "UNAUTHENTICATED" });
+});
+
+test("a call names its recipient, and keeps all 64 bits of an offset", async () => {
+  await using node = await MockNode.start();
+  const offset = 2n ** 64n - 3n;
+  const outcome = node.client.append("t", ["a"], { expectedOffset: offset });
+  const request = await node.receiveAppend();
+  node.storeAppend(request, offset);
+  assert.equal(request.expectedOffset, offset);
+  assert.equal(String((await outcome).nextPosition), "7:3:18446744073709551614");
+  const metadata = node.stream.metadata.getMap();
+  assert.deepEqual([metadata["fairlog-cluster-id"], metadata["fairlog-node-id"]], ["c1", "4"]);
+});
+
+test("a retry hint beyond the timeout is returned", async () => {
+  await using node = await MockNode.start();
+  const outcome = node.client.append("t", ["a"]);
+  const failure = { outcome: NOT_STORED, reason: Reason.THROTTLED, retryAfter: { seconds: 3600n } };
+  node.failAppend(await node.receiveAppend(), failure);
+  await assert.rejects(outcome, { name: "ThrottledError", retryAfterMs: 3_600_000 });
+  assert.equal(JSON.parse(await outcome.then(String, JSON.stringify)).tenantId, "7");
+});
+
+test("an old UUID key supplies the first sent time", async () => {
+  await using node = await MockNode.start();
+  const outcome = node.client.append("t", ["a"], { key: "017f22e2-79b0-7cc3-98c4-dc0c0c07398f" });
+  node.storeAppend(await node.receiveAppend());
+  assert.deepEqual((await outcome).firstSentTime, new Date("2022-02-22T19:22:22Z"));
+});
+
+test("an abort reports the true outcome, and withdraws an unsent append", async () => {
+  await using node = await MockNode.start();
+  const controller = new AbortController();
+  const { signal } = controller;
+  const sent = node.client.append("t", ["a"], { signal });
+  await node.receiveAppend();
+  const unsent = Array.from({ length: 20 }, () => node.client.append("t", ["a"], { signal }));
+  assert.equal(getEventListeners(signal, "abort").length, 1);
+  controller.abort("shutdown");
+  await Promise.all([
+    assert.rejects(sent, { name: "OutcomeUnknownError", reason: "TIMEOUT", cause: "shutdown" }),
+    ...unsent.map((outcome) => assert.rejects(outcome, { name: "NotStoredError", cause: "shutdown" })),
+  ]);
+  assert.equal(getEventListeners(signal, "abort").length, 0);
+  node.client.append("t", ["a"], { key: "next" }).catch(() => {});
+  assert.equal((await node.receiveAppend()).idempotencyKey, "next");
+});
+
+test("a window holds back only its tenant, and close reports true outcomes", async () => {
+  await using node = await MockNode.start();
+  const writer = node.client.createWriter("t");
+  await writer.submit(["a"]);
+  node.storeAppend(await node.receiveAppend(), 0n, 2600);
+  await writer.flush();
+  const submissions = await Promise.all([1, 2, 3, 4].map(() => writer.submit([Buffer.alloc(1000)]))); // Each costs 1,272.
+  assert.deepEqual([(await node.receiveAppend()).tenant, (await node.receiveAppend()).tenant], ["t", "t"]);
+  await node.client.createWriter("other").submit(["a"]);
+  assert.equal((await node.receiveAppend()).tenant, "other");
+  await node.client.close();
+  const names = await Promise.all(submissions.map(({ result }) => result.catch((error) => error.name)));
+  assert.deepEqual(names, ["OutcomeUnknownError", "OutcomeUnknownError", "NotStoredError", "NotStoredError"]);
+});
+
+test("an append that waits for a reduced window is throttled", async () => {
+  await using node = await MockNode.start();
+  const first = node.client.append("t", ["a"]);
+  node.storeAppend(await node.receiveAppend(), 0n, 1);
+  await first;
+  node.client.append("t", ["unanswered"], { attemptTimeoutMs: Infinity }).catch(() => {});
+  await node.receiveAppend();
+  await assert.rejects(node.client.append("t", ["a"], { timeoutMs: 50 }), { name: "ThrottledError" });
+});
+
+test("a writer resends its chain behind the acknowledged position", async () => {
+  await using node = await MockNode.start();
+  const writer = node.client.createWriter("t");
+  for (const key of "abc") await writer.submit(["a"], { key });
+  const [a, b, c] = await Promise.all([node.receiveAppend(), node.receiveAppend(), node.receiveAppend()]);
+  assert.deepEqual([c.afterKey, c.afterRequestId], ["b", b.requestId]);
+  node.storeAppend(a, 10n);
+  node.failAppend(b, { outcome: UNKNOWN, reason: Reason.LEADERSHIP_LOST });
+  const [second, third] = await Promise.all([node.receiveAppend(), node.receiveAppend()]);
+  assert.deepEqual(
+    [second.idempotencyKey, second.afterKey, second.afterLogEpoch, second.afterOffset],
+    ["b", "", 3n, 11n],
+  );
+  assert.deepEqual([third.idempotencyKey, third.afterKey, third.afterRequestId], ["c", "b", second.requestId]);
+});

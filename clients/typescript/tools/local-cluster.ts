@@ -1,0 +1,84 @@
+/** A temporary cluster of `fairlog dev`, for the tests and the benchmark. The `fairlog` command must be on PATH. */
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import type { ClientOptions } from "fairlog";
+
+export class LocalCluster {
+  /** With the administrator's token. */
+  readonly clientOptions: ClientOptions;
+  private readonly nodes: { id: number; pid: number; grpc_address: string }[];
+
+  private constructor(
+    private readonly directory: string,
+    private readonly child: ChildProcess,
+  ) {
+    const description = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
+    this.nodes = description.nodes;
+    this.clientOptions = {
+      endpoints: this.nodes.map((node) => node.grpc_address),
+      token: description.admin_token,
+      tls: description.tls_directory ? { ca: readFileSync(join(description.tls_directory, "ca.crt")) } : undefined,
+    };
+  }
+
+  /** Runs `fairlog dev` with further `flags` on free loopback ports. */
+  static async start(...flags: string[]): Promise<LocalCluster> {
+    const directory = mkdtempSync(join(tmpdir(), "fairlog-"));
+    const command = ["dev", "--data-dir", directory, "--base-port", "0", ...flags];
+    const child = spawn("fairlog", command, { stdio: ["ignore", "ignore", "inherit"] });
+    process.on("exit", () => child.kill());
+    while (!existsSync(join(directory, "cluster.json"))) {
+      if (child.exitCode !== null) throw new Error(`fairlog ${command.join(" ")} has exited with ${child.exitCode}`);
+      await sleep(50);
+    }
+    return new LocalCluster(directory, child);
+  }
+
+  async stop(): Promise<void> {
+    this.child.kill();
+    await once(this.child, "exit");
+    rmSync(this.directory, { recursive: true });
+  }
+
+  /** Runs a command of the CLI, and returns the last value of its JSON output. */
+  async runCommand(...command: string[]) {
+    const flags = ["--cluster-file", join(this.directory, "cluster.json"), "--json"];
+    const { stdout } = await promisify(execFile)("fairlog", [...flags, ...command]);
+    return JSON.parse(stdout.trim().split("\n").at(-1) || "null");
+  }
+
+  /** Creates a tenant with a random name, and returns the name. */
+  async createTenant(): Promise<string> {
+    const tenant = `tenant-${randomUUID().slice(-12)}`;
+    await this.runCommand("tenant", "create", tenant);
+    return tenant;
+  }
+
+  /** Returns the process ID of the node that leads the group of `tenant`. */
+  async findLeaderProcess(tenant: string): Promise<number> {
+    const { groupId } = await this.runCommand("tenant", "get", tenant);
+    for (;;) {
+      const groups: { id: number; leaderNodeId: number }[] = (await this.runCommand("status")).groups;
+      const leader = this.nodes.find((node) => node.id === groups.find((group) => group.id === groupId)?.leaderNodeId);
+      if (leader) return leader.pid;
+    }
+  }
+}
+
+/** Runs `action` while the process `processId` is stopped. */
+export async function freezeProcess(processId: number, action: () => Promise<unknown>): Promise<void> {
+  process.kill(processId, "SIGSTOP");
+  try {
+    await sleep(1); // The signal takes effect asynchronously.
+    await action();
+  } finally {
+    process.kill(processId, "SIGCONT");
+  }
+}
