@@ -75,8 +75,11 @@ type Transfer struct {
 
 // Leaders decides when a node gives leaderships away. The zero value is ready to use.
 type Leaders struct {
-	verdicts  map[uint32]verdict // By node ID.
-	exclusion exclusion
+	verdicts map[uint32]verdict // By node ID.
+
+	slowExclusion, stallExclusion exclusion
+	// isNeeded is set while each group has another voter that is slow. Its commits then wait for this node under any leader.
+	isNeeded bool
 
 	plannedAt     time.Duration
 	wasImbalanced bool
@@ -86,11 +89,13 @@ type Leaders struct {
 // IsSlow reports whether a node has lately been much slower than the quorum that could replace it.
 func (l *Leaders) IsSlow(nodeID uint32) bool { return l.verdicts[nodeID].isSlow }
 
-// IsExcluded reports whether this node was slow too recently to be given load.
-func (l *Leaders) IsExcluded(now time.Duration) bool { return now < l.exclusion.endsAt }
+// IsExcluded reports whether this node has stalled, or was slow, too recently to be given load.
+func (l *Leaders) IsExcluded(now time.Duration) bool {
+	return now < l.stallExclusion.endsAt || now < l.slowExclusion.endsAt && !l.isNeeded
+}
 
-// Exclude keeps this node from being given load for a time that doubles at each recurrence.
-func (l *Leaders) Exclude(now time.Duration) { l.exclusion.extendFrom(now) }
+// Exclude keeps this node, whose leadership has stalled, from being given load for a time that doubles at each recurrence.
+func (l *Leaders) Exclude(now time.Duration) { l.stallExclusion.extendFrom(now) }
 
 // Tick updates the verdicts, and returns the transfers to start. An available node starts at most one, so that the
 // elections do not queue behind each other, and so that a node that lacks CPU time keeps what it can serve.
@@ -134,8 +139,16 @@ func (l *Leaders) judgeNodes(now, tickPeriod time.Duration, view *View) {
 		l.verdicts[node.NodeID] = nodeVerdict
 	}
 	if l.verdicts[view.Self.NodeID].score == slowScore {
-		l.Exclude(now)
+		l.slowExclusion.extendFrom(now)
 	}
+	l.isNeeded = !slices.ContainsFunc(view.Groups, func(group Group) bool { return !l.hasSlowerVoter(group, view.Self) })
+}
+
+// hasSlowerVoter reports whether group has a slow voter, which is also much slower than node.
+func (l *Leaders) hasSlowerVoter(group Group, node *Node) bool {
+	return slices.ContainsFunc(group.Voters, func(voter *Node) bool {
+		return l.IsSlow(voter.NodeID) && isMuchSlower(voter.getDelay(), node.getDelay())
+	})
 }
 
 // ChooseSuccessor returns the best available successor, if there is one. It ranks them and refuses none for its
@@ -211,11 +224,11 @@ func (l *Leaders) listSlowTransfers(view *View) (transfers []Transfer) {
 // findLeavingTransfer returns a transfer ahead of the removal of this node's replica. Only the last step of that
 // removal requires one, so this one waits for a healthy successor.
 func (l *Leaders) findLeavingTransfer(view *View) []Transfer {
-	isUnsuitable := func(s Successor) bool { return !l.isSuitable(view, s) }
 	for _, group := range view.Groups {
 		if !group.IsLeaving {
 			continue
 		}
+		isUnsuitable := func(s Successor) bool { return !l.isSuitable(view, group, s) }
 		if successor, exists := ChooseSuccessor(slices.DeleteFunc(slices.Clone(group.Successors), isUnsuitable)); exists {
 			return []Transfer{{group.ID, successor.NodeID, CauseLeaving}}
 		}
@@ -224,13 +237,13 @@ func (l *Leaders) findLeavingTransfer(view *View) []Transfer {
 }
 
 // isSuitable reports whether s may receive a transfer that is not required.
-func (l *Leaders) isSuitable(view *View, s Successor) bool {
-	isSlow := l.IsSlow(s.NodeID) || s.HasSlowFlush && !view.Self.HasSlowFlush
+func (l *Leaders) isSuitable(view *View, group Group, s Successor) bool {
+	isSlow := l.IsSlow(s.NodeID) || s.HasSlowFlush && !view.Self.HasSlowFlush && !l.hasSlowerVoter(group, s.Node)
 	return s.IsAvailable && !isSlow && !s.IsLeaving && !s.IsMisaddressed
 }
 
-func (l *Leaders) canTakeLoad(view *View, s Successor) bool {
-	return s.IsStable && l.isSuitable(view, s)
+func (l *Leaders) canTakeLoad(view *View, group Group, s Successor) bool {
+	return s.IsStable && l.isSuitable(view, group, s)
 }
 
 // planByLoad plans transfers if the last call found some too. A burst therefore moves nothing, and the loads of
@@ -240,7 +253,7 @@ func (l *Leaders) planByLoad(view *View) {
 	for _, group := range view.Groups {
 		load := placement.GroupLoad{GroupID: group.ID, Load: group.Load}
 		for _, s := range group.Successors {
-			if l.canTakeLoad(view, s) {
+			if l.canTakeLoad(view, group, s) {
 				load.Candidates = append(load.Candidates, s.NodeLoad)
 			}
 		}
@@ -260,8 +273,8 @@ func (l *Leaders) takePlannedTransfer(view *View) []Transfer {
 	}
 	next := l.planned[0]
 	l.planned = l.planned[1:]
-	isPlanned := func(s Successor) bool { return s.NodeID == next.NodeID && l.canTakeLoad(view, s) }
 	for _, group := range view.Groups {
+		isPlanned := func(s Successor) bool { return s.NodeID == next.NodeID && l.canTakeLoad(view, group, s) }
 		if group.ID == next.GroupID && slices.ContainsFunc(group.Successors, isPlanned) {
 			return []Transfer{{next.GroupID, next.NodeID, CauseLoad}}
 		}

@@ -258,3 +258,32 @@ func TestPlannedTransfersStopWhenOnlyTheirSuccessorHasASlowFlush(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatEveryCommitNeedsGetsLoadDespiteItsSlowFlushes(t *testing.T) {
+	c := newCell()
+	c.removeLeadershipsOfB()
+	c.b.HasSlowFlush = true
+	if actual := c.waitForTransfer(5 * time.Second); actual != (Transfer{}) {
+		t.Fatalf("transfer = %+v beside a healthy third node, expected none", actual)
+	}
+	c.slowDisks(150*millisecond, c.c)
+	if actual := c.waitForTransfer(5 * time.Second); actual.NodeID != c.b.NodeID || actual.Cause != CauseLoad {
+		t.Fatalf("transfer = %+v beside a slow third node, expected one to node 2 for load", actual)
+	}
+}
+
+func TestOnlyAStallExcludesANodeThatEveryCommitNeeds(t *testing.T) {
+	c := newCell()
+	c.view.Groups[0].Successors, c.view.Groups[1].Successors = nil, nil
+	c.slowDisks(150*millisecond, c.self)
+	c.waitForTransfer(time.Second)
+	c.slowDisks(millisecond, c.self)
+	wasExcluded := c.IsExcluded(c.now)
+	c.slowDisks(150*millisecond, c.c)
+	if c.waitForTransfer(time.Second); !wasExcluded || c.IsExcluded(c.now) {
+		t.Fatalf("IsExcluded = %t before and %t after another node turned slow, expected true and false", wasExcluded, c.IsExcluded(c.now))
+	}
+	if c.Exclude(c.now); !c.IsExcluded(c.now) {
+		t.Fatal("IsExcluded = false after a stall, expected true")
+	}
+}

@@ -15,9 +15,12 @@ const (
 	initialLinkWindowBytes = 256 << 10
 	// minGrowthFraction lets a window grow while the delay is just below its limit.
 	minGrowthFraction = 1.0 / 32
-	// While a window is at its minimum, the path itself may have become longer. The baseline then rises by
-	// baselineDrift of the elapsed time.
-	baselineDrift = 0.001
+	// Spare bytes may also add noiseFactor times the link's noise, which is averaged over noiseRoundCount rounds.
+	noiseFactor     = 3
+	noiseRoundCount = 8
+	// The path itself may have become longer, so that allowance moves into the baseline with the time constant noiseMemory.
+	// The next shorter delay undoes that.
+	noiseMemory = 10 * time.Second
 )
 
 // LinkWindow limits the spare bytes that are in the network to one peer. Spare bytes are pages, and entries for which no
@@ -29,6 +32,8 @@ type LinkWindow struct {
 	inFlightBytes int // Sent, and not followed by an answered ping.
 	unpingedBytes int // Sent after the last ping.
 	baseline      time.Duration
+	// noise is the mean delay above the limit in rounds with next to no spare bytes. A smaller window cannot lower it.
+	noise time.Duration
 
 	// A round lasts for the latency target, and at least a round trip. Its lowest delay ignores stalls, and
 	// decides a cut. Its highest delay limits the growth.
@@ -60,18 +65,21 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 	if sentAt < w.roundStart+latencyTarget {
 		return
 	}
-	delayLimit := float64(w.baseline) + linkQueueFraction*float64(latencyTarget)
+	drift := time.Duration(float64(w.noise) * min(float64(now-w.roundStart)/float64(noiseMemory), 1))
+	w.baseline, w.noise = min(w.baseline+noiseFactor*drift, w.roundDelay), w.noise-drift
+	quietLimit := w.baseline + time.Duration(linkQueueFraction*float64(latencyTarget))
+	if w.sizeBytes == minLinkWindowBytes || w.roundPeakBytes < minLinkWindowBytes {
+		w.noise += (min(max(w.roundDelay-quietLimit, 0), latencyTarget) - w.noise) / noiseRoundCount
+	}
+	delayLimit := float64(quietLimit + noiseFactor*w.noise)
 	ratio := delayLimit / float64(w.roundDelay)
 	if ratio >= 1 {
 		ratio = max(delayLimit/float64(w.roundPeakDelay), 1) + minGrowthFraction
 	}
 	desiredBytes := int(float64(min(w.roundPeakBytes, w.sizeBytes)) * min(ratio, 2))
-	switch {
-	case ratio >= 1 || w.roundPeakBytes < minLinkWindowBytes:
+	if ratio >= 1 || w.roundPeakBytes < minLinkWindowBytes {
 		w.sizeBytes = max(w.sizeBytes, desiredBytes)
-	case w.sizeBytes == minLinkWindowBytes:
-		w.baseline += time.Duration(baselineDrift * float64(now-w.roundStart))
-	default:
+	} else {
 		w.sizeBytes = max(desiredBytes, minLinkWindowBytes)
 	}
 	w.roundStart, w.roundDelay, w.roundPeakDelay, w.roundPeakBytes = now, 0, 0, w.inFlightBytes
@@ -106,11 +114,12 @@ func (s *Set) sendPing(p *Peer, done func()) {
 	sentAt, coveredBytes := s.config.Loop.Now(), p.Link.unpingedBytes
 	p.Link.unpingedBytes = 0
 	s.Call(p.ID, &peerpb.Request{Method: peerpb.Request_PING}, calleeSilenceTimeout, func(echo *peerpb.Response) {
-		if echo.Failure != nil {
-			p.dropExpiredPages(s.config.Loop.Now())
-		}
 		p.Link.inFlightBytes -= coveredBytes
 		p.Link.recordPing(s.config.Loop.Now(), sentAt, s.config.Metadata.GetLatencyTarget())
+		if echo.Failure != nil {
+			p.dropExpiredPages(s.config.Loop.Now())
+			p.Link.noise = 0 // An outage is no noise.
+		}
 		done()
 	})
 }

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -34,5 +35,21 @@ func TestLinkWindowFillsWhatTheLinkLeavesWithABoundedQueue(t *testing.T) {
 		if queueTime := delay - step.roundTrip; queueTime <= 0 || queueTime > 7*time.Millisecond {
 			t.Fatalf("%+v: queue time = %v at %d bytes, expected above 0 and at most 7 ms", step, queueTime, window.sizeBytes)
 		}
+	}
+}
+
+// The delay does not depend on the window, and exceeds the limit of a quiet link in most rounds.
+func TestLinkWindowDoesNotYieldToDelayThatItDoesNotCause(t *testing.T) {
+	const duration, minRate = time.Minute, 100e6
+	window, now, random := &LinkWindow{sizeBytes: initialLinkWindowBytes}, time.Duration(0), rand.New(rand.NewPCG(1, 1))
+	sentBytes, noise, nextChange := 0, time.Duration(0), time.Duration(0)
+	runLink(window, &now, duration, func(inFlightBytes int) time.Duration {
+		if sentBytes += inFlightBytes; now >= nextChange {
+			noise, nextChange = time.Duration(random.ExpFloat64()*float64(15*time.Millisecond)), now+100*time.Millisecond
+		}
+		return max(2*time.Millisecond, time.Duration(inFlightBytes)) + noise // The link carries one byte in each nanosecond.
+	})
+	if actual := float64(sentBytes) / duration.Seconds(); actual < minRate {
+		t.Fatalf("rate = %.0f bytes per second, expected at least %.0f", actual, minRate)
 	}
 }
