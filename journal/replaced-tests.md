@@ -443,3 +443,13 @@ Nobody else has checked this row yet.
 |---|---|---|
 | `TestCallOnAReplacedConnectionContinuesAtTheNextReplica` | Nodes 2 and 3 of its metadata exchange their gRPC addresses. Timing and assertions are the same | Neither address led to a node with that ID, which nodes now refuse |
 | `TestClientConnectsDespiteSlowNameLookups`, `TestConnectionToTheWrongNodeIsReplaced` | No longer expected failures | [Fixed](dialing.md) |
+
+## Catch-up from the log
+
+Not yet checked by someone else.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk` | Replaced by `TestFollowerGetsASnapshotOnlyInsteadOfEntriesThatAreScatteredOnDisk`. It expects the snapshot when another group's entries separate the payments, and none when they are adjacent | [Adjacent entries share their reads](catch-up-cost.md), so the old load needs no snapshot |
+| The tests that call `startSnapshotWithoutFetches` | It also drops `FETCH_KEY_BATCH` | That request has no log ID, so the copy would have ended |
+| `TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks` | The two other nodes also restart before the follower returns. The assertions are the same | 45 s of silence no longer cause the snapshot that it needs |

@@ -67,6 +67,9 @@ func (s *Store) RequestErasure() logstore.DroppedLog {
 	return dropped[len(dropped)-1]
 }
 
+// IsErasing reports whether an erasure is running, which needs all earlier WAL segments to be reclaimed.
+func (s *Store) IsErasing() bool { return s.erasure.stage != erasureIdle }
+
 func (s *Store) isErasureOverdue() bool {
 	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
 }

@@ -10,7 +10,7 @@
 | 48 and 96 nodes, from 1.2 million/s | Over 4 s, and 68,000 to 222,000 refusals in 10 s | Probably the slowest machines |
 | One replica out, and another slow; a leader with a [limited link](../link-priority.md#not-solved) | Refusals, and 6 s of queue in the SDK | The group stores less than it is offered |
 | `hot-triple` | Balancing ended 29% and 55% from the mean, with 15,780 refusals | Probably, a node that is catching up takes part in no move |
-| No fault | Followers fell behind, and needed snapshots | Not traced. The rule for a congested link is suspected |
+| No fault | Followers fell behind, and needed snapshots | [Three causes](../catch-up-cost.md#noisy-machines) are fixed in the simulator |
 
 **Fix.** None. The outage of [a lagging follower beside a slow disk](lagging-follower-beside-slow-disk.md), from the same runs, is fixed in the simulator. No run was repeated.
 

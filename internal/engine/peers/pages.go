@@ -32,7 +32,8 @@ type outgoingPage struct {
 
 func isFetch(method peerpb.Request_Method) bool {
 	return method == peerpb.Request_GET_METADATA || method == peerpb.Request_LIST_SOURCES || method == peerpb.Request_FETCH_SNAPSHOT_STATE ||
-		method == peerpb.Request_FETCH_RECORDS || method == peerpb.Request_FETCH_KEYS || method == peerpb.Request_FETCH_CHUNKS
+		method == peerpb.Request_FETCH_RECORDS || method == peerpb.Request_FETCH_KEYS || method == peerpb.Request_FETCH_CHUNKS ||
+		method == peerpb.Request_FETCH_KEY_BATCH || method == peerpb.Request_FETCH_LOG_ORDER
 }
 
 // needsParts exempts metadata that fits a frame from the pacing, because votes and new leaders can wait for it.

@@ -138,6 +138,9 @@ func (r *Replica) observeMessage(message *Message) {
 	case message.Term != r.log.term:
 	case message.From == r.leaderID:
 		r.timer.restart(r.random)
+		if message.Type == raftpb.MsgHeartbeat {
+			r.neededIndex = message.HintIndex
+		}
 	case message.Type == raftpb.MsgVote && message.From == r.log.vote:
 		r.timer.waitForElection(r.random)
 	}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,7 +20,7 @@ const (
 const (
 	probeTicks    = 4   // Between probes of a follower that does not advance.
 	snapshotTicks = 20  // Between repeats of a snapshot message.
-	pinTicks      = 600 // The WAL is kept for an unreachable follower this long.
+	absenceTicks  = 600 // See IsAbsent.
 )
 
 // Follower is a leader's view of another member. Its progress is absolute and belongs to one term.
@@ -38,7 +36,8 @@ type Follower struct {
 	idleTicks       int  // Since its last progress, probe or snapshot message.
 	snapshot        *Snapshot
 
-	discardedIndex uint64 // The matchIndex before DiscardProgress. It only keeps the WAL pinned.
+	// assumedIndex is the matchIndex before DiscardProgress, or the previous leader's lowest. It only keeps the WAL pinned.
+	assumedIndex uint64
 
 	isReplayAbandoned bool
 	unsentBytes       int // At the last AbandonLongReplay, or 0 if the state has changed since.
@@ -56,6 +55,9 @@ func (f *Follower) changeState(state followerState) {
 
 // IsReachable reports whether the follower has answered within an election timeout.
 func (f *Follower) IsReachable() bool { return f.silentTicks < electionTicks }
+
+// IsAbsent reports whether the follower has been silent for longer than a restart takes.
+func (f *Follower) IsAbsent() bool { return f.silentTicks >= absenceTicks }
 
 // IsLive reports whether the follower receives each entry as soon as it is proposed.
 func (f *Follower) IsLive() bool { return f.state == streaming && !f.behind }
@@ -115,29 +117,6 @@ func (r *Replica) CountInFlightBytes(follower *Follower) int {
 // CountBytesAfter returns the payload of the retained entries above index.
 func (r *Replica) CountBytesAfter(index uint64) int {
 	return r.log.countBytes(index, r.log.getLastIndex())
-}
-
-// GetPinnedPosition returns the lowest WAL position, not below minPosition, that follower still
-// needs, or math.MaxUint64.
-func (r *Replica) GetPinnedPosition(follower *Follower, minPosition uint64) uint64 {
-	pinned := uint64(math.MaxUint64)
-	index := cmp.Or(follower.matchIndex, follower.discardedIndex) + 1
-	if follower.snapshot != nil {
-		index = follower.snapshot.Index + 1
-		if position := follower.snapshot.PinnedPosition; position >= max(minPosition, 1) {
-			pinned = position
-		}
-	} else if follower.state == awaitingSnapshot {
-		return pinned
-	} else if index == 1 {
-		index = min(follower.nextIndex, r.termStartIndex)
-	}
-	if follower.silentTicks < pinTicks && index > r.log.baseIndex && index <= r.log.getLastIndex() {
-		if position := r.log.getInfo(index).position; position >= minPosition {
-			pinned = min(pinned, position)
-		}
-	}
-	return pinned
 }
 
 // trackFollowers makes the followers match the configuration.

@@ -12,7 +12,7 @@ import (
 
 // maxLogEntries bounds the applied entries that a replica can still send. A follower that needs an
 // older one receives a snapshot.
-const maxLogEntries = 1 << 16
+const maxLogEntries = 1 << 18
 
 // entryInfo locates an entry. It has no pointers, so the garbage collector does not scan the log.
 type entryInfo struct {

@@ -23,7 +23,8 @@ type Entry struct {
 }
 
 // Message is a Raft message between two replicas. The fields have their meaning in raftpb.Message.
-// In MsgHeartbeat, Index is the leader's commit index, which Commit caps at the follower's log.
+// In MsgHeartbeat, Index is the leader's commit index, which Commit caps at the follower's log. HintIndex is the
+// lowest index that a member needs from the log; 0 states nothing.
 // In MsgHeartbeat and an acknowledgment, LogTerm is the term of the entry at Commit or Index; 0 states nothing.
 // In MsgPreVote, Commit is the candidate's commit index, and HintIndex is the term of that entry.
 // In MsgSnap, Context is an encoded Snapshot.

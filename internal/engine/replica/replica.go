@@ -71,6 +71,9 @@ type Replica struct {
 	leaderID uint64
 	timer    electionTimer
 
+	// neededIndex is the lowest index that a member needs from the log, as of the last heartbeat, or 0.
+	neededIndex uint64
+
 	floor      Position
 	divergence *Divergence
 
@@ -324,6 +327,8 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		switch converted.Type {
 		case raftpb.MsgHeartbeat:
 			r.describeCommit(&converted)
+			r.updateNeededIndex()
+			converted.HintIndex = r.neededIndex
 		case raftpb.MsgPreVote:
 			converted.Commit, converted.HintIndex = r.log.appliedIndex, r.log.getInfo(r.log.appliedIndex).term
 		}
@@ -339,6 +344,7 @@ func (r *Replica) changeRole(state *raft.SoftState) {
 		r.termStartIndex = r.log.getLastIndex()
 		r.changeIndex, r.durableIndex = r.termStartIndex, r.termStartIndex-1
 		r.trackFollowers()
+		r.inheritNeededIndex()
 	}
 	if r.IsCandidate() {
 		r.timer.waitForElection(r.random)

@@ -110,7 +110,7 @@ func (r *Replica) announceCommit() {
 // Raft's own match index cannot be lowered, so an earlier acknowledgment can still commit an entry. The follower's
 // floor covers that entry, because it asks every voter again after this replica has answered.
 func (r *Replica) DiscardProgress(follower *Follower) {
-	follower.discardedIndex = cmp.Or(follower.matchIndex, follower.discardedIndex)
+	follower.assumedIndex = cmp.Or(follower.matchIndex, follower.assumedIndex)
 	follower.matchIndex = 0
 	r.MarkUnreachable(follower)
 }

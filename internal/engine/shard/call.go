@@ -16,7 +16,8 @@ func (s *Shard) HandleRequest(callerID uint32, request *peerpb.Request, respond 
 		respond = s.limitWaitAtFormerLeader(request, respond)
 	}
 	switch request.Method {
-	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS, peerpb.Request_FETCH_SNAPSHOT_STATE:
+	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_KEY_BATCH, peerpb.Request_FETCH_CHUNKS,
+		peerpb.Request_FETCH_SNAPSHOT_STATE, peerpb.Request_FETCH_LOG_ORDER:
 		s.Copies.ServeFetch(callerID, request, respond)
 	default:
 		s.handleLeaderRequest(callerID, request, respond)

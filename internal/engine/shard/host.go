@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -36,6 +37,8 @@ type WAL interface {
 type Disk interface {
 	RequestCheckpoint(done func())
 	IsCheckpointBehind() bool
+	GetSpace() storage.Space
+	IsErasing() bool
 	GetStalledReadAge() time.Duration
 	GetIOScheduler() *ioscheduler.Scheduler
 }

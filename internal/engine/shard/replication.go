@@ -18,8 +18,9 @@ const (
 	maxBatchCatchUpBytes = 1 << 20
 	// starvedCatchUpTime spans the pauses between the reads of a catch-up.
 	starvedCatchUpTime = time.Second
-	// maxPinnedBytes bounds the WAL that is kept for lagging followers. One that lags more gets a snapshot.
-	maxPinnedBytes = 2 << 30
+	// The WAL that is kept for lagging followers takes at most 1/pinnedSpaceDivisor of the free space. One that lags more
+	// gets a snapshot.
+	pinnedSpaceDivisor = 4
 )
 
 // IsWriteBacklogged reports whether the shard takes no more entries, as a leader or a follower.
@@ -179,11 +180,22 @@ func (g *Group) findSpaceLevel() storage.SpaceLevel {
 }
 
 // FindPinnedPositions returns from where the followers need the WAL on disk, and from where in memory.
-// A live follower with a slow disk has its unacknowledged entries in its own memory.
+// A live follower with a slow disk has its unacknowledged entries in its own memory. An erasure waits neither for an
+// absent follower nor for one of another leader.
 func (s *Shard) FindPinnedPositions() (diskPosition, cachePosition uint64) {
 	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
+	maxPinnedBytes := s.disk.GetSpace().FreeBytes / pinnedSpaceDivisor
 	now, minPosition := s.loop.Now(), max(s.wal.GetEndPosition(), maxPinnedBytes)-maxPinnedBytes
+	isErasing := s.disk.IsErasing()
+	for _, g := range s.groups {
+		if !isErasing {
+			diskPosition = min(diskPosition, g.Replica.GetSuccessorPosition(minPosition))
+		}
+	}
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
+		if isErasing && follower.IsAbsent() {
+			return
+		}
 		position := g.Replica.GetPinnedPosition(follower, minPosition)
 		diskPosition = min(diskPosition, position)
 		if isBuffering := follower.IsLive() && p.Status.Slow && p.IsHeard(now, MaxStatusAge); !isBuffering {

@@ -22,6 +22,7 @@ func (g *Group) publishRetention() {
 			ageNs, sizeBytes := metadata.GetRetention(record)
 			g.Shard.Indexes.Logs.SetRetention(logID, time.Duration(ageNs), sizeBytes)
 		}
+		g.Shard.Indexes.Logs.SetGroup(logID, g.ID)
 		g.Shard.Indexes.Logs.SetStartBoundary(logID, g.State.Logs[logID].GetLocalStart())
 		if g.State.Logs[logID].Archive != nil {
 			g.Shard.Indexes.Logs.SetEviction(logID, g.Shard.Archiver.GetLocalAge())

@@ -125,7 +125,7 @@ type Group struct {
 // AddGroup registers this node's replica of a group.
 func (s *Service) AddGroup(groupID uint32, member Member) *Group {
 	g := &Group{Config: &s.config, service: s, id: groupID, member: member, copiedLogs: map[uint64]int64{}}
-	g.outgoing.abandonedEntryCounts = map[uint64]int{}
+	g.outgoing.abandonedReadCounts = map[uint64]int{}
 	index, _ := s.findGroup(groupID)
 	s.groups = slices.Insert(s.groups, index, g)
 	return g

@@ -31,13 +31,35 @@ type page struct {
 	parts []logstore.IngestedPart
 }
 
+// copyInterleaved first asks for the order of the logs in the source's files, unless one request covers them all.
 func (s *incomingSnapshot) copyInterleaved() {
-	c := &interleavedCopy{pageWriter: pageWriter{snapshot: s}}
+	g, c := s.group, &interleavedCopy{pageWriter: pageWriter{snapshot: s}}
 	for _, logID := range s.state.ListLogIDs() {
-		target, offset := s.state.Logs[logID], s.group.Store.Logs.GetEndOffset(logID)
-		c.ranges = append(c.ranges, logstore.Range{LogID: logID, Offset: max(offset, target.GetLocalStart().Offset), EndOffset: target.EndOffset})
+		target := s.state.Logs[logID]
+		if offset := max(g.Store.Logs.GetEndOffset(logID), target.GetLocalStart().Offset); offset < target.EndOffset {
+			c.ranges = append(c.ranges, logstore.Range{LogID: logID, Offset: offset, EndOffset: target.EndOffset})
+		}
 	}
-	c.advance()
+	if len(c.ranges) <= logstore.MaxRangeCount {
+		c.advance()
+		return
+	}
+	request := &peerpb.Request{Method: peerpb.Request_FETCH_LOG_ORDER, GroupId: g.id, ReplicaId: s.sourceID, BootId: s.bootID}
+	g.Caller.Call(metadata.GetNodeID(s.sourceID), request, fetchTimeout, func(response *peerpb.Response) {
+		ranks := map[uint64]int{} // Any order is correct, so a failure leaves that of the IDs.
+		for reader := codec.NewReader(response.Data); reader.Len() > 0 && reader.Err() == nil; {
+			ranks[reader.ReadUvarint()] = len(ranks)
+		}
+		slices.SortStableFunc(c.ranges, func(a, b logstore.Range) int { return ranks[a.LogID] - ranks[b.LogID] })
+		c.advance()
+	})
+}
+
+// serveLogOrder answers copyInterleaved with the group's log IDs, as unsigned varints.
+func (g *Group) serveLogOrder(respond Responder) {
+	logIDs := slices.Clone(g.member.GetState().ListLogIDs())
+	g.Store.Logs.SortByFileOrder(logIDs)
+	respond(&peerpb.Response{Data: codec.AppendUvarints(nil, logIDs...)}, nil)
 }
 
 func (c *interleavedCopy) advance() {

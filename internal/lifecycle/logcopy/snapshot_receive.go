@@ -194,7 +194,7 @@ func (s *Service) startSnapshotCopies() {
 		countsBySource[sourceNodeID]++
 		g.Logger.Info("copying a snapshot", "group", g.id, "index", next.snapshot.Index, "from", sourceNodeID)
 		next.isStarted = true
-		next.copyLogs()
+		next.copyKeyBatches()
 	}
 }
 
@@ -237,9 +237,14 @@ func (s *incomingSnapshot) abandon() {
 	}
 }
 
-// copyLogs copies the missing keys of each log or, once it has them, the missing records.
+// copyLogs copies the missing keys of each log or, once it has them, the missing records, one log in each request.
 func (s *incomingSnapshot) copyLogs() {
-	s.remaining, s.runningCount = s.state.ListLogIDs(), maxLogCopies
+	s.remaining, s.runningCount = nil, maxLogCopies
+	for _, logID := range s.state.ListLogIDs() {
+		if part := s.describeMissingPart(logID); part.SinceTime < part.Target.LastTime || part.Offset < part.Target.EndOffset {
+			s.remaining = append(s.remaining, logID)
+		}
+	}
 	for range maxLogCopies {
 		s.copyNextLog()
 	}
@@ -259,7 +264,6 @@ func (s *incomingSnapshot) copyNextLog() {
 	}
 	part := s.describeMissingPart(s.remaining[0])
 	s.remaining = s.remaining[1:]
-	g.listCopiedLog(part.LogID)
 	sink := &snapshotSink{pageWriter{snapshot: s}, part.LogID}
 	g.service.CopyLog(part, sink, func(isCopied, isDropped bool) {
 		sink.commitPages(func(isStored bool) {

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	fullDiskSnapshotPeriod = 3 * time.Second
 	// snapshotWaitTimeout bounds how long a copy that cannot end defers the snapshots of other groups.
 	snapshotWaitTimeout = 30 * time.Second
-	// maxScatteredEntryCount is the number of small disk reads that cost more than a snapshot's checkpoints and keys.
-	maxScatteredEntryCount = 4096
+	// snapshotReadCount small disk reads cost as much as a snapshot's checkpoints and keys. It also reads each log.
+	snapshotReadCount = 4096
 	// maxOfferedStateBytes is the largest state in an offer, which is repeated every second and is not paced.
 	maxOfferedStateBytes = 1 << 10
 )
@@ -28,8 +29,8 @@ const (
 type outgoingSnapshot struct {
 	isFlushing bool // The snapshot is captured, and waits for a checkpoint.
 	offeredAt  time.Duration
-	// abandonedEntryCounts has, by replica ID, the last scattered replay of each follower that has not caught up since.
-	abandonedEntryCounts map[uint64]int
+	// abandonedReadCounts has, by replica ID, the last scattered replay of each follower that has not caught up since.
+	abandonedReadCounts map[uint64]int
 	// suspendedIDs lists the followers that RefreshFullFollowers has given a snapshot instead of entries.
 	suspendedIDs []uint64
 	keyPositions keyPositions
@@ -68,21 +69,21 @@ func (g *Group) prefersReplay() bool {
 // AbandonScatteredReplays chooses a snapshot for each follower whose entries would take many small disk reads. A
 // snapshot reads the same records in log order. It is repeated only while each halves the lag, so that a replay ends it.
 func (g *Group) AbandonScatteredReplays() {
-	leader, abandonedCounts := g.member.GetReplica(), g.outgoing.abandonedEntryCounts
+	leader, abandonedCounts := g.member.GetReplica(), g.outgoing.abandonedReadCounts
 	maps.DeleteFunc(abandonedCounts, func(replicaID uint64, _ int) bool {
 		follower := leader.GetFollower(replicaID)
 		return follower == nil || follower.IsLive() || !follower.IsReachable()
 	})
 	for _, follower := range leader.GetFollowers() {
-		entryCount := g.countScatteredEntries(follower)
+		readCount := g.estimateScatteredReads(follower)
 		previousCount, isRepeat := abandonedCounts[follower.ID]
-		if entryCount <= maxScatteredEntryCount || isRepeat && entryCount > previousCount/2 || g.prefersReplay() {
+		if readCount <= snapshotReadCount+len(g.member.GetState().Logs) || isRepeat && readCount > previousCount/2 || g.prefersReplay() {
 			continue
 		}
 		if g.Store.Logs.HasUnsortedAppendsAt(leader.GetPinnedPosition(follower, 0)) || g.hasUnsortedAppendsOnDisk() {
 			continue
 		}
-		abandonedCounts[follower.ID] = entryCount
+		abandonedCounts[follower.ID] = readCount
 		leader.RequireSnapshot(follower)
 		g.Logger.Info("a follower's entries are scattered on disk, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 	}
@@ -95,13 +96,22 @@ func (g *Group) hasUnsortedAppendsOnDisk() bool {
 	return cacheStart >= segmentBytes && g.Store.Logs.HasUnsortedAppendsAt(cacheStart-segmentBytes)
 }
 
-// countScatteredEntries returns the number of follower's unsent entries that would each take a small disk read.
-func (g *Group) countScatteredEntries(follower *replica.Follower) int {
-	entryCount, sizeBytes := g.member.GetReplica().DescribeReplay(follower, g.Store.WAL.GetCacheStart())
+// estimateScatteredReads returns the group's part of the small disk reads that the replay for follower takes. Entries
+// that are close share a read, and so do those of the groups that replay for the same node, which are proposed together.
+func (g *Group) estimateScatteredReads(follower *replica.Follower) int {
+	leader, cacheStart := g.member.GetReplica(), g.Store.WAL.GetCacheStart()
+	entryCount, sizeBytes := leader.DescribeReplay(follower, cacheStart)
 	if sizeBytes >= entryCount*ioscheduler.OperationCostBytes {
 		return 0
 	}
-	return entryCount
+	groupCount := 0
+	for _, other := range g.service.groups {
+		if peer := other.findFollower(metadata.GetNodeID(follower.ID)); other == g || peer != nil && peer.IsFedFromDisk() {
+			groupCount++
+		}
+	}
+	spanBytes := cacheStart - min(leader.GetLoadPosition(follower, cacheStart), cacheStart)
+	return min(entryCount, int(spanBytes/wal.MaxGapBytes)) / groupCount
 }
 
 // RefreshFullFollowers gives a snapshot to each lagging follower with a full disk, unless the last one is recent.
@@ -166,6 +176,16 @@ func (g *Group) shouldDeferSnapshot(now time.Duration, follower *replica.Followe
 		receiver, out := other.findReceiver(metadata.GetNodeID(follower.ID)), other.outgoing
 		return receiver != nil && (out.isFlushing || !receiver.NeedsSnapshot() && now-out.offeredAt < snapshotWaitTimeout)
 	})
+}
+
+// findFollower returns the follower on nodeID, or nil.
+func (g *Group) findFollower(nodeID uint32) *replica.Follower {
+	for _, follower := range g.member.GetReplica().GetFollowers() {
+		if metadata.GetNodeID(follower.ID) == nodeID {
+			return follower
+		}
+	}
+	return nil
 }
 
 // findReceiver returns the follower on nodeID that awaits a snapshot, or nil.

@@ -71,14 +71,10 @@ func (s *snapshotSink) StoreAppends(data []byte, _ []record.Append, done func(bo
 
 // StoreKeys paces the copy by this node's own flushes and checkpoints.
 func (s *snapshotSink) StoreKeys(keys []byte, done func(bool)) {
-	store := s.snapshot.group.Store
-	resume := func() { done(s.snapshot.canContinue()) }
-	switch {
-	case !s.snapshot.canContinue() || store.Keys.Import(s.logID, keys) != nil:
+	g := s.snapshot.group
+	if !s.snapshot.canContinue() || g.Store.Keys.Import(s.logID, keys) != nil {
 		done(false)
-	case store.Keys.NeedsFlush():
-		store.RequestCheckpoint(resume)
-	default:
-		store.WAL.FlushAndNotify(resume)
+		return
 	}
+	g.paceKeys(func() { done(s.snapshot.canContinue()) })
 }

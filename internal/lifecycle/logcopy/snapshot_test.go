@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +40,11 @@ type mockNode struct {
 
 	source       *mockNode
 	onResponse   func(*peerpb.Response) // If set, it may change each response from source.
+	onRequest    func(*peerpb.Request)
 	fetchedBytes int
+	requestCount int
+	// refusedMethods are those that source does not know.
+	refusedMethods []peerpb.Request_Method
 }
 
 type fixture struct {
@@ -114,6 +119,15 @@ func (n *mockNode) StepCopiedSnapshot(snapshot *replica.Snapshot) { n.installed 
 func (n *mockNode) RequestSnapshotCheckpoint(done func())         { n.Store.RequestCheckpoint(done) }
 
 func (n *mockNode) Call(_ uint32, request *peerpb.Request, _ time.Duration, done func(*peerpb.Response)) {
+	if n.onRequest != nil {
+		n.onRequest(request)
+	}
+	if n.requestCount++; slices.Contains(n.refusedMethods, request.Method) {
+		n.Loop.Post(func() {
+			done(&peerpb.Response{Failure: fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "unknown peer method")})
+		})
+		return
+	}
 	n.source.group.service.ServeFetch(0, request, func(response *peerpb.Response, failure *fairlogv1.Failure) {
 		if response == nil {
 			response = &peerpb.Response{Failure: failure}

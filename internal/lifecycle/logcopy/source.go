@@ -14,7 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
-// ServeFetch answers a FETCH_RECORDS, FETCH_KEYS, FETCH_CHUNKS or FETCH_SNAPSHOT_STATE of the node callerID.
+// ServeFetch answers a request of the node callerID whose method starts with FETCH.
 func (s *Service) ServeFetch(callerID uint32, request *peerpb.Request, respond Responder) {
 	switch g, failure := s.findSource(request); {
 	case failure != nil:
@@ -23,6 +23,10 @@ func (s *Service) ServeFetch(callerID uint32, request *peerpb.Request, respond R
 		g.serveChunks(callerID, request, respond)
 	case request.Method == peerpb.Request_FETCH_SNAPSHOT_STATE:
 		g.serveSnapshotState(callerID, request.Offset, respond)
+	case request.Method == peerpb.Request_FETCH_KEY_BATCH:
+		g.serveKeyBatch(request, respond)
+	case request.Method == peerpb.Request_FETCH_LOG_ORDER:
+		g.serveLogOrder(respond)
 	case request.LogId == 0:
 		g.serveInterleaved(request, respond)
 	default:

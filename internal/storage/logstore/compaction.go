@@ -31,8 +31,14 @@ var errUnreadable = errors.New("a block of the source is unreadable, and its app
 // compactionLog is one log's input and output in a compaction.
 type compactionLog struct {
 	id      uint64
+	groupID uint32
 	entries cursor    // At the next entry to copy.
 	output  blockList // The entries in the data file.
+}
+
+// compareLogs defines the log order of a data file.
+func compareLogs(a, b *compactionLog) int {
+	return cmp.Or(cmp.Compare(a.groupID, b.groupID), cmp.Compare(a.entries.incarnation, b.entries.incarnation))
 }
 
 // logHeap orders logs by the position of their next entry, so that a window is a narrow range.
@@ -171,7 +177,7 @@ func (c *compaction) openCursors() error {
 	c.isOpened, c.index.inputs = true, c.inputs
 	for index := range c.inputs {
 		input := &c.inputs[index]
-		log := &compactionLog{id: input.logID, entries: cursor{files: &c.files, incarnation: input.incarnation, tables: c.sources}}
+		log := &compactionLog{id: input.logID, groupID: input.groupID, entries: cursor{files: &c.files, incarnation: input.incarnation, tables: c.sources}}
 		found, err := log.entries.seekOffset(input.startOffset)
 		if err != nil {
 			return err
@@ -180,7 +186,9 @@ func (c *compaction) openCursors() error {
 			c.logs = append(c.logs, log)
 		}
 	}
-	if !c.isRun {
+	if c.isRun {
+		slices.SortFunc(c.logs, compareLogs)
+	} else {
 		heap.Init(&c.logs)
 	}
 	return nil
@@ -226,7 +234,7 @@ func (c *compaction) selectWindow() error {
 	}
 	w.planReads(readLengths, readBytes)
 	slices.SortFunc(w.entries, func(a, b windowEntry) int {
-		return cmp.Or(cmp.Compare(a.log.entries.incarnation, b.log.entries.incarnation), cmp.Compare(a.start.Offset, b.start.Offset))
+		return cmp.Or(compareLogs(a.log, b.log), cmp.Compare(a.start.Offset, b.start.Offset))
 	})
 	c.windowCount++
 	c.entryCount += len(w.entries)

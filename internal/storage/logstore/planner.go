@@ -363,7 +363,7 @@ func makeInputs(plan maintenancePlan, tables []*table, logs []logState) []tableI
 	var inputs []tableInput
 	for index, startOffset := range startOffsets {
 		if offsets.offsets[index] > startOffset {
-			inputs = append(inputs, tableInput{logID: logs[index].id, incarnation: logs[index].incarnation, startOffset: startOffset})
+			inputs = append(inputs, tableInput{logID: logs[index].id, incarnation: logs[index].incarnation, startOffset: startOffset, groupID: logs[index].groupID})
 		}
 	}
 	return inputs

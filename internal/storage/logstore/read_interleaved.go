@@ -1,8 +1,10 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -27,6 +29,19 @@ type rangeRead struct {
 	Range
 	log  logState // The snapshot from when the read became active.
 	plan readPlan // Its fragments are relative to the range's own bytes.
+}
+
+// SortByFileOrder sorts logs of one group so that consecutive ones are close in index files and in data files.
+func (s *Store) SortByFileOrder(logIDs []uint64) {
+	getIncarnation := func(logID uint64) uint64 {
+		if log := s.logsByID.Get(logID); log != nil {
+			return log.incarnation
+		}
+		return 0
+	}
+	slices.SortFunc(logIDs, func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(getIncarnation(a), getIncarnation(b)), cmp.Compare(a, b))
+	})
 }
 
 // ReadInterleaved reads a prefix of each range, and passes done their concatenation and the size of each.

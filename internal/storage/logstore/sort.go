@@ -173,7 +173,7 @@ func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isParti
 		if logBytes == 0 {
 			continue
 		}
-		input := tableInput{logID: log.id, incarnation: log.incarnation, startOffset: log.startOffset}
+		input := tableInput{logID: log.id, incarnation: log.incarnation, startOffset: log.startOffset, groupID: log.groupID}
 		inputs, liveBytes = append(inputs, input), liveBytes+logBytes
 		if rules.isExpiring(&log.logState, last, rules.getSortHorizon()) {
 			expiringBytes += logBytes

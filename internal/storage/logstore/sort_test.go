@@ -59,6 +59,29 @@ func TestRetainedAppendsAreSortedWithoutReadingTheWAL(t *testing.T) {
 	}
 }
 
+func TestLogsOfOneGroupShareDiskReads(t *testing.T) {
+	const logCount, groupCount = 64, 8
+	h := newHarness(t, 1, 1<<20, logCount, 0)
+	h.writeSteadily(1, 1000)
+	var ranges []Range
+	for logID := range uint64(logCount) {
+		if h.store.SetGroup(logID, uint32(logID%groupCount)); logID%groupCount == 1 {
+			ranges = append(ranges, Range{LogID: logID, EndOffset: math.MaxUint64})
+		}
+	}
+	h.writeSteadily(10, 1000)
+	h.runIdle(time.Minute)
+	h.crashAndRestart()
+	var data []byte
+	readCount := h.countReads(".data", func() {
+		h.store.ReadInterleaved(ranges, 1<<20, func(result []byte, _ []int, err error) { data = result; h.requireNoError(err) })
+		h.waitUntil(func() bool { return data != nil })
+	})
+	if expected := len(ranges) * int(h.logs[1].end.Byte); readCount != 1 || len(data) != expected {
+		t.Errorf("%d disk reads returned %d bytes, expected 1 and %d", readCount, len(data), expected)
+	}
+}
+
 func TestCongestedDiskPostponesSortingAndLaterCatchesUp(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 10, 0)
 	isCongested := true

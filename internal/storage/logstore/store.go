@@ -51,6 +51,7 @@ type logState struct {
 	knownStart Boundary
 	// lastSlot is the number of the last append's first slot in memtable, the open one. It is 0 if there is none.
 	lastSlot       uint32
+	groupID        uint32 // See SetGroup.
 	memtable       *memtable
 	memtableStart  Boundary
 	retentionAge   time.Duration
@@ -289,6 +290,13 @@ func (s *Store) SetRetention(logID uint64, age time.Duration, bytes uint64) {
 // its first appends would have the WAL's cache kept for a sort.
 func (s *Store) SetRetentionSource(getRetention func(logID uint64) (age time.Duration, bytes uint64)) {
 	s.getRetention = getRetention
+}
+
+// SetGroup makes the log adjacent, in later data files, to the others with groupID. A snapshot reads them together.
+func (s *Store) SetGroup(logID uint64, groupID uint32) {
+	if log := s.logsByID.Get(logID); log != nil {
+		log.groupID = groupID
+	}
 }
 
 // SetEviction tells compaction that the caller trims the log's appends some time after they reach age.

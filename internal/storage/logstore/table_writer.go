@@ -13,6 +13,7 @@ type tableInput struct {
 	logID       uint64
 	incarnation uint64
 	startOffset uint64
+	groupID     uint32     // Orders a new data file.
 	copied      *blockList // The entries of a new data file.
 }
 

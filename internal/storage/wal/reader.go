@@ -9,8 +9,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-// maxGapBytes is the largest gap between two locations that one disk read spans.
-const maxGapBytes = 16 << 10
+// MaxGapBytes is the largest gap between two locations that one disk read spans.
+const MaxGapBytes = 16 << 10
 
 // Reader reads, from jobs, everything that was appended and not reclaimed when it was created,
 // whether written yet or not. It does not verify checksums. Its read methods are safe for
@@ -124,7 +124,7 @@ func planRead(position uint64, locations []Location, segmentEnd uint64) (start, 
 	start, end = vfs.AlignDown(position), locations[0].End()
 	limit := min(start+ReadStepBytes, segmentEnd)
 	for _, next := range locations[1:] {
-		if next.Position < start || next.Position > end+maxGapBytes || next.End() > limit {
+		if next.Position < start || next.Position > end+MaxGapBytes || next.End() > limit {
 			break
 		}
 		end = max(end, next.End())

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 )
 
+const copiedSnapshotLog = "log: copied a snapshot"
 const abandonedReplayLog = "log: a follower's lag is growing, so it gets a snapshot"
 const scatteredReplayLog = "log: a follower's entries are scattered on disk, so it gets a snapshot"
 
@@ -94,19 +95,90 @@ func TestRebuildCopiesSeveralSnapshotsFromOneSource(t *testing.T) {
 	})
 }
 
-func TestFollowerGetsASnapshotInsteadOfSmallEntriesFromDisk(t *testing.T) {
-	runScript(t, func(s *script) {
-		s.startPayments(2 * time.Millisecond)
-		s.advance(time.Second)
-		link := s.getLink(s.a.id, s.c.id)
-		link.dropsFrame = func(class transport.Class, _ []byte) bool { return class != transport.Control }
-		if s.advance(15 * time.Second); *scriptSeed != 1 {
-			s.advance(5 * time.Second) // At some seeds the replay sends 3,000 entries before the leader counts the remaining ones.
-		}
-		link.dropsFrame = nil
-		s.waitFor("the catch-up", func() bool {
-			return s.c.getReplicaReport().AppliedIndex+10 > s.waitForLeader().getReplicaReport().AppliedIndex
+func (s *script) waitForCatchUp(m *machine) {
+	s.waitFor("the catch-up", func() bool {
+		return m.process.isServing() && m.getReplicaReport().AppliedIndex+10 > s.waitForLeader().getReplicaReport().AppliedIndex
+	})
+}
+
+// Only the payments of a lag. The entries of another group separate them in its WAL, or else they share disk reads.
+func TestFollowerGetsASnapshotOnlyInsteadOfEntriesThatAreScatteredOnDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 400 MB of writes")
+	}
+	for name, expected := range map[string]int{"adjacent": 0, "scattered": 1} {
+		t.Run(name, func(t *testing.T) {
+			sizes := makeScriptSettings()
+			sizes.groupCount = 2
+			runScriptWith(t, sizes, func(s *script) {
+				s.startPayments(2 * time.Millisecond)
+				if expected > 0 {
+					s.waitFor("node b to lead group 2", func() bool {
+						leader := s.findLeader(2)
+						if leader != nil && leader != s.b {
+							s.transferLeader(leader, 2, s.b.id)
+						}
+						return leader == s.b
+					})
+					s.startSteadyWrites(2, 0)
+				}
+				s.advance(time.Second)
+				link := s.getLink(s.a.id, s.c.id)
+				link.dropsFrame = func(class transport.Class, _ []byte) bool { return class != transport.Control }
+				s.advance(20 * time.Second)
+				link.dropsFrame = nil
+				s.waitForCatchUp(s.c)
+				s.assertTrue(s.counts[scatteredReplayLog] == expected, "abandoned replay count = %d, expected %d", s.counts[scatteredReplayLog], expected)
+			})
 		})
-		s.assertTrue(s.counts[scatteredReplayLog] == 1, "abandoned replay count = %d, expected 1", s.counts[scatteredReplayLog])
+	}
+}
+
+func TestFollowerCatchesUpFromTheLog(t *testing.T) {
+	runCase := func(name string, interruption func(s *script)) {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.startPayments(10 * time.Millisecond)
+				s.advance(time.Second)
+				interruption(s)
+				s.waitForCatchUp(s.c)
+				s.assertTrue(s.counts[copiedSnapshotLog] == 0, "snapshot count = %d, expected 0", s.counts[copiedSnapshotLog])
+			})
+		})
+	}
+	// The sorting of these records lets a checkpoint free the segments that no follower pins.
+	writeSegments := func(s *script) {
+		for range 8 {
+			s.store(s.newWrite(s.tenant, 20, 60000))
+		}
+		s.advance(3 * time.Second)
+	}
+	runCase("after two minutes", func(s *script) {
+		s.c.stopNode(false)
+		writeSegments(s)
+		s.advance(2 * time.Minute)
+		s.c.restartNode()
+	})
+	runCase("of the next leader", func(s *script) {
+		s.c.setIsolated(true)
+		writeSegments(s)
+		s.moveLeader(s.b)
+		writeSegments(s)
+		s.c.setIsolated(false)
+	})
+}
+
+func TestAbsentFollowerPinsOnlyAPartOfTheFreeSpace(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: 1 << 20})
+		s.c.stopNode(false)
+		s.a.disk.setFreeBytes(64 << 20)
+		for range 80 {
+			s.store(s.newWrite(s.tenant, 20, 60000))
+			s.advance(200 * time.Millisecond)
+			space := s.a.process.store.GetSpace()
+			s.assertTrue(space.FreeBytes > 24<<20, "free space = %d bytes, expected over 24 MiB", space.FreeBytes)
+		}
+		s.a.disk.setFreeBytes(diskBytes)
 	})
 }

@@ -146,6 +146,7 @@ func TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks(t *testing.T) {
 					return s.metadata.GetTenant(s.tenant.id).GroupId != scriptGroupID
 				})
 				s.advance(45 * time.Second)
+				s.compactLogs(s.a, s.b)
 				for isSpaceLow && s.c.process.store.GetSpace().Level == storage.SpaceAvailable {
 					s.c.disk.setFreeBytes(3 << 20)
 					s.advance(100 * time.Millisecond)

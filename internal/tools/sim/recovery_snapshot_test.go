@@ -23,7 +23,8 @@ func (s *script) startSnapshotWithoutFetches(receiver *machine, droppedGroupIDs 
 	for _, source := range s.machines {
 		s.getLink(receiver.id, source.id).dropsFrame = func(_ transport.Class, frame []byte) bool {
 			envelope := &peerpb.Envelope{}
-			return frame[0] != raftFrameKind && envelope.UnmarshalVT(frame[1:]) == nil && envelope.Request.GetLogId() != 0
+			return frame[0] != raftFrameKind && envelope.UnmarshalVT(frame[1:]) == nil &&
+				(envelope.Request.GetLogId() != 0 || envelope.Request.GetMethod() == peerpb.Request_FETCH_KEY_BATCH)
 		}
 	}
 	s.dropGroupMessages(receiver, droppedGroupIDs...)

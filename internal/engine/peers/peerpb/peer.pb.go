@@ -40,6 +40,10 @@ const (
 	Request_FETCH_RECORDS Request_Method = 5
 	// Asks replica_id for the keys of log_id from since_time, at the cursor in data.
 	Request_FETCH_KEYS Request_Method = 6
+	// Asks replica_id for the keys of the logs that data lists.
+	Request_FETCH_KEY_BATCH Request_Method = 50
+	// Asks replica_id for the IDs of its logs, in the order of its files.
+	Request_FETCH_LOG_ORDER Request_Method = 51
 	// Asks replica_id for the bytes of the staged chunks that data describes.
 	Request_FETCH_CHUNKS Request_Method = 7
 	// Asks any node for an empty response. It follows the Raft entries that were sent before it.
@@ -77,6 +81,8 @@ var (
 		4:   "PREPARE_MOVE",
 		5:   "FETCH_RECORDS",
 		6:   "FETCH_KEYS",
+		50:  "FETCH_KEY_BATCH",
+		51:  "FETCH_LOG_ORDER",
 		7:   "FETCH_CHUNKS",
 		110: "PING",
 		111: "GET_LOAD",
@@ -98,6 +104,8 @@ var (
 		"PREPARE_MOVE":         4,
 		"FETCH_RECORDS":        5,
 		"FETCH_KEYS":           6,
+		"FETCH_KEY_BATCH":      50,
+		"FETCH_LOG_ORDER":      51,
 		"FETCH_CHUNKS":         7,
 		"PING":                 110,
 		"GET_LOAD":             111,
@@ -1557,7 +1565,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
 	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\x12-\n" +
 	"\x12awaits_observation\x18\n" +
-	" \x01(\bR\x11awaitsObservation\"\xb7\b\n" +
+	" \x01(\bR\x11awaitsObservation\"\xe1\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1586,7 +1594,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x10observed_elapsed\x18\x1f \x01(\x03R\x0fobservedElapsed\x121\n" +
 	"\x14extrapolated_elapsed\x18  \x01(\x03R\x13extrapolatedElapsed\x12#\n" +
 	"\rlists_tenants\x18n \x01(\bR\flistsTenants\x12#\n" +
-	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xfd\x02\n" +
+	"\raccepts_parts\x18o \x01(\bR\facceptsParts\"\xa7\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fGET_METADATA\x10\x01\x12\x18\n" +
@@ -1595,7 +1603,9 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\fPREPARE_MOVE\x10\x04\x12\x11\n" +
 	"\rFETCH_RECORDS\x10\x05\x12\x0e\n" +
 	"\n" +
-	"FETCH_KEYS\x10\x06\x12\x10\n" +
+	"FETCH_KEYS\x10\x06\x12\x13\n" +
+	"\x0fFETCH_KEY_BATCH\x102\x12\x13\n" +
+	"\x0fFETCH_LOG_ORDER\x103\x12\x10\n" +
 	"\fFETCH_CHUNKS\x10\a\x12\b\n" +
 	"\x04PING\x10n\x12\f\n" +
 	"\bGET_LOAD\x10o\x12\x13\n" +
