@@ -2,6 +2,7 @@
 
 A model that had not written the changes compared each test that is in cd4b575 and not in f2603d5 with its successors.
 The verdicts are model-labelled, and come from reading unless they say otherwise. [history-checks.md](history-checks.md) has the server's and the SDK's tests.
+[tests-of-fixes.md](tests-of-fixes.md) records which tests fail when a fix is removed.
 
 | Removed or changed | Still promised | Verdict |
 |---|---|---|
@@ -426,9 +427,10 @@ The archive's and the move's unit tests encode descriptors; `internal/lifecycle/
 ## Incomplete usage
 
 The expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit` became `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`. The history now marks that count as a lower bound instead of promising it. Not yet checked by someone else.
+
 ## Metadata that only a lost leader had saved
 
-Nobody else has checked this row yet.
+Checked by another model: as strict. The successor has the same lost disks and assertions, and fails with 3 of 5 appends if only the leader's checkpoint is awaited.
 
 | Changed | Reason | Successor |
 |---|---|---|
