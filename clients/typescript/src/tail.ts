@@ -8,6 +8,7 @@ import { type Failure, Reason } from "./generated/fairlog/v1/failure_pb.js";
 import { LogService, type TailResponse } from "./generated/fairlog/v1/log_pb.js";
 import { CLOSED, type Node, requireAttemptError } from "./node.js";
 import { convertPosition, type Offset, Position } from "./position.js";
+import { Queue } from "./queue.js";
 import { convertRecords, validateMaxBytes } from "./records.js";
 import type { RetryOptions, TailBatch, TailOptions } from "./types.js";
 
@@ -63,7 +64,7 @@ export class Tail {
   private readonly maxBytes: number;
   private readonly nodes = new Map<Node, NodeState>();
   /** Has at most one response of each stream, which is paused until the consumer has taken it. */
-  private readonly events: TailEvent[] = [];
+  private readonly events = new Queue<TailEvent>();
   private wakeup = new Deferred();
 
   constructor(

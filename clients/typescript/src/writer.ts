@@ -9,6 +9,7 @@ import { createArgumentError, createRefusal, type FairlogError } from "./errors.
 import { type Failure, Reason } from "./generated/fairlog/v1/failure_pb.js";
 import { CLOSED, type Node, requireAttemptError } from "./node.js";
 import type { Position } from "./position.js";
+import { Queue } from "./queue.js";
 import type { AppendOptions, AppendResult, CallOptions, Key, RecordData, SubmitOptions } from "./types.js";
 
 const MAX_PENDING_BYTES = 64 << 20;
@@ -38,7 +39,7 @@ export class Writer {
   private readonly pending: Entry[] = [];
   private pendingBytes = 0;
   /** The appends beyond the limits of `pending`. */
-  private readonly waiting: Entry[] = [];
+  private readonly waiting = new Queue<Entry>();
   /** Unset unless the next append can follow it. */
   private chainEnd?: Send;
   /** The highest position after an acknowledged append. */
@@ -199,7 +200,7 @@ export class Writer {
     this.firstError = error;
     this.refusal = refusal;
     this.breakChain();
-    const [first, ...others] = [...this.pending.splice(0), ...this.waiting.splice(0)];
+    const [first, ...others] = [...this.pending.splice(0), ...this.waiting.takeAll()];
     first?.outcome.reject(error);
     const deadline = performance.now() + DRAIN_TIMEOUT_MS;
     for (const { append, outcome, admission } of others) {
