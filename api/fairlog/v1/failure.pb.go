@@ -122,6 +122,8 @@ const (
 	// A recovery or a restore discarded records below the offset, which were read in log_epoch.
 	// A log_epoch of 0 counts as the first. The records below end_offset are still in the log.
 	Reason_POSITION_DISCARDED Reason = 26
+	// A stream's version differs from that in expected_versions. current_versions is set.
+	Reason_VERSION_MISMATCH Reason = 27
 )
 
 // Enum value maps for Reason.
@@ -154,6 +156,7 @@ var (
 		24: "FAILED_PRECONDITION",
 		25: "INTERNAL",
 		26: "POSITION_DISCARDED",
+		27: "VERSION_MISMATCH",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -183,6 +186,7 @@ var (
 		"FAILED_PRECONDITION": 24,
 		"INTERNAL":            25,
 		"POSITION_DISCARDED":  26,
+		"VERSION_MISMATCH":    27,
 	}
 )
 
@@ -229,9 +233,11 @@ type Failure struct {
 	StartOffset  uint64 `protobuf:"varint,9,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	EndOffset    uint64 `protobuf:"varint,10,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The log's current epoch, with start_offset or end_offset.
-	LogEpoch      uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogEpoch uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// With VERSION_MISMATCH: the version of each stream in expected_versions.
+	CurrentVersions map[string]uint64 `protobuf:"bytes,12,rep,name=current_versions,json=currentVersions,proto3" json:"current_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -341,12 +347,19 @@ func (x *Failure) GetLogEpoch() uint64 {
 	return 0
 }
 
+func (x *Failure) GetCurrentVersions() map[string]uint64 {
+	if x != nil {
+		return x.CurrentVersions
+	}
+	return nil
+}
+
 var File_fairlog_v1_failure_proto protoreflect.FileDescriptor
 
 const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"\n" +
 	"\x18fairlog/v1/failure.proto\x12\n" +
-	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa0\x03\n" +
+	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb9\x04\n" +
 	"\aFailure\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fairlog.v1.OutcomeR\aoutcome\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.fairlog.v1.ReasonR\x06reason\x12\x18\n" +
@@ -361,12 +374,16 @@ const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\n" +
 	" \x01(\x04R\tendOffset\x12\x1b\n" +
-	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch*?\n" +
+	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch\x12S\n" +
+	"\x10current_versions\x18\f \x03(\v2(.fairlog.v1.Failure.CurrentVersionsEntryR\x0fcurrentVersions\x1aB\n" +
+	"\x14CurrentVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*?\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"NOT_STORED\x10\x01\x12\v\n" +
-	"\aUNKNOWN\x10\x02*\x95\x04\n" +
+	"\aUNKNOWN\x10\x02*\xab\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tTHROTTLED\x10\x01\x12\x0e\n" +
@@ -398,7 +415,8 @@ const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"NOT_EXISTS\x10\x17\x12\x17\n" +
 	"\x13FAILED_PRECONDITION\x10\x18\x12\f\n" +
 	"\bINTERNAL\x10\x19\x12\x16\n" +
-	"\x12POSITION_DISCARDED\x10\x1aBU\n" +
+	"\x12POSITION_DISCARDED\x10\x1a\x12\x14\n" +
+	"\x10VERSION_MISMATCH\x10\x1bBU\n" +
 	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -414,22 +432,24 @@ func file_fairlog_v1_failure_proto_rawDescGZIP() []byte {
 }
 
 var file_fairlog_v1_failure_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fairlog_v1_failure_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_fairlog_v1_failure_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_fairlog_v1_failure_proto_goTypes = []any{
 	(Outcome)(0),                // 0: fairlog.v1.Outcome
 	(Reason)(0),                 // 1: fairlog.v1.Reason
 	(*Failure)(nil),             // 2: fairlog.v1.Failure
-	(*durationpb.Duration)(nil), // 3: google.protobuf.Duration
+	nil,                         // 3: fairlog.v1.Failure.CurrentVersionsEntry
+	(*durationpb.Duration)(nil), // 4: google.protobuf.Duration
 }
 var file_fairlog_v1_failure_proto_depIdxs = []int32{
 	0, // 0: fairlog.v1.Failure.outcome:type_name -> fairlog.v1.Outcome
 	1, // 1: fairlog.v1.Failure.reason:type_name -> fairlog.v1.Reason
-	3, // 2: fairlog.v1.Failure.retry_after:type_name -> google.protobuf.Duration
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 2: fairlog.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	3, // 3: fairlog.v1.Failure.current_versions:type_name -> fairlog.v1.Failure.CurrentVersionsEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_failure_proto_init() }
@@ -443,7 +463,7 @@ func file_fairlog_v1_failure_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_failure_proto_rawDesc), len(file_fairlog_v1_failure_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,11 +194,19 @@ func (s *State) applyAppend(indexes *Indexes, logID uint64, log *Log, key keyind
 		indexes.ObserveAppend(log.TenantID, *envelope)
 	}
 	indexes.Logs.Add(logID, envelope, pieces)
-	indexes.PutKey(logID, key, envelope)
+	indexes.putKey(logID, key, envelope)
+	if len(envelope.Headers) > 0 {
+		indexes.putStreams(logID, log, envelope)
+	}
 }
 
-// PutKey records that key has stored the append with envelope.
-func (x *Indexes) PutKey(logID uint64, key keyindex.Key, envelope *record.Append) {
+// PutKeys adds the key and the streams of the append with envelope to the key index.
+func (x *Indexes) PutKeys(logID uint64, log *Log, envelope *record.Append) {
+	x.putKey(logID, log.MakeKey(x.Hasher, envelope.Key), envelope)
+	x.putStreams(logID, log, envelope)
+}
+
+func (x *Indexes) putKey(logID uint64, key keyindex.Key, envelope *record.Append) {
 	x.Keys.Put(logID, key, keyindex.Value{
 		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,
 	})
@@ -235,7 +243,7 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	case commandSetHorizon:
 		if horizon := int64(reader.ReadUvarint()); !s.skipsDeletion(log) {
 			log.KeyHorizon = max(log.KeyHorizon, horizon)
-			indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+			indexes.SetHorizons(logID, log)
 		}
 	case commandDateHorizon:
 		if horizon, date := int64(reader.ReadUvarint()), int64(reader.ReadUvarint()); horizon == log.KeyHorizon {
@@ -249,6 +257,8 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		log.decodeAges(reader, s.Elapsed)
 	case commandSetDescriptor:
 		s.applySetDescriptor(indexes, logID, log, reader)
+	case commandRenewStreams:
+		s.applyRenewStreams(indexes, logID, log, reader)
 	case commandSeal:
 		log.Phase = Sealed
 	case commandImportKeys:

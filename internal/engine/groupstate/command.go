@@ -39,8 +39,9 @@ const (
 	commandCorrectAges    = 25 // elapsed clock: omitted time, cluster time
 	commandSetEpochAlias  = 26 // log ID: alias of the first epoch
 
-	// From format version 4 on. It replaces commandActivate, commandSetAges and commandAdoptArchive.
+	// From format version 4 on. commandSetDescriptor replaces commandActivate, commandSetAges and commandAdoptArchive.
 	commandSetDescriptor = 27 // log ID: CopyPath, sized LogDescriptor
+	commandRenewStreams  = 28 // log ID: commit time, stream horizon, sized page of floors
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.

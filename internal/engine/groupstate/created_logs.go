@@ -47,6 +47,9 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 	case commandFence, commandSetDescriptor:
 		skipUvarints(1)
 		reader.ReadBytes()
+	case commandRenewStreams:
+		skipUvarints(2)
+		reader.ReadBytes()
 	case commandAppend:
 		var bodyBytes uint64
 		bodyBytes, isValid = skipEnvelope()

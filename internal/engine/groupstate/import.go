@@ -39,5 +39,5 @@ func (s *State) applySetDescriptor(indexes *Indexes, logID uint64, log *Log, rea
 		log.Timeline = imported.Timeline
 	}
 	indexes.Logs.Trim(logID, log.GetLocalStart().Offset)
-	indexes.Keys.SetHorizon(logID, log.KeyHorizon)
+	indexes.SetHorizons(logID, log)
 }

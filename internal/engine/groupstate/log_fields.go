@@ -65,6 +65,10 @@ var logFields = []logField{
 		func(l *Log, d *descriptor) (**Archive, **groupstatepb.Archive) { return &l.Archive, &d.Archive }),
 	bindInteger("FirstEpochAlias", rules{Derived, Derived, Derived},
 		func(l *Log, d *descriptor) (*uint64, *uint64) { return &l.FirstEpochAlias, &d.FirstEpochAlias }),
+	bindInteger("StreamHorizon", rules{Kept, Reset, Reset},
+		func(l *Log, d *descriptor) (*int64, *int64) { return &l.StreamHorizon, &d.StreamHorizon }),
+	bindInteger("StreamRenewalTime", rules{Kept, Reset, Reset},
+		func(l *Log, d *descriptor) (*int64, *int64) { return &l.StreamRenewalTime, &d.StreamRenewalTime }),
 }
 
 // logField is a row of logFields.

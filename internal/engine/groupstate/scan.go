@@ -26,6 +26,7 @@ type scannedAppend struct {
 	commitTime                     int64
 	digest, firstOffset, firstByte uint64
 	recordCount                    uint32
+	hasStreams                     bool
 	// Offsets in the payload.
 	commandStart, envelopeStart, end uint32
 }
@@ -44,6 +45,7 @@ func (s *Scan) addAppend(logID, tenantID uint64, key keyindex.Key, envelope *rec
 	s.appends = append(s.appends, scannedAppend{
 		logID: logID, tenantID: tenantID, key: key,
 		commitTime: envelope.CommitTime, digest: envelope.Digest, recordCount: envelope.RecordCount,
+		hasStreams:  len(envelope.Headers) > 0 && envelope.HasStreams(),
 		firstOffset: envelope.FirstOffset, firstByte: envelope.FirstByte,
 		commandStart: uint32(commandStart), envelopeStart: uint32(envelopeStart), end: uint32(end),
 	})
@@ -90,6 +92,10 @@ func FindLastCommitTime(payload []byte) (lastTime int64) {
 		switch kind, _ := reader.ReadUvarint(), reader.ReadUvarint(); kind {
 		case commandFence:
 			lastTime = max(lastTime, int64(reader.ReadUvarint()))
+			reader.ReadBytes()
+		case commandRenewStreams:
+			lastTime = max(lastTime, int64(reader.ReadUvarint()))
+			reader.ReadUvarint()
 			reader.ReadBytes()
 		case commandAppend, commandPublish:
 			if kind == commandPublish {
@@ -147,7 +153,7 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 		key := a.key
 		envelope := a.getEnvelope()
 		isKeyValid := a.tenantID == log.TenantID && log.KeyHasher == nil
-		if !isKeyValid || indexes.ObserveAppend != nil {
+		if !isKeyValid || a.hasStreams || indexes.ObserveAppend != nil {
 			reader := codec.NewReader(payload[a.envelopeStart:])
 			decoded, _ := readEnvelope(&reader)
 			envelope.Key, envelope.Headers, envelope.BodyBytes = decoded.Key, decoded.Headers, decoded.BodyBytes

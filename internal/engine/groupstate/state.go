@@ -49,6 +49,9 @@ type Log struct {
 	Archive        *Archive // Nil before the first upload.
 	// FirstEpochAlias repeats that of the tenant, whose record a recovery of the metadata can lose.
 	FirstEpochAlias uint64
+	// StreamHorizon is the commit time below which floors have replaced the index entries of streams, and StreamRenewalTime
+	// that of the last of those floors. A restore and a recovery can lack floors, so they reset both.
+	StreamHorizon, StreamRenewalTime int64
 }
 
 func readBoundary(reader *codec.Reader) logstore.Boundary {

@@ -30,6 +30,12 @@ func (s *Set) PrepareAppend(request *nodeapi.Append) {
 	if filterSnapshot := s.filterSnapshots.getSlot(request.TenantID).Load(); filterSnapshot != nil {
 		filterSnapshot.MarkIfAbsent(&request.PreparedKey)
 	}
+	if request.Streams != nil {
+		for index := range request.Streams.Streams {
+			stream := &request.Streams.Streams[index]
+			stream.Key = keyindex.StreamKey(s.hasher.MakeKey(request.TenantID, stream.Name).Hash)
+		}
+	}
 }
 
 // SubmitAppends implements nodeapi.Shard.
@@ -52,8 +58,11 @@ func (s *Set) submitAppend(request *nodeapi.Append, now time.Duration) {
 	op := s.allocateOperation()
 	op.request, op.key = request, request.PreparedKey
 	op.arrivedAt, op.deadline = arrivedAt, arrivedAt+maxQueueTime
-	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)
+	op.item.Owner, op.item.Cost = op, groupstate.ComputeAppendCost(request.BodyBytes, request.RecordCount, request.Headers)+request.Streams.GetCostBytes()
 	if request.Records == nil {
+		if request.Streams != nil { // The cost of a bulk append cannot change later.
+			op.item.Cost += len(request.Streams.Streams) * fairlogv1.StreamLookupCost
+		}
 		op.upload, op.deadline = &upload{slot: admission.Upload{Cost: op.item.Cost, Owner: op}}, now+maxUploadQueueTime
 		s.uploads.byRequest[request] = op
 	}
@@ -141,8 +150,11 @@ func (op *operation) acceptWithinLimits() {
 		op.refuse(failure)
 		return
 	}
-	op.markAccepted()
-	op.checkPredecessor()
+	if op.markAccepted(); op.request.Streams != nil {
+		op.pinStreams()
+	} else {
+		op.checkPredecessor()
+	}
 }
 
 // addToBatch implements admittable for a point append.
@@ -180,6 +192,10 @@ func (op *operation) checkConditions() bool {
 		op.refuseConfirmed(metadata.RefuseAmbiguousOffset(t.record, request.ExpectedOffset))
 		return false
 	}
+	if failure := op.checkVersions(); failure != nil {
+		op.refuseConfirmed(failure)
+		return false
+	}
 	if importkey.IsAppendMarker(request.Key) { // After expected_offset, with which an import probes the key for a fence.
 		op.refuse(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "idempotency_key %q is reserved for the marker of an import", request.Key))
 		return false
@@ -201,7 +217,7 @@ func (op *operation) makeEnvelope() record.Append {
 	request := op.request
 	return record.Append{
 		Digest: request.Digest, FirstOffset: op.tenant.endOffset, FirstByte: op.tenant.endByte,
-		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: request.Headers,
+		RecordCount: request.RecordCount, BodyBytes: request.BodyBytes, Key: request.Key, Headers: op.encodeHeaders(),
 	}
 }
 
@@ -215,6 +231,7 @@ func (op *operation) assignOffsets() record.Append {
 		op.recordReplacedFence()
 	}
 	t.advanceEnd(&envelope)
+	op.advanceVersions()
 	if request.Pipeline != nil {
 		request.Pipeline.EndOffset = t.endOffset
 	}

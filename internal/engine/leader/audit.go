@@ -5,7 +5,7 @@ type Audit struct {
 	TermCount    int
 	QueuedBytes  int // Requests and chunks that wait for admission.
 	BatchBytes   int // Commands that are not yet proposed.
-	RequestCount int // Key locks, uploads, queries, proposals, barriers, and pending and deferred requests.
+	RequestCount int // Key locks, pinned streams, uploads, queries, proposals, barriers, and pending and deferred requests.
 	WatcherCount int
 }
 
@@ -23,6 +23,9 @@ func (s *Set) Audit() Audit {
 		audit.RequestCount += leadership.countBarriers() + len(leadership.proposals) + leadership.locks.count + len(leadership.pending.list())
 		for _, t := range leadership.tenants {
 			audit.RequestCount += t.queryCount + t.share.CountUploads()
+			if t.streams != nil {
+				audit.RequestCount += len(t.streams.pinned)
+			}
 			audit.WatcherCount += len(t.subscriptions)
 		}
 	}

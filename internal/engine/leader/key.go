@@ -55,12 +55,16 @@ func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse,
 // loadKey looks a key up in the applied state, on disk if need be.
 func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found bool, failure *fairlogv1.Failure)) {
 	t.set.keys.LoadBefore(t.set.loop.Now()+maxLookupQueueTime, t.logID, key, func(value keyindex.Value, found bool, err error) {
-		if errors.Is(err, keyindex.ErrBusy) {
-			done(value, false, t.refuseAsThrottled(overloadRetryDelay, err.Error()))
-			return
-		}
-		done(value, found, t.checkStorageResult(err))
+		done(value, found, t.checkLookupResult(err))
 	})
+}
+
+// checkLookupResult is checkStorageResult for a lookup in the key index.
+func (t *tenant) checkLookupResult(err error) *fairlogv1.Failure {
+	if errors.Is(err, keyindex.ErrBusy) {
+		return t.refuseAsThrottled(overloadRetryDelay, err.Error())
+	}
+	return t.checkStorageResult(err)
 }
 
 func (t *tenant) describeKey(value keyindex.Value, found bool, query nodeapi.KeyQuery) *fairlogv1.KeyResponse {

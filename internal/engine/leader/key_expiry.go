@@ -34,9 +34,19 @@ func GetKeyExpiryAge(record *metadatapb.Tenant) int64 {
 
 // computeKeyHorizon returns the commit time below which the keys of log may be forgotten.
 func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
-	// Without max_key_age, a key outlives both its records and key_retention.
+	if t.set.keys.HasStreams(t.logID) {
+		return t.limitKeyHorizon(log)
+	}
 	horizon := t.findCommitTimeOfAge(GetKeyExpiryAge(t.record))
-	if t.record.MaxKeyAgeNs == 0 && log.Start.Offset < log.EndOffset {
+	if t.record.MaxKeyAgeNs != 0 {
+		return min(horizon, log.LastTime+1)
+	}
+	return t.limitToTrimmed(log, horizon) // A key outlives both its records and key_retention.
+}
+
+// limitToTrimmed lowers horizon to a commit time below which log has only trimmed appends.
+func (t *tenant) limitToTrimmed(log *groupstate.Log, horizon int64) int64 {
+	if log.Start.Offset < log.EndOffset {
 		horizon = min(horizon, max(log.Start.PreviousCommitTime, t.trimmedKeys.horizon))
 	}
 	return min(horizon, log.LastTime+1) // An unapplied append can have this commit time.
@@ -73,7 +83,8 @@ func (t *tenant) expireKeys(log *groupstate.Log) {
 	horizon := t.computeKeyHorizon(log)
 	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
 	expiresTrimmedKeys := horizon >= t.trimmedKeys.horizon && t.trimmedKeys.horizon > log.KeyHorizon // No later trim need follow.
-	isWorthAnEntry := expiresAllKeys || expiresTrimmedKeys || horizon >= log.KeyHorizon+int64(horizonStep)
+	expiresStreamEntries := horizon == log.StreamHorizon && horizon > log.KeyHorizon
+	isWorthAnEntry := expiresAllKeys || expiresTrimmedKeys || expiresStreamEntries || horizon >= log.KeyHorizon+int64(horizonStep)
 	expiresAnyKey := log.FirstTime != 0 && horizon > log.FirstTime
 	if isWorthAnEntry && expiresAnyKey {
 		t.proposeKeyHorizon(horizon)

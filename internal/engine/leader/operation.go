@@ -37,7 +37,7 @@ type stage uint8
 const (
 	stageRouting    stage = iota
 	stageChecking         // Waits for the key's lock or for a key lookup.
-	stageWaiting          // Holds the lock and is not stored; waits for its predecessor, admission or its chunks.
+	stageWaiting          // Holds the lock and is not stored; waits for its streams, its predecessor, admission or its chunks.
 	stageConfirming       // Has failed a check, and waits for the barrier that makes the answer true.
 	stageProposed
 	stageEnded
@@ -68,6 +68,9 @@ type operation struct {
 	link       pendingLink
 	waiters    []*operation // Have the same key.
 	successors []*operation // Name this key in after_key.
+
+	streams            []*pinnedStream // One for each of request.Streams, once it is accepted.
+	unknownStreamCount int
 }
 
 // allocateOperation returns an operation that has only its Set.
@@ -85,7 +88,7 @@ func (s *Set) allocateOperation() *operation {
 // which is not so for a refused one.
 func (s *Set) recycleOperation(op *operation) {
 	if op.upload == nil && len(s.idleOperations) < maxAdmittedPerRound {
-		*op = operation{set: s}
+		*op = operation{set: s, streams: op.streams}
 		s.idleOperations = append(s.idleOperations, op)
 	}
 }
@@ -237,6 +240,7 @@ func (op *operation) takeSuccessors() []*operation {
 func (op *operation) endUnproposed(answer func()) {
 	if op.stage < stageProposed {
 		op.leavePending(stageEnded)
+		op.unpinStreams()
 		answer()
 		op.unlockKey()
 	}
@@ -305,6 +309,7 @@ func (op *operation) markProposed() {
 // completeApplied answers op, whose entry has been applied and has payload.
 func (op *operation) completeApplied(now time.Duration, payload []byte) {
 	op.stage = stageEnded
+	op.unpinStreams()
 	switch {
 	case op.request != nil:
 		op.tenant.recordStored(op, now)

@@ -90,11 +90,14 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 			return
 		}
 		t.confirmReads(func(failure *fairlogv1.Failure) {
-			if failure != nil {
+			switch {
+			case failure != nil:
 				done(nodeapi.ReadResult{}, failure)
-			} else if request.SinceTime != 0 {
+			case request.Stream != nil:
+				t.readStream(request, done)
+			case request.SinceTime != 0:
 				t.readSince(request, done)
-			} else {
+			default:
 				t.readApplied(request, done)
 			}
 		})

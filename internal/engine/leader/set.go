@@ -36,6 +36,8 @@ type Host interface {
 	CheckStorageError(err error) error
 	// SyncMetadataLater calls done with nil once the node's metadata includes every change before the call.
 	SyncMetadataLater(done func(*fairlogv1.Failure))
+	// RequestCheckpoint calls done once the indexes have flushed what they have at the time of the call.
+	RequestCheckpoint(done func())
 }
 
 // Config holds what a Set is built from. Every field is required.

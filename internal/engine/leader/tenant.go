@@ -49,6 +49,7 @@ type tenant struct {
 	retention         retentionState
 	deferred          deferredRetention
 	trimmedKeys       trimmedKeyState
+	streams           *tenantStreams // Nil before their first use.
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.

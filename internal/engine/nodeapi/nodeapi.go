@@ -108,7 +108,8 @@ type Append struct {
 	RequestID uint64
 	Key       []byte
 	AfterKey  []byte
-	Headers   []byte // The result of record.EncodeHeaders.
+	Headers   []byte         // The result of record.EncodeHeaders.
+	Streams   *AppendStreams // Nil if the append neither writes nor checks a stream.
 
 	// Records holds a point append. It is nil for a bulk append, whose body arrives through AddChunk.
 	Records     [][]byte
@@ -202,6 +203,9 @@ type ReadRequest struct {
 	// SkipsArchive makes a read that needs the archive fail at once with ArchiveSkipped.
 	SkipsArchive bool
 	ReadAccount  ReadAccount // May be nil.
+	// Stream, if set, replaces the position. The result then has only the appends with that stream's records, in the
+	// read's direction, and MaxBytes counts their bodies.
+	Stream *StreamRead
 }
 
 // ArchiveSkipped is the refusal for ReadRequest.SkipsArchive. It is compared by identity, and never modified.
@@ -222,6 +226,10 @@ type ReadResult struct {
 	LogEpoch    uint64
 	TimeCuts    groupstate.TimeCuts // Gives the dates of Appends.
 	IsArchived  bool                // Appends come from the archive.
+
+	// With ReadRequest.Stream: the stream's version, that of the page's first record, and the lookups of the index.
+	StreamVersion, FromVersion uint64
+	LookupCount                int
 }
 
 // SubscribeRequest asks for the appends after the end of a log.

@@ -68,5 +68,8 @@ func (s *Shard) SyncMetadataLater(done func(*fairlogv1.Failure)) {
 	s.host.SyncMetadataLater(done)
 }
 
+// RequestCheckpoint implements leader.Host.
+func (s *Shard) RequestCheckpoint(done func()) { s.disk.RequestCheckpoint(done) }
+
 // GetClusterUnixNano implements archiver.Host.
 func (s *Shard) GetClusterUnixNano() int64 { return s.clock.UnixNano() }

@@ -231,8 +231,8 @@ func (g *Group) replaceState(state *groupstate.State) {
 // RestoreHorizons passes the key horizon of each log to the key index.
 func (g *Group) RestoreHorizons() {
 	for _, logID := range g.State.ListLogIDs() {
-		if horizon := g.State.Logs[logID].KeyHorizon; horizon > 0 {
-			g.Shard.Indexes.Keys.SetHorizon(logID, horizon)
+		if log := g.State.Logs[logID]; log.KeyHorizon > 0 {
+			g.Shard.Indexes.SetHorizons(logID, log)
 		}
 	}
 }

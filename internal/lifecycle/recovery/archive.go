@@ -202,7 +202,7 @@ func (l *logSalvage) importKeyPage(page []byte, chained *groupstate.Log) (err er
 func (l *logSalvage) putKeys(appends []record.Append) {
 	for index := range appends {
 		stored := &appends[index]
-		l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
+		l.Indexes.PutKeys(l.id, &l.log, stored)
 	}
 }
 

@@ -169,7 +169,7 @@ func (l *logSalvage) adoptRecords() {
 				l.firstCopiedTime = stored.CommitTime
 			}
 			l.State.AdvanceTime(&l.log, stored.CommitTime)
-			l.Indexes.PutKey(l.id, l.log.MakeKey(l.Indexes.Hasher, stored.Key), stored)
+			l.Indexes.PutKeys(l.id, &l.log, stored)
 		}
 		l.adoptRecords()
 	})

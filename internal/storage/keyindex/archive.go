@@ -48,7 +48,7 @@ func FilterPage(page []byte, isSelected func(Hash, Value) bool) (filtered []byte
 	if len(selected) == 0 {
 		return nil, 0, err
 	}
-	return encodePage(selected, prefixes), lastTime, nil
+	return encodePage(page[0], selected, prefixes), lastTime, nil
 }
 
 // EncodeReplacedFence returns a page for Import that keeps the fence with token, which an append of key at commitTime
@@ -56,17 +56,17 @@ func FilterPage(page []byte, isSelected func(Hash, Value) bool) (filtered []byte
 // still reaches it. It has the commit time of the append, so it is copied and expires with the append's key.
 func EncodeReplacedFence(key Key, token uint64, commitTime int64) []byte {
 	kept := entry{Hash{key.Hash[0], key.Hash[1] + 1}, Value{CommitTime: commitTime, Digest: token}}
-	return encodePage([]entry{kept}, prefixRange{key.Prefix, key.Prefix})
+	return encodePage(envelopeVersion, []entry{kept}, prefixRange{key.Prefix, key.Prefix})
 }
 
-func encodePage(entries []entry, prefixes prefixRange) []byte {
+func encodePage(version byte, entries []entry, prefixes prefixRange) []byte {
 	pageBounds := emptyBounds
 	pageBounds.prefixes = prefixes
 	for index := range entries {
 		pageBounds.includeValue(&entries[index].value)
 	}
 	pageCodec := newEntryCodec(&pageBounds)
-	page := pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
+	page := pageBounds.appendEncoded(startEnvelope(version, maxPageOverheadBytes))
 	var encoded [maxEntryBytes + entryPaddingBytes]byte
 	for index := range entries {
 		pageCodec.encodeEntry(encoded[:], &entries[index])

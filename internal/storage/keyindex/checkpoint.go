@@ -125,7 +125,7 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 	hadObsoleteRuns := x.hasObsoleteRuns
 	x.flushing, x.flushingKeyCount, x.hasObsoleteRuns, x.activeMemtable = true, x.getMemtableKeyCount(), false, nil
 	runs, frozenCount, putCount := slices.Clone(x.runs), len(x.memtables), x.putCount
-	manifest := startEnvelope(1024)
+	manifest := startEnvelope(envelopeVersion, 1024)
 	for _, r := range runs {
 		manifest = appendManifestRun(manifest, r)
 	}

@@ -12,7 +12,9 @@ type erasureState struct {
 // SetErasedLogs makes the index rewrite, one at a time, the runs that have dead keys of the logs for
 // which isErased returns true. nil ends that.
 func (x *Index) SetErasedLogs(isErased func(logID uint64) bool) {
-	x.isErased, x.erasedRun = isErased, nil
+	if x.isErased, x.erasedRun = nil, nil; isErased != nil {
+		x.isErased = func(logID uint64) bool { return isErased(logID &^ streamsBit) }
+	}
 	x.scheduleMergePlanning()
 }
 

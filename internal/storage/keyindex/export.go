@@ -14,12 +14,14 @@ import (
 const (
 	cursorBytes = 16
 	limitBytes  = 8 // Of the suffix of a cursor of ExportPresent.
+	// streamsCursorPrefix is shorter than limitBytes, so the length of a cursor shows it.
+	streamsCursorPrefix = "s"
 	// maxPageOverheadBytes covers a page's version, bounds, padding and checksum.
 	maxPageOverheadBytes = 1 + 8*binary.MaxVarintLen64 + entryPaddingBytes + checksumBytes
 )
 
 // Export reads one page of the log's flushed, unexpired keys with CommitTime >= sinceTime, in hash
-// order. A nil cursor starts the export, and a nil nextCursor ends it. The cursor is a hash, so merges
+// order, and then the same of its streams. A nil cursor starts the export, and a nil nextCursor ends it. The cursor is a hash, so merges
 // and restarts between pages do no harm. A page may hold no keys. It has at most maxBytes bytes, unless
 // that is too small for one key, and at most 256 KiB. The caller bounds the number of its outstanding calls.
 func (x *Index) Export(logID uint64, sinceTime int64, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error)) {
@@ -38,10 +40,28 @@ func (x *Index) GetPutPosition() PutPosition { return PutPosition(x.putCount + 1
 func (x *Index) ExportPresent(
 	logID uint64, sinceTime int64, first PutPosition, cursor []byte, maxBytes int, done func(page, nextCursor []byte, err error),
 ) {
-	x.exportPage(logID, sinceTime, first, cursor, maxBytes, len(cursor) == 0, done)
+	x.exportPage(logID, sinceTime, first, cursor, maxBytes, true, done)
 }
 
+// exportPage exports the log's keys, and then the entries of its streams, whose cursors start with streamsCursorPrefix.
 func (x *Index) exportPage(
+	logID uint64, sinceTime int64, first PutPosition, cursor []byte, maxBytes int, isLimited bool, done func(page, nextCursor []byte, err error),
+) {
+	namespace, prefix := logID, []byte(nil)
+	if len(cursor)%limitBytes == len(streamsCursorPrefix) {
+		namespace, prefix, cursor = logID|streamsBit, []byte(streamsCursorPrefix), cursor[len(streamsCursorPrefix):]
+	}
+	x.exportSection(namespace, sinceTime, first, cursor, maxBytes, isLimited && len(cursor) == 0, func(page, nextCursor []byte, err error) {
+		if nextCursor != nil {
+			nextCursor = append(prefix, nextCursor...)
+		} else if err == nil && namespace == logID && x.hasFlushedStreams(logID) {
+			nextCursor = []byte(streamsCursorPrefix)
+		}
+		done(page, nextCursor, err)
+	})
+}
+
+func (x *Index) exportSection(
 	logID uint64, sinceTime int64, first PutPosition, cursor []byte, maxBytes int, findsLimit bool, done func(page, nextCursor []byte, err error),
 ) {
 	var startHash Hash
@@ -65,7 +85,7 @@ func (x *Index) exportPage(
 	var page, nextCursor []byte
 	var err error
 	x.ioScheduler.Go(ioscheduler.Read, maxBytes+len(candidates)*searchBlocks*blockBytes, func() {
-		page, nextCursor, err = readPage(candidates, sinceTime, startHash, maxBytes)
+		page, nextCursor, err = readPage(getPageVersion(logID), candidates, sinceTime, startHash, maxBytes)
 		if findsLimit && nextCursor != nil {
 			limit, err = findHashLimit(candidates)
 		}
@@ -110,7 +130,25 @@ func findHashLimit(candidates []candidate) (_ []byte, err error) {
 	return binary.BigEndian.AppendUint64(nil, limit), err
 }
 
-func readPage(candidates []candidate, sinceTime int64, startHash Hash, maxBytes int) (page, nextCursor []byte, err error) {
+func getPageVersion(logID uint64) byte {
+	if logID&streamsBit != 0 {
+		return streamsPageVersion
+	}
+	return envelopeVersion
+}
+
+// IsStreamsPage reports whether a page has entries of streams, which releases before cluster format version 4 refuse.
+func IsStreamsPage(page []byte) bool { return len(page) > 0 && page[0] == streamsPageVersion }
+
+// selectNamespace returns the ID under which the entries of page belong to the log.
+func selectNamespace(logID uint64, page []byte) uint64 {
+	if IsStreamsPage(page) {
+		return logID | streamsBit
+	}
+	return logID
+}
+
+func readPage(version byte, candidates []candidate, sinceTime int64, startHash Hash, maxBytes int) (page, nextCursor []byte, err error) {
 	pageBounds, totalKeyCount := emptyBounds, uint64(0)
 	for _, c := range candidates {
 		pageBounds.includeBounds(&c.run.sections[c.sectionIndex].bounds)
@@ -128,7 +166,7 @@ func readPage(candidates []candidate, sinceTime int64, startHash Hash, maxBytes 
 		}
 	}
 	pageCodec := newEntryCodec(&pageBounds)
-	page = pageBounds.appendEncoded(startEnvelope(maxPageOverheadBytes))
+	page = pageBounds.appendEncoded(startEnvelope(version, maxPageOverheadBytes))
 	var current entry
 	var encoded [maxEntryBytes + entryPaddingBytes]byte
 	// Keys below sinceTime count toward the limit, so that it also bounds the bytes read.
@@ -154,7 +192,7 @@ func readPage(candidates []candidate, sinceTime int64, startHash Hash, maxBytes 
 
 // decodePage verifies page, and returns its bounds and its entries with their padding.
 func decodePage(page []byte) (bounds, []byte, error) {
-	reader, err := openEnvelope("page", page)
+	reader, err := openEnvelope("page", page, streamsPageVersion)
 	if err != nil {
 		return bounds{}, nil, err
 	}
@@ -174,6 +212,7 @@ func ValidatePage(page []byte) error {
 
 // Import puts the keys of a page from Export, which may come from another log. After an error it has put none.
 func (x *Index) Import(logID uint64, page []byte) error {
+	logID = selectNamespace(logID, page)
 	return visitPage(page, func(current *entry, pageBounds *bounds) {
 		x.putEntry(logID, current.hash, current.value, pageBounds.prefixes)
 	})
@@ -196,6 +235,7 @@ func visitPage(page []byte, visit func(*entry, *bounds)) error {
 // DiscardKeysFrom marks each key of a page from Export whose append starts at or above offset as absent.
 // It returns a commit time that no key of the page exceeds.
 func (x *Index) DiscardKeysFrom(logID uint64, page []byte, offset uint64) (lastTime int64, err error) {
+	logID = selectNamespace(logID, page)
 	err = visitPage(page, func(current *entry, pageBounds *bounds) {
 		if value := &current.value; value.RecordCount > 0 && value.FirstOffset >= offset {
 			*value = Value{CommitTime: value.CommitTime + 1, Digest: discardedDigest}

@@ -36,9 +36,9 @@ type filterState struct {
 // IsWarmingUp reports whether the filters are still being loaded after Open, so that most lookups would read the disk.
 func (x *Index) IsWarmingUp() bool { return x.isWarmingUp }
 
-// getFilterBudgetBytes returns what the memtables and the runs' metadata leave of the memory budget.
+// getFilterBudgetBytes returns what the memtables, the runs' metadata and the StreamCache leave of the memory budget.
 func (x *Index) getFilterBudgetBytes() int {
-	return max(0, int(x.options.MemoryBudgetBytes)-x.options.MemtableKeys*memtableBytesPerKey-x.getMetadataBytes())
+	return max(0, int(x.options.MemoryBudgetBytes)-x.options.MemtableKeys*memtableBytesPerKey-x.getMetadataBytes()-x.streamCache.sizeBytes)
 }
 
 func (x *Index) getMetadataBytes() (sizeBytes int) {

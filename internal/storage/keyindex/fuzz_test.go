@@ -22,7 +22,9 @@ func newFuzzFixture(t testing.TB) *fixture {
 
 func getEnvelopeContent(data []byte) []byte { return data[1 : len(data)-checksumBytes] }
 
-func makeEnvelope(content []byte) []byte { return finishEnvelope(append(startEnvelope(0), content...)) }
+func makeEnvelope(content []byte) []byte {
+	return finishEnvelope(append(startEnvelope(envelopeVersion, 0), content...))
+}
 
 func checkNilOrCorrupt(t *testing.T, err error) {
 	t.Helper()

@@ -1,4 +1,4 @@
-// Package keyindex maps the idempotency keys of each log to the appends that stored them.
+// Package keyindex maps the idempotency keys of each log to the appends that stored them, and the versions of its streams too.
 //
 // New keys go to in-memory hash tables. A checkpoint writes them as a run: an immutable file sorted by
 // (log, hash). Runs of similar size and adjacent age are merged in the background. The filters that lookups
@@ -67,7 +67,7 @@ func (o Options) applyDefaults() Options {
 // Stats describes an Index.
 type Stats struct {
 	KeyCount         uint64 // Counts a key once for each run and memtable that holds it.
-	MemoryBytes      uint64 // Memtables, filters and the runs' metadata.
+	MemoryBytes      uint64 // Memtables, filters, the runs' metadata and the StreamCache.
 	DiskBytes        uint64 // Includes runs that only a manifest still needs.
 	MemtableKeyCount uint64
 	RunCount         int
@@ -117,6 +117,8 @@ type Index struct {
 	nextRunID   uint64
 	builds      []*build
 	scrub       *scrubCursor // Nil before the first step.
+
+	streamCache StreamCache
 
 	checkpointState
 	mergeState
@@ -185,8 +187,15 @@ func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 	}
 }
 
-// Drop removes the log's keys and its horizon. The log may be filled again.
+// Drop removes the log's keys, streams and horizons. The log may be filled again.
 func (x *Index) Drop(logID uint64) {
+	x.dropNamespace(logID)
+	if x.logs.Get(logID|streamsBit) != nil || x.hasFlushedStreams(logID) {
+		x.dropNamespace(logID | streamsBit)
+	}
+}
+
+func (x *Index) dropNamespace(logID uint64) {
 	x.logs.Delete(logID)
 	delete(x.horizons, logID)
 	delete(x.demands, logID)
@@ -224,7 +233,7 @@ func (x *Index) getMemtableKeyCount() (keyCount int) {
 // GetStats returns the current sizes.
 func (x *Index) GetStats() Stats {
 	stats := Stats{MemtableKeyCount: uint64(x.getMemtableKeyCount()), RunCount: len(x.runs), MergeCount: x.mergeCount}
-	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, uint64(x.getFilterBytes()+x.getMetadataBytes())
+	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, uint64(x.getFilterBytes()+x.getMetadataBytes()+x.streamCache.sizeBytes)
 	for _, r := range x.runs {
 		stats.KeyCount += r.liveKeyCount
 	}

@@ -9,7 +9,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-const envelopeVersion = 1
+const (
+	envelopeVersion = 1
+	// streamsPageVersion marks a page with the entries of streams.
+	streamsPageVersion = 2
+)
 
 // manifestRun is a run as a manifest lists it.
 type manifestRun struct {
@@ -18,8 +22,8 @@ type manifestRun struct {
 }
 
 // startEnvelope begins a manifest or an export page: a version byte, the content, and a CRC-32C of both.
-func startEnvelope(capacityBytes int) []byte {
-	return append(make([]byte, 0, capacityBytes), envelopeVersion)
+func startEnvelope(version byte, capacityBytes int) []byte {
+	return append(make([]byte, 0, capacityBytes), version)
 }
 
 func finishEnvelope(buffer []byte) []byte {
@@ -27,13 +31,13 @@ func finishEnvelope(buffer []byte) []byte {
 }
 
 // openEnvelope verifies an envelope and returns a reader of its content. kind names it in errors.
-func openEnvelope(kind string, data []byte) (codec.Reader, error) {
+func openEnvelope(kind string, data []byte, maxVersion byte) (codec.Reader, error) {
 	end := len(data) - checksumBytes
 	if end < 1 || binary.LittleEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
 		return codec.Reader{}, fmt.Errorf("key index %s of %d bytes fails its checksum: %w", kind, len(data), vfs.ErrCorrupt)
 	}
-	if data[0] != envelopeVersion {
-		return codec.Reader{}, fmt.Errorf("key index %s has format version %d, expected %d", kind, data[0], envelopeVersion)
+	if data[0] < envelopeVersion || data[0] > maxVersion {
+		return codec.Reader{}, fmt.Errorf("key index %s has format version %d, expected %d to %d", kind, data[0], envelopeVersion, maxVersion)
 	}
 	return codec.NewReader(data[1:end]), nil
 }
@@ -50,7 +54,7 @@ func appendManifestRun(manifest []byte, r *run) []byte {
 }
 
 func decodeManifest(manifest []byte) ([]manifestRun, error) {
-	reader, err := openEnvelope("manifest", manifest)
+	reader, err := openEnvelope("manifest", manifest, envelopeVersion)
 	if err != nil {
 		return nil, err
 	}

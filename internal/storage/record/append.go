@@ -46,7 +46,7 @@ type Append struct {
 	RecordCount uint32
 	BodyBytes   uint32
 	Key         []byte
-	Headers     []byte // The result of EncodeHeaders.
+	Headers     []byte // The result of EncodeHeaders, and then of AppendStreams if the records have streams.
 	Body        []byte // Nil after DecodeEnvelope.
 }
 
@@ -175,9 +175,9 @@ func EncodeHeaders(headers map[string]string) []byte {
 	return buffer
 }
 
-// DecodeHeaders is the inverse of EncodeHeaders.
+// DecodeHeaders is the inverse of EncodeHeaders. It ignores streams.
 func DecodeHeaders(encoded []byte) map[string]string {
-	if len(encoded) == 0 {
+	if encoded, _ = SplitHeaders(encoded); len(encoded) == 0 {
 		return nil
 	}
 	headers := map[string]string{}

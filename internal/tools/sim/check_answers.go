@@ -53,6 +53,8 @@ func (s *simulation) checkAppendRefusal(a *attempt, floor logBounds, failure *fa
 	case fairlogv1.Reason_OFFSET_MISMATCH:
 		check = checkOrder
 		isTrue = isNewKey && w.hasExpectedOffset && failure.EndOffset != w.expectedOffset && floor.endOffset <= failure.EndOffset && failure.EndOffset <= t.endOffset
+	case fairlogv1.Reason_VERSION_MISMATCH:
+		check, isTrue = checkStreams, isNewKey && t.isTrueMismatch(w, floor, failure)
 	case fairlogv1.Reason_PREDECESSOR_MISSING:
 		check, isTrue = checkIssueOrder, w.predecessor != nil && (!floor.includesKey(w.predecessor.key) || s.mayBeExpired(t, w.predecessor.key))
 	case fairlogv1.Reason_QUOTA_EXCEEDED:

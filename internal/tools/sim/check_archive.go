@@ -77,11 +77,16 @@ func (s *simulation) listReplicaLogs(record *metadatapb.Tenant) (logs []*groupst
 	return logs
 }
 
-// restoreTenant reads what a restore would, compares the appends with the model, and returns the log and its keys.
-func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash]keyindex.Value) {
+func (v *bucketView) findHistory(t *tenant) *archive.History {
 	history, err := v.archive.FindHistory(v.metadata.GetTenant(t.id), v.packed[t.id])
 	v.requireReadable(err)
 	v.requireReadable(history.IncludeEarlierFences(hashSecret[:]))
+	return history
+}
+
+// restoreTenant reads what a restore would, compares the appends with the model, and returns the log and its keys.
+func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash]keyindex.Value) {
+	history := v.findHistory(t)
 	keys, endOffset := map[keyindex.Hash]keyindex.Value{}, history.Log.Start.Offset
 	addKey := func(hash keyindex.Hash, value keyindex.Value) bool {
 		if value.CommitTime > history.Log.LastTime || value.FirstOffset+uint64(value.RecordCount) > history.Log.EndOffset {
@@ -95,7 +100,7 @@ func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash
 	for block, err := range history.IterateBlocks(0) {
 		if v.requireReadable(err); block.Start == nil {
 			page, err := v.archive.ReadKeyPage(block)
-			if err == nil && page != nil {
+			if err == nil && page != nil && !keyindex.IsStreamsPage(page) {
 				_, _, err = keyindex.FilterPage(page, addKey)
 			}
 			v.requireReadable(err)
@@ -141,6 +146,7 @@ func (s *simulation) auditArchive() {
 			continue
 		}
 		restored, _ := v.restoreTenant(t)
+		v.compareArchivedStreams(t)
 		for _, log := range logs {
 			if uploaded := log.GetArchive().Uploaded; restored.EndOffset < uploaded.End.Offset ||
 				restored.LastTime < uploaded.KeyTime {
@@ -183,6 +189,7 @@ func (s *simulation) compareArchive() {
 				t.endOffset)
 		}
 		s.checkStartOffset(t, log.Start.Offset)
+		v.compareArchivedStreams(t)
 		for _, k := range t.keys {
 			actual := keys[t.hashKey(k)]
 			isRestored := actual.RecordCount == 0 && uint64(actual.CommitTime) >= k.fenceToken

@@ -94,7 +94,7 @@ func (r *replicaScan) scanRecords(offset, endOffset uint64) {
 		return
 	}
 	if offset = max(offset, log.GetLocalStart().Offset); offset >= endOffset {
-		r.scanKeys(r.tenant.appends[:r.tenant.findAppendIndex(endOffset)])
+		r.scanKeys(logBounds{log.Start.Offset, endOffset})
 		return
 	}
 	r.process.store.Logs.Read(r.record.LogId, offset, endOffset, 1<<20, 1, func(data []byte, err error) {
@@ -112,12 +112,13 @@ func (a *storedAppend) getKeyValue() keyindex.Value {
 	return keyindex.Value{CommitTime: a.CommitTime, FirstOffset: a.FirstOffset, Digest: a.Digest, RecordCount: a.RecordCount}
 }
 
-func (r *replicaScan) scanKeys(appends []*storedAppend) {
+func (r *replicaScan) scanKeys(bounds logBounds) {
+	appends := r.tenant.appends[:r.tenant.findAppendIndex(bounds.endOffset)]
 	s, t, hasher := r.process.simulation, r.tenant, keyindex.NewHasher(hashSecret)
 	pendingCount := len(appends) + 1
 	finishKey := func() {
 		if pendingCount--; pendingCount == 0 && !r.isEnded {
-			r.isEnded, r.isComplete = true, true
+			r.scanStreams(bounds)
 		}
 	}
 	for _, stored := range appends {

@@ -81,7 +81,7 @@ func (s *simulation) storeWrite(w *write, done func()) {
 		case failure == nil:
 			done()
 		case t.isDeleted || reason == fairlogv1.Reason_KEY_CONFLICT || reason == fairlogv1.Reason_KEY_EXPIRED ||
-			reason == fairlogv1.Reason_OFFSET_MISMATCH || reason == fairlogv1.Reason_QUOTA_EXCEEDED ||
+			reason == fairlogv1.Reason_OFFSET_MISMATCH || reason == fairlogv1.Reason_VERSION_MISMATCH || reason == fairlogv1.Reason_QUOTA_EXCEEDED ||
 			reason == fairlogv1.Reason_PREDECESSOR_MISSING && (w.predecessor.isLost() || s.mayBeExpired(t, w.predecessor.key)):
 			w.isAbandoned = true
 			done()

@@ -18,6 +18,7 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 	}
 	for _, lost := range slices.Backward(t.appends[keptCount:]) {
 		w := lost.attempt.write
+		t.streams.removeAppend(lost)
 		t.endOffset, t.endByte = lost.FirstOffset, lost.FirstByte
 		w.key.stored, w.key.isResolving, w.key.wasDiscarded, w.isAbandoned = nil, true, true, true
 	}

@@ -57,6 +57,7 @@ type tenant struct {
 	appends            []*storedAppend
 	endOffset, endByte uint64
 	keys               []*key
+	streams            streamModel
 	// The start offset is at least observedStart, and trims explain at most requestedStart.
 	observedStart, requestedStart uint64
 
@@ -77,8 +78,9 @@ type key struct {
 // storedAppend is a committed append. Its envelope has no slices.
 type storedAppend struct {
 	record.Append
-	attempt *attempt
-	logID   uint64 // Of the log that has committed it. Other logs can only import it.
+	attempt   *attempt
+	logID     uint64 // Of the log that has committed it. Other logs can only import it.
+	positions []record.StreamPosition
 }
 
 func (a *storedAppend) String() string {
@@ -108,7 +110,8 @@ func (a *attempt) encodeHeaders() []byte {
 }
 
 func (m *model) findAttempt(envelope *record.Append) *attempt {
-	return m.attempts[binary.LittleEndian.Uint64(envelope.Headers[len(envelope.Headers)-8:])]
+	headers, _ := record.SplitHeaders(envelope.Headers)
+	return m.attempts[binary.LittleEndian.Uint64(headers[len(headers)-8:])]
 }
 
 // findAppendIndex returns the index of the append that contains offset, or len(t.appends).
@@ -119,7 +122,8 @@ func (t *tenant) findAppendIndex(offset uint64) int {
 // isEqual reports whether envelope describes the append a.
 func (a *storedAppend) isEqual(m *model, envelope *record.Append) bool {
 	return m.findAttempt(envelope) == a.attempt && bytes.Equal(envelope.Key, a.attempt.write.key.name) && envelope.FirstOffset == a.FirstOffset &&
-		envelope.FirstByte == a.FirstByte && envelope.CommitTime == a.CommitTime && envelope.Digest == a.Digest && envelope.RecordCount == a.RecordCount
+		envelope.FirstByte == a.FirstByte && envelope.CommitTime == a.CommitTime && envelope.Digest == a.Digest && envelope.RecordCount == a.RecordCount &&
+		slices.Equal(envelope.ListStreamPositions(), a.positions)
 }
 
 // ObserveAppend implements shard.Observer.
@@ -138,7 +142,7 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		}
 		return
 	}
-	stored := &storedAppend{Append: envelope, attempt: s.model.findAttempt(&envelope)}
+	stored := &storedAppend{Append: envelope, attempt: s.model.findAttempt(&envelope), positions: envelope.ListStreamPositions()}
 	current := s.metadata.GetTenant(t.id)
 	if stored.logID = current.GetLogId(); current.GetTargetGroupId() == s.model.applyingGroupID {
 		stored.logID = current.GetTargetLogId()
@@ -147,6 +151,8 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		t.discardFences() // The survivor has an append beyond the archive that may be uncommitted.
 	}
 	s.checkNewAppend(t, stored)
+	s.checkNewVersions(t, stored)
+	t.streams.addAppend(stored)
 	t.endOffset, t.endByte = envelope.GetEndOffset(), envelope.FirstByte+uint64(envelope.GetStoredSize())
 	stored.Key, stored.Headers = nil, nil
 	t.appends, stored.attempt.write.key.stored = append(t.appends, stored), stored

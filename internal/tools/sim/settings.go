@@ -18,6 +18,7 @@ type settings struct {
 	nodeCount, groupCount, tenantCount int
 	storage                            storage.Options  // Only its sizes, intervals and limits are set.
 	archive                            archiver.Options // Without the bucket. The zero value is no archive.
+	hasStreams                         bool             // Most writes have streams.
 	assumesNoRollback                  bool
 	replicationBytes, maxTenantCount   int // See node.Config.
 

@@ -73,6 +73,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	if seed%archiveSeedPeriod == 0 {
 		s.settings.archive = drawArchiveOptions(random)
 	}
+	s.settings.hasStreams = seed%5 < 2
 	err := s.runScenario(s.runRandomScenario)
 	return Result{Fingerprint: s.fingerprint.Sum64(), Counts: s.counts}, err
 }
@@ -108,6 +109,7 @@ type simulation struct {
 }
 
 func newSimulation(random *rand.Rand, settings settings, trace io.Writer) *simulation {
+	settings.hasStreams = settings.hasStreams || forcesStreams
 	return &simulation{
 		random: random, settings: settings, trace: trace, fingerprint: xxhash.New(), counts: map[string]int{},
 		metadata: metadata.NewState(), model: newModel(), network: network{links: map[[2]uint32]*link{}},

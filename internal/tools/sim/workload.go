@@ -38,6 +38,9 @@ func (s *simulation) startWorkload() {
 		}
 	}
 	s.workload.operations = append(s.workload.operations, s.runPointAppend)
+	for index := 0; s.settings.hasStreams && index < 8; index++ {
+		s.workload.operations = append(s.workload.operations, s.runVersionedAppend, s.runStreamRead)
+	}
 	s.startOperation()
 }
 

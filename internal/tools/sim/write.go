@@ -31,6 +31,9 @@ type write struct {
 	bodyBytes int
 	isBulk    bool
 
+	streams          []string
+	expectedVersions map[string]uint64
+
 	predecessor       *write
 	hasExpectedOffset bool
 	expectedOffset    uint64
@@ -53,6 +56,7 @@ func (s *simulation) newWriteOfKey(t *tenant, k *key, recordCount, recordBytes i
 	}
 	w.digest, w.bodyBytes = record.DigestRecords(w.records)
 	w.isBulk = fairlogv1.ComputeCost(w.bodyBytes, recordCount) > fairlogv1.MaxPointCost
+	s.addStreams(w)
 	return w
 }
 
@@ -82,7 +86,7 @@ func (s *simulation) sendAttempt(r route, w *write, options attemptOptions, done
 	a := &attempt{id: uint64(len(s.model.attempts)), write: w, sentTime: s.getWallTime(), fenceToken: w.fenceToken}
 	s.model.attempts = append(s.model.attempts, a)
 	request := &nodeapi.Append{
-		TenantID: w.tenant.id, Key: w.key.name, Headers: a.encodeHeaders(), Records: w.records,
+		TenantID: w.tenant.id, Key: w.key.name, Headers: a.encodeHeaders(), Records: w.records, Streams: w.convertStreams(),
 		RecordCount: uint32(len(w.records)), BodyBytes: uint32(w.bodyBytes), Digest: w.digest,
 		HasExpectedOffset: w.hasExpectedOffset, ExpectedOffset: w.expectedOffset,
 		FenceToken: a.fenceToken, FirstSentTime: w.key.firstSentTime, Timeout: options.serverTimeout,

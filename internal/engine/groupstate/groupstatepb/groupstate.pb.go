@@ -25,22 +25,24 @@ const (
 type LogDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set only in a message with several logs.
-	LogId           uint64     `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	TenantId        uint64     `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	KeyHasher       *KeyHasher `protobuf:"bytes,3,opt,name=key_hasher,json=keyHasher,proto3" json:"key_hasher,omitempty"`
-	Phase           uint32     `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
-	Start           *Boundary  `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
-	EndOffset       uint64     `protobuf:"varint,6,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	EndByte         uint64     `protobuf:"varint,7,opt,name=end_byte,json=endByte,proto3" json:"end_byte,omitempty"`
-	FirstTime       int64      `protobuf:"fixed64,8,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
-	LastTime        int64      `protobuf:"fixed64,9,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
-	KeyHorizon      int64      `protobuf:"fixed64,10,opt,name=key_horizon,json=keyHorizon,proto3" json:"key_horizon,omitempty"`
-	KeyHorizonDate  int64      `protobuf:"fixed64,11,opt,name=key_horizon_date,json=keyHorizonDate,proto3" json:"key_horizon_date,omitempty"`
-	Timeline        *Timeline  `protobuf:"bytes,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Archive         *Archive   `protobuf:"bytes,13,opt,name=archive,proto3" json:"archive,omitempty"`
-	FirstEpochAlias uint64     `protobuf:"varint,14,opt,name=first_epoch_alias,json=firstEpochAlias,proto3" json:"first_epoch_alias,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	LogId             uint64     `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	TenantId          uint64     `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	KeyHasher         *KeyHasher `protobuf:"bytes,3,opt,name=key_hasher,json=keyHasher,proto3" json:"key_hasher,omitempty"`
+	Phase             uint32     `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
+	Start             *Boundary  `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	EndOffset         uint64     `protobuf:"varint,6,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	EndByte           uint64     `protobuf:"varint,7,opt,name=end_byte,json=endByte,proto3" json:"end_byte,omitempty"`
+	FirstTime         int64      `protobuf:"fixed64,8,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
+	LastTime          int64      `protobuf:"fixed64,9,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
+	KeyHorizon        int64      `protobuf:"fixed64,10,opt,name=key_horizon,json=keyHorizon,proto3" json:"key_horizon,omitempty"`
+	KeyHorizonDate    int64      `protobuf:"fixed64,11,opt,name=key_horizon_date,json=keyHorizonDate,proto3" json:"key_horizon_date,omitempty"`
+	Timeline          *Timeline  `protobuf:"bytes,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Archive           *Archive   `protobuf:"bytes,13,opt,name=archive,proto3" json:"archive,omitempty"`
+	FirstEpochAlias   uint64     `protobuf:"varint,14,opt,name=first_epoch_alias,json=firstEpochAlias,proto3" json:"first_epoch_alias,omitempty"`
+	StreamHorizon     int64      `protobuf:"fixed64,15,opt,name=stream_horizon,json=streamHorizon,proto3" json:"stream_horizon,omitempty"`
+	StreamRenewalTime int64      `protobuf:"fixed64,16,opt,name=stream_renewal_time,json=streamRenewalTime,proto3" json:"stream_renewal_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogDescriptor) Reset() {
@@ -167,6 +169,20 @@ func (x *LogDescriptor) GetArchive() *Archive {
 func (x *LogDescriptor) GetFirstEpochAlias() uint64 {
 	if x != nil {
 		return x.FirstEpochAlias
+	}
+	return 0
+}
+
+func (x *LogDescriptor) GetStreamHorizon() int64 {
+	if x != nil {
+		return x.StreamHorizon
+	}
+	return 0
+}
+
+func (x *LogDescriptor) GetStreamRenewalTime() int64 {
+	if x != nil {
+		return x.StreamRenewalTime
 	}
 	return 0
 }
@@ -1016,7 +1032,7 @@ var File_internal_engine_groupstate_groupstatepb_groupstate_proto protoreflect.F
 
 const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = "" +
 	"\n" +
-	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\xa9\x04\n" +
+	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\x80\x05\n" +
 	"\rLogDescriptor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12<\n" +
@@ -1036,7 +1052,9 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\x10key_horizon_date\x18\v \x01(\x10R\x0ekeyHorizonDate\x128\n" +
 	"\btimeline\x18\f \x01(\v2\x1c.fairlog.groupstate.TimelineR\btimeline\x125\n" +
 	"\aarchive\x18\r \x01(\v2\x1b.fairlog.groupstate.ArchiveR\aarchive\x12*\n" +
-	"\x11first_epoch_alias\x18\x0e \x01(\x04R\x0ffirstEpochAlias\"@\n" +
+	"\x11first_epoch_alias\x18\x0e \x01(\x04R\x0ffirstEpochAlias\x12%\n" +
+	"\x0estream_horizon\x18\x0f \x01(\x10R\rstreamHorizon\x12.\n" +
+	"\x13stream_renewal_time\x18\x10 \x01(\x10R\x11streamRenewalTime\"@\n" +
 	"\tKeyHasher\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"h\n" +

@@ -39,6 +39,8 @@ func (m *LogDescriptor) CloneVT() *LogDescriptor {
 	r.Timeline = m.Timeline.CloneVT()
 	r.Archive = m.Archive.CloneVT()
 	r.FirstEpochAlias = m.FirstEpochAlias
+	r.StreamHorizon = m.StreamHorizon
+	r.StreamRenewalTime = m.StreamRenewalTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -372,6 +374,20 @@ func (m *LogDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StreamRenewalTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StreamRenewalTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
+	if m.StreamHorizon != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StreamHorizon))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.FirstEpochAlias != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpochAlias))
@@ -1261,6 +1277,12 @@ func (m *LogDescriptor) SizeVT() (n int) {
 	if m.FirstEpochAlias != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpochAlias))
 	}
+	if m.StreamHorizon != 0 {
+		n += 9
+	}
+	if m.StreamRenewalTime != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1882,6 +1904,26 @@ func (m *LogDescriptor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamHorizon", wireType)
+			}
+			m.StreamHorizon = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamHorizon = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamRenewalTime", wireType)
+			}
+			m.StreamRenewalTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamRenewalTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3857,6 +3899,26 @@ func (m *LogDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamHorizon", wireType)
+			}
+			m.StreamHorizon = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamHorizon = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamRenewalTime", wireType)
+			}
+			m.StreamRenewalTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StreamRenewalTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -185,3 +185,13 @@ func (f *Fixture) CheckStorageError(err error) error { return err }
 
 // SyncMetadataLater implements leader.Host.
 func (f *Fixture) SyncMetadataLater(done func(*fairlogv1.Failure)) { f.Loop.Post(func() { done(nil) }) }
+
+// RequestCheckpoint implements leader.Host.
+func (f *Fixture) RequestCheckpoint(done func()) {
+	f.store.Keys.Flush(func(_ []byte, err error) {
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		done()
+	})
+}

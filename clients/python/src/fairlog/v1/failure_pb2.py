@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66\x61irlog/v1/failure.proto\x12\nfairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa7\x02\n\x07\x46\x61ilure\x12$\n\x07outcome\x18\x01 \x01(\x0e\x32\x13.fairlog.v1.Outcome\x12\"\n\x06reason\x18\x02 \x01(\x0e\x32\x12.fairlog.v1.Reason\x12\x0f\n\x07message\x18\x03 \x01(\t\x12.\n\x0bretry_after\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08group_id\x18\x05 \x01(\r\x12\x16\n\x0eleader_node_id\x18\x06 \x01(\r\x12\x14\n\x0c\x66irst_offset\x18\x07 \x01(\x04\x12\x14\n\x0crecord_count\x18\x08 \x01(\r\x12\x14\n\x0cstart_offset\x18\t \x01(\x04\x12\x12\n\nend_offset\x18\n \x01(\x04\x12\x11\n\tlog_epoch\x18\x0b \x01(\x04*?\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n\nNOT_STORED\x10\x01\x12\x0b\n\x07UNKNOWN\x10\x02*\x95\x04\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\r\n\tTHROTTLED\x10\x01\x12\x0e\n\nNOT_LEADER\x10\x02\x12\x0f\n\x0bUNAVAILABLE\x10\x03\x12\r\n\tDISK_FULL\x10\x04\x12\x12\n\x0eQUOTA_EXCEEDED\x10\x05\x12\x10\n\x0cKEY_CONFLICT\x10\x06\x12\x0e\n\nKEY_FENCED\x10\x07\x12\x0f\n\x0bKEY_EXPIRED\x10\x08\x12\x13\n\x0fOFFSET_MISMATCH\x10\t\x12\x17\n\x13PREDECESSOR_MISSING\x10\n\x12\x12\n\x0eOFFSET_TRIMMED\x10\x0b\x12\x17\n\x13OFFSET_OUT_OF_RANGE\x10\x0c\x12\x14\n\x10TENANT_NOT_FOUND\x10\r\x12\x11\n\rTENANT_MOVING\x10\x0e\x12\x14\n\x10INVALID_ARGUMENT\x10\x0f\x12\r\n\tTOO_LARGE\x10\x10\x12\x13\n\x0fUNAUTHENTICATED\x10\x11\x12\x15\n\x11PERMISSION_DENIED\x10\x12\x12\x0b\n\x07TIMEOUT\x10\x13\x12\x13\n\x0fLEADERSHIP_LOST\x10\x14\x12\x13\n\x0f\x43ONNECTION_LOST\x10\x15\x12\x12\n\x0e\x41LREADY_EXISTS\x10\x16\x12\x0e\n\nNOT_EXISTS\x10\x17\x12\x17\n\x13\x46\x41ILED_PRECONDITION\x10\x18\x12\x0c\n\x08INTERNAL\x10\x19\x12\x16\n\x12POSITION_DISCARDED\x10\x1a\x42U\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66\x61irlog/v1/failure.proto\x12\nfairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa3\x03\n\x07\x46\x61ilure\x12$\n\x07outcome\x18\x01 \x01(\x0e\x32\x13.fairlog.v1.Outcome\x12\"\n\x06reason\x18\x02 \x01(\x0e\x32\x12.fairlog.v1.Reason\x12\x0f\n\x07message\x18\x03 \x01(\t\x12.\n\x0bretry_after\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08group_id\x18\x05 \x01(\r\x12\x16\n\x0eleader_node_id\x18\x06 \x01(\r\x12\x14\n\x0c\x66irst_offset\x18\x07 \x01(\x04\x12\x14\n\x0crecord_count\x18\x08 \x01(\r\x12\x14\n\x0cstart_offset\x18\t \x01(\x04\x12\x12\n\nend_offset\x18\n \x01(\x04\x12\x11\n\tlog_epoch\x18\x0b \x01(\x04\x12\x42\n\x10\x63urrent_versions\x18\x0c \x03(\x0b\x32(.fairlog.v1.Failure.CurrentVersionsEntry\x1a\x36\n\x14\x43urrentVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01*?\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n\nNOT_STORED\x10\x01\x12\x0b\n\x07UNKNOWN\x10\x02*\xab\x04\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\r\n\tTHROTTLED\x10\x01\x12\x0e\n\nNOT_LEADER\x10\x02\x12\x0f\n\x0bUNAVAILABLE\x10\x03\x12\r\n\tDISK_FULL\x10\x04\x12\x12\n\x0eQUOTA_EXCEEDED\x10\x05\x12\x10\n\x0cKEY_CONFLICT\x10\x06\x12\x0e\n\nKEY_FENCED\x10\x07\x12\x0f\n\x0bKEY_EXPIRED\x10\x08\x12\x13\n\x0fOFFSET_MISMATCH\x10\t\x12\x17\n\x13PREDECESSOR_MISSING\x10\n\x12\x12\n\x0eOFFSET_TRIMMED\x10\x0b\x12\x17\n\x13OFFSET_OUT_OF_RANGE\x10\x0c\x12\x14\n\x10TENANT_NOT_FOUND\x10\r\x12\x11\n\rTENANT_MOVING\x10\x0e\x12\x14\n\x10INVALID_ARGUMENT\x10\x0f\x12\r\n\tTOO_LARGE\x10\x10\x12\x13\n\x0fUNAUTHENTICATED\x10\x11\x12\x15\n\x11PERMISSION_DENIED\x10\x12\x12\x0b\n\x07TIMEOUT\x10\x13\x12\x13\n\x0fLEADERSHIP_LOST\x10\x14\x12\x13\n\x0f\x43ONNECTION_LOST\x10\x15\x12\x12\n\x0e\x41LREADY_EXISTS\x10\x16\x12\x0e\n\nNOT_EXISTS\x10\x17\x12\x17\n\x13\x46\x41ILED_PRECONDITION\x10\x18\x12\x0c\n\x08INTERNAL\x10\x19\x12\x16\n\x12POSITION_DISCARDED\x10\x1a\x12\x14\n\x10VERSION_MISMATCH\x10\x1b\x42U\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -23,10 +23,14 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'fairlog.v1.failure_pb2', _g
 if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['DESCRIPTOR']._options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\031com.hollowmere.fairlog.v1P\001Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1'
-  _globals['_OUTCOME']._serialized_start=370
-  _globals['_OUTCOME']._serialized_end=433
-  _globals['_REASON']._serialized_start=436
-  _globals['_REASON']._serialized_end=969
+  _globals['_FAILURE_CURRENTVERSIONSENTRY']._options = None
+  _globals['_FAILURE_CURRENTVERSIONSENTRY']._serialized_options = b'8\001'
+  _globals['_OUTCOME']._serialized_start=494
+  _globals['_OUTCOME']._serialized_end=557
+  _globals['_REASON']._serialized_start=560
+  _globals['_REASON']._serialized_end=1115
   _globals['_FAILURE']._serialized_start=73
-  _globals['_FAILURE']._serialized_end=368
+  _globals['_FAILURE']._serialized_end=492
+  _globals['_FAILURE_CURRENTVERSIONSENTRY']._serialized_start=438
+  _globals['_FAILURE_CURRENTVERSIONSENTRY']._serialized_end=492
 # @@protoc_insertion_point(module_scope)

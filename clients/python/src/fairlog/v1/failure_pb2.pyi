@@ -1,4 +1,5 @@
 from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -41,6 +42,7 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     FAILED_PRECONDITION: _ClassVar[Reason]
     INTERNAL: _ClassVar[Reason]
     POSITION_DISCARDED: _ClassVar[Reason]
+    VERSION_MISMATCH: _ClassVar[Reason]
 OUTCOME_UNSPECIFIED: Outcome
 NOT_STORED: Outcome
 UNKNOWN: Outcome
@@ -71,9 +73,17 @@ NOT_EXISTS: Reason
 FAILED_PRECONDITION: Reason
 INTERNAL: Reason
 POSITION_DISCARDED: Reason
+VERSION_MISMATCH: Reason
 
 class Failure(_message.Message):
-    __slots__ = ("outcome", "reason", "message", "retry_after", "group_id", "leader_node_id", "first_offset", "record_count", "start_offset", "end_offset", "log_epoch")
+    __slots__ = ("outcome", "reason", "message", "retry_after", "group_id", "leader_node_id", "first_offset", "record_count", "start_offset", "end_offset", "log_epoch", "current_versions")
+    class CurrentVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
@@ -85,6 +95,7 @@ class Failure(_message.Message):
     START_OFFSET_FIELD_NUMBER: _ClassVar[int]
     END_OFFSET_FIELD_NUMBER: _ClassVar[int]
     LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    CURRENT_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     outcome: Outcome
     reason: Reason
     message: str
@@ -96,4 +107,5 @@ class Failure(_message.Message):
     start_offset: int
     end_offset: int
     log_epoch: int
-    def __init__(self, outcome: _Optional[_Union[Outcome, str]] = ..., reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., group_id: _Optional[int] = ..., leader_node_id: _Optional[int] = ..., first_offset: _Optional[int] = ..., record_count: _Optional[int] = ..., start_offset: _Optional[int] = ..., end_offset: _Optional[int] = ..., log_epoch: _Optional[int] = ...) -> None: ...
+    current_versions: _containers.ScalarMap[str, int]
+    def __init__(self, outcome: _Optional[_Union[Outcome, str]] = ..., reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., group_id: _Optional[int] = ..., leader_node_id: _Optional[int] = ..., first_offset: _Optional[int] = ..., record_count: _Optional[int] = ..., start_offset: _Optional[int] = ..., end_offset: _Optional[int] = ..., log_epoch: _Optional[int] = ..., current_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...

@@ -1,0 +1,58 @@
+package leader
+
+import (
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+)
+
+// renewalsPerExpiryAge bounds the renewals of a log, each of which reads the index of all its streams.
+const renewalsPerExpiryAge = 4
+
+// The index entries of trimmed records expire with their keys, and the archive then deletes those records. So the
+// version of each stream that would lose entries is first stored as a floor, which is renewed before it expires itself.
+
+// limitKeyHorizon returns the horizon up to which a log with streams may forget keys, and starts a renewal if one is due.
+func (t *tenant) limitKeyHorizon(log *groupstate.Log) int64 {
+	horizon := t.limitToTrimmed(log, t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)))
+	isDue := horizon > max(log.StreamHorizon, log.FirstTime) &&
+		t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)/renewalsPerExpiryAge) > log.StreamRenewalTime
+	if isDue {
+		if streams, failure := t.getStreams(); failure == nil && !streams.isRenewing {
+			streams.isRenewing = true
+			t.set.host.RequestCheckpoint(func() { t.renewStreams(horizon, nil) }) // Only flushed entries are listed.
+		}
+	}
+	if t.set.metadata.GetArchiveID() != "" && log.GetArchive().Chained.KeyTime < log.StreamRenewalTime {
+		return 0
+	}
+	return min(horizon, log.StreamHorizon)
+}
+
+// renewStreams commits the floors for horizon from cursor on, one page at a time, and then horizon. After a failure,
+// the next renewal skips the floors that are stored.
+func (t *tenant) renewStreams(horizon int64, cursor []byte) {
+	t.set.keys.ListStreamFloors(t.logID, horizon, cursor, func(floors []keyindex.StreamFloor, nextCursor []byte, err error) {
+		leadership := t.leadership
+		resume := func(failure *fairlogv1.Failure) {
+			if t.streams.isRenewing = failure == nil && nextCursor != nil; t.streams.isRenewing {
+				t.renewStreams(horizon, nextCursor)
+			}
+		}
+		switch {
+		case t.checkStorageResult(err) != nil || leadership.CheckCommitting() != nil || leadership.spaceLevel == storage.SpaceFull:
+			t.streams.isRenewing = false
+		case len(floors) == 0 && nextCursor != nil:
+			resume(nil)
+		default:
+			var reachedHorizon int64
+			if nextCursor == nil {
+				reachedHorizon = horizon
+			}
+			commitTime := t.assignCommitTime()
+			leadership.clock.isCurrent = false // As after a fence.
+			leadership.AddCommands(groupstate.Batch{}.RenewStreams(t.logID, commitTime, floors, reachedHorizon), resume)
+		}
+	})
+}

@@ -1,0 +1,126 @@
+package keyindex
+
+import (
+	"math"
+	"unsafe"
+)
+
+const (
+	// streamCacheDivisor sets the part of the index's memory budget that the cache can take from the filters.
+	streamCacheDivisor = 3
+	// streamCacheTableCount keeps the doubling of a table short.
+	streamCacheTableCount = 1 << 12
+)
+
+// StreamCache is a set-associative cache of the versions of streams. It grows with its content, up to its budget.
+//
+// An entry belongs to an owner, which must store each change of the version before it reads the entry again.
+// The entries of an earlier owner are replaced in time.
+type StreamCache struct {
+	tables     []streamCacheTable // Nil before the first entry.
+	sizeBytes  int
+	maxBytes   int
+	ownerCount uint64
+}
+
+type streamCacheTable struct {
+	buckets    []streamCacheBucket // Its length is 0 or a power of two.
+	entryCount int
+}
+
+// streamCacheBucket has its entries from the newest to the oldest.
+type streamCacheBucket [8]streamCacheEntry
+
+// streamCacheEntry has 96 bits of the hash. The choice of its table has 12 more.
+type streamCacheEntry struct {
+	tag            uint64
+	bucketBits     uint32
+	versionPlusOne uint32 // 0 in a free entry.
+}
+
+// GetStreamCache returns the index's cache, which belongs to its loop.
+func (x *Index) GetStreamCache() *StreamCache {
+	x.streamCache.maxBytes = int(x.options.MemoryBudgetBytes / streamCacheDivisor)
+	return &x.streamCache
+}
+
+// NewOwner returns an owner without entries, which is not 0.
+func (c *StreamCache) NewOwner() uint64 {
+	c.ownerCount++
+	return c.ownerCount
+}
+
+func (c *StreamCache) findTable(owner uint64, stream StreamKey) (*streamCacheTable, streamCacheEntry) {
+	if c.tables == nil {
+		c.tables = make([]streamCacheTable, streamCacheTableCount)
+	}
+	mixed := stream[0] + mixBits(owner)
+	return &c.tables[mixed>>32%streamCacheTableCount], streamCacheEntry{tag: stream[1] + owner, bucketBits: uint32(mixed)}
+}
+
+func (t *streamCacheTable) getBucket(key streamCacheEntry) *streamCacheBucket {
+	return &t.buckets[int(key.bucketBits)&(len(t.buckets)-1)]
+}
+
+// findIndex returns the index of the entry of key, or else of the first free entry, or else of the oldest.
+func (b *streamCacheBucket) findIndex(key streamCacheEntry) (index int, found bool) {
+	for index = range b {
+		if b[index].versionPlusOne == 0 {
+			return index, false
+		}
+		if b[index].tag == key.tag && b[index].bucketBits == key.bucketBits {
+			return index, true
+		}
+	}
+	return index, false
+}
+
+// GetVersion returns the last version of SetVersion, unless it has been replaced.
+func (c *StreamCache) GetVersion(owner uint64, stream StreamKey) (version uint64, found bool) {
+	table, key := c.findTable(owner, stream)
+	if len(table.buckets) == 0 {
+		return 0, false
+	}
+	bucket := table.getBucket(key)
+	if index, found := bucket.findIndex(key); found && bucket[index].versionPlusOne != math.MaxUint32 {
+		return uint64(bucket[index].versionPlusOne - 1), true
+	}
+	return 0, false
+}
+
+// SetVersion stores the version of a stream. One that does not fit an entry is not found later.
+func (c *StreamCache) SetVersion(owner uint64, stream StreamKey, version uint64) {
+	const bucketBytes = int(unsafe.Sizeof(streamCacheBucket{}))
+	table, added := c.findTable(owner, stream)
+	addedCount := max(len(table.buckets), 1)
+	isCrowded := table.entryCount >= len(table.buckets)*len(streamCacheBucket{})*3/4
+	if isCrowded && c.sizeBytes+addedCount*bucketBytes <= c.maxBytes {
+		c.sizeBytes += addedCount * bucketBytes
+		table.resize(len(table.buckets) + addedCount)
+	}
+	if added.versionPlusOne = uint32(min(version+1, math.MaxUint32)); len(table.buckets) > 0 {
+		table.putEntry(added)
+	}
+}
+
+func (t *streamCacheTable) putEntry(added streamCacheEntry) {
+	bucket := t.getBucket(added)
+	index, _ := bucket.findIndex(added)
+	if bucket[index].versionPlusOne == 0 {
+		t.entryCount++
+	}
+	copy(bucket[1:index+1], bucket[:index])
+	bucket[0] = added
+}
+
+func (t *streamCacheTable) resize(bucketCount int) {
+	previous := t.buckets
+	t.buckets, t.entryCount = make([]streamCacheBucket, bucketCount), 0
+	for bucketIndex := range previous {
+		for index := len(streamCacheBucket{}) - 1; index >= 0; index-- {
+			if stored := previous[bucketIndex][index]; stored.versionPlusOne != 0 {
+				t.putEntry(stored)
+			}
+		}
+	}
+}

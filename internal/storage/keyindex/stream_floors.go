@@ -1,0 +1,89 @@
+package keyindex
+
+import (
+	"cmp"
+	"math"
+)
+
+// floorScanBytes bounds the entries of one call of ListStreamFloors, each of which can need two disk lookups.
+const floorScanBytes = 32 << 10
+
+// StreamFloor states that the versions of Stream up to Version are trimmed.
+type StreamFloor struct {
+	Stream  StreamKey
+	Version uint64
+}
+
+// ListStreamFloors returns a page of the floors that must replace the log's flushed stream entries below horizon, whose
+// appends must be trimmed. The cursors are as in Export. It has one disk lookup at a time.
+func (x *Index) ListStreamFloors(logID uint64, horizon int64, cursor []byte, done func(floors []StreamFloor, nextCursor []byte, err error)) {
+	scan := &floorScan{index: x, logID: logID | streamsBit, horizon: horizon}
+	x.exportSection(scan.logID, math.MinInt64, 0, cursor, floorScanBytes, false, func(page, nextCursor []byte, err error) {
+		if err == nil {
+			err = visitPage(page, scan.addCandidate)
+		}
+		scan.finish = func(lookupErr error) { done(scan.floors, nextCursor, cmp.Or(err, lookupErr)) }
+		scan.checkCandidate()
+	})
+}
+
+type floorScan struct {
+	index      *Index
+	logID      uint64
+	horizon    int64
+	candidates []StreamFloor // One for each expiring entry.
+	floors     []StreamFloor
+	finish     func(error)
+}
+
+func (s *floorScan) addCandidate(current *entry, _ *bounds) {
+	switch value := current.value; {
+	case value.CommitTime >= s.horizon:
+	case value.RecordCount > 0:
+		s.candidates = append(s.candidates, StreamFloor{extractStreamKey(current.hash, value.Digest), value.Digest})
+	case value.IsFence():
+		s.candidates = append(s.candidates, StreamFloor{extractStreamKey(current.hash, 0), value.FirstOffset})
+	}
+}
+
+// checkCandidate keeps the first candidate if it is the last expiring version of its stream, and continues with the others.
+func (s *floorScan) checkCandidate() {
+	if len(s.candidates) == 0 {
+		s.finish(nil)
+		return
+	}
+	candidate := s.candidates[0]
+	s.candidates = s.candidates[1:]
+	s.loadEntry(candidate.Stream, candidate.Version+1, func(next Value) {
+		if next.RecordCount > 0 && next.CommitTime < s.horizon {
+			s.checkCandidate()
+			return
+		}
+		// A copy omits the entries that have expired at its source, so a replica can have older ones below a gap.
+		s.loadEntry(candidate.Stream, 0, func(floor Value) {
+			if candidate.Version > floor.FirstOffset || candidate.Version == floor.FirstOffset && floor.CommitTime < s.horizon {
+				s.floors = append(s.floors, candidate)
+			}
+			s.checkCandidate()
+		})
+	})
+}
+
+func (s *floorScan) loadEntry(stream StreamKey, version uint64, resume func(Value)) {
+	s.index.Load(s.logID, stream.makeEntryKey(version), func(value Value, _ bool, err error) {
+		if err != nil {
+			s.finish(err)
+		} else {
+			resume(value)
+		}
+	})
+}
+
+// EncodeStreamFloors returns a page for Import. commitTime must exceed that of the log's earlier floors.
+func EncodeStreamFloors(floors []StreamFloor, commitTime int64) []byte {
+	entries := make([]entry, len(floors))
+	for index, floor := range floors {
+		entries[index] = entry{floor.Stream.makeEntryKey(0).Hash, Value{CommitTime: commitTime, FirstOffset: floor.Version}}
+	}
+	return encodePage(streamsPageVersion, entries, prefixRange{})
+}

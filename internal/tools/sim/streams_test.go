@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
+
+func init() {
+	flag.BoolVar(&forcesStreams, "streams", false, "give the writes of every simulation streams")
+}
+
+func TestStreamsMatchTheSurvivingRecordsAfterRandomRecoveries(t *testing.T) {
+	for seed := range *recoverySeedCount / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := newRandom(seed)
+			sizes := drawSettings(random)
+			if sizes.hasStreams = true; seed%2 == 0 {
+				sizes.archive = drawArchiveOptions(random)
+			}
+			s := newSimulation(random, sizes, getTraceWriter())
+			if err := s.runScenario(s.runQuorumLoss); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// appendToStreams stores one record in each of the first streamCount streams, with their expected versions.
+func (s *script) appendToStreams(streamCount, recordBytes int) {
+	w := s.newWrite(s.tenant, streamCount, recordBytes)
+	w.streams, w.expectedVersions = nil, map[string]uint64{}
+	for index := range streamCount {
+		name := formatStreamName(index)
+		w.streams, w.expectedVersions[name] = append(w.streams, name), uint64(len(s.tenant.streams[name]))
+	}
+	s.submitTo(s.getTenantLeader(), w).expectSuccess()
+}
+
+func (s *script) readStream(selection nodeapi.StreamRead) (result nodeapi.ReadResult, failure *fairlogv1.Failure) {
+	isAnswered := false
+	s.sendStreamRead(route{machine: s.getTenantLeader(), timeout: stepTimeout}, s.tenant, selection, 1<<20,
+		func(page nodeapi.ReadResult, answer *fairlogv1.Failure) {
+			result, failure, isAnswered = page, answer, true
+		})
+	s.waitFor("the read of a stream", func() bool { return isAnswered })
+	return result, failure
+}
+
+func TestStreamVersionsOutlastTheirRecordsAndKeys(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		for range 5 {
+			s.appendToStreams(streamNameCount, objectBytes/streamNameCount)
+		}
+		s.advance(260 * archiveInterval)
+		firstSegments := s.listSegments(s.tenant)
+		for round := range 3 { // The first floors expire in the later rounds.
+			s.appendToStreams(2, 10)
+			expected := s.tenant.appends[len(s.tenant.appends)-1].CommitTime
+			s.trimAndExpireKeys(s.tenant.endOffset)
+			s.advance(520 * archiveInterval)
+			log := s.getAppliedLog()
+			s.assertTrue(log.KeyHorizon > expected, "round %d: key horizon = %d, expected above %d", round, log.KeyHorizon, expected)
+			s.openBucketView().compareArchivedStreams(s.tenant)
+			s.restartAllNodes()
+			s.waitForRest()
+			s.compareReplicas()
+		}
+		oldest := s.listSegments(s.tenant)[len(s.listSegments(s.tenant))-1]
+		s.assertTrue(oldest < firstSegments[0], "the bucket still has segment %s, expected only later ones than %s", oldest, firstSegments[0])
+
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
+		s.moveLeader(s.c)
+		s.appendToStreams(streamNameCount, 10)
+		name := []byte(formatStreamName(streamNameCount - 1))
+		result, failure := s.readStream(nodeapi.StreamRead{Name: name})
+		s.assertTrue(failure == nil && result.FromVersion == 6, "the oldest retained version = %d, %v, expected 6", result.FromVersion, failure)
+		_, failure = s.readStream(nodeapi.StreamRead{Name: name, FromVersion: 5})
+		s.assertTrue(failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED, "a read of version 5 = %v, expected OFFSET_TRIMMED", failure)
+	})
+}
+
+func TestKeyHorizonWaitsUntilTheArchiveHasTheFloors(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.appendToStreams(3, 10)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.advance(260 * archiveInterval)
+		s.bucket.isDown = true
+		s.skipIdleTime(26 * time.Hour)
+		s.advance(5 * time.Second)
+		log := s.getAppliedLog()
+		s.assertTrue(log.StreamHorizon > 0 && log.KeyHorizon == 0, "stream and key horizon = %d and %d, expected only the first", log.StreamHorizon, log.KeyHorizon)
+		s.bucket.isDown = false
+		s.advance(520 * archiveInterval)
+		s.assertTrue(s.getAppliedLog().KeyHorizon == log.StreamHorizon, "key horizon = %d, expected %d", s.getAppliedLog().KeyHorizon, log.StreamHorizon)
+	})
+}
