@@ -48,7 +48,7 @@ func (x *Index) exportPage(
 	logID uint64, sinceTime int64, first PutPosition, cursor []byte, maxBytes int, isLimited bool, done func(page, nextCursor []byte, err error),
 ) {
 	namespace, prefix := logID, []byte(nil)
-	if len(cursor)%limitBytes == len(streamsCursorPrefix) {
+	if len(cursor)%limitBytes == len(streamsCursorPrefix) && bytes.HasPrefix(cursor, []byte(streamsCursorPrefix)) {
 		namespace, prefix, cursor = logID|streamsBit, []byte(streamsCursorPrefix), cursor[len(streamsCursorPrefix):]
 	}
 	x.exportSection(namespace, sinceTime, first, cursor, maxBytes, isLimited && len(cursor) == 0, func(page, nextCursor []byte, err error) {
