@@ -12,6 +12,8 @@ const (
 	MaxAppendStreamCount = 100
 	// MaxStreamRecordCount limits the records of an append with streams.
 	MaxStreamRecordCount = 1000
+	// MaxAppendStreamBytes limits the total size of the elements of streams and the names in expected_versions.
+	MaxAppendStreamBytes = 64 << 10
 )
 
 // The costs of streams.
@@ -73,6 +75,9 @@ func ValidateStreams(buffer []string, recordCount int, streams []string, expecte
 	}
 	if len(names) > MaxAppendStreamCount {
 		return nil, 0, newStreamCountRefusal()
+	}
+	if nameBytes := costBytes - (len(streams)+len(expectedVersions))*StreamCost; nameBytes > MaxAppendStreamBytes {
+		return nil, 0, NewRefusal(Reason_TOO_LARGE, "streams and expected_versions have %d bytes of names, above the limit of %d", nameBytes, MaxAppendStreamBytes)
 	}
 	slices.Sort(names[writtenCount:])
 	for _, name := range names {

@@ -54,7 +54,7 @@ func (t *tenant) readStream(request nodeapi.ReadRequest, done func(nodeapi.ReadR
 	if version, isCached := t.set.keys.GetStreamCache().GetVersion(streams.cacheOwner, r.key); isCached && streams.pinned[r.key] == nil {
 		r.start(version, 0, nil)
 	} else {
-		t.findStreamVersion(r.key, version, r.start)
+		t.findStreamVersion(r.key, version, maxLookupQueueTime, r.start)
 	}
 }
 

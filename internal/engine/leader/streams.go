@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -34,9 +35,8 @@ func (t *tenant) getStreams() (*tenantStreams, *fairlogv1.Failure) {
 	if t.streams != nil {
 		return t.streams, nil
 	}
-	if version := t.set.metadata.GetFormatVersion(); version < metadata.FormatVersion4 {
-		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
-			"streams need format version %d, and the cluster has version %d: upgrade every node first", metadata.FormatVersion4, version)
+	if failure := metadata.CheckStreamFormat(t.set.metadata.GetFormatVersion()); failure != nil {
+		return nil, failure
 	}
 	if leadership := t.leadership; !leadership.hasRequiredStreamFormat { // Later leaders must not encode the log for version 3.
 		leadership.hasRequiredStreamFormat = true
@@ -88,7 +88,7 @@ func (op *operation) pinStreams() {
 		if stream := op.streams[index]; !stream.isKnown {
 			op.unknownStreamCount++
 			if stream.waiters = append(stream.waiters, op); !stream.isSearching {
-				t.searchStream(stream, appended[index].ExpectedVersion)
+				op.searchStream(stream, appended[index].ExpectedVersion)
 			}
 		}
 	}
@@ -109,13 +109,15 @@ func (op *operation) unpinStreams() {
 	op.streams = op.streams[:0]
 }
 
-// searchStream finds the version of stream in the key index. Its first waiter pays for the disk lookups.
-func (t *tenant) searchStream(stream *pinnedStream, probableVersion uint64) {
+// searchStream finds the version of stream in the key index. op, its first waiter, pays for the disk lookups.
+func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) {
+	t := op.tenant
+	maxWait := min(maxLookupQueueTime, (op.deadline-t.set.loop.Now())/2) // The lookup of op's key may have waited already.
 	stream.isSearching, stream.pinCount = true, stream.pinCount+1
-	t.findStreamVersion(stream.key, probableVersion, func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
+	t.findStreamVersion(stream.key, probableVersion, maxWait, func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
 		waiters := stream.waiters
 		stream.version, stream.isKnown, stream.isSearching, stream.waiters = version, failure == nil, false, nil
-		waiters[0].chargeLookups(diskLookupCount)
+		op.chargeLookups(diskLookupCount)
 		for _, op := range waiters {
 			if failure != nil {
 				op.refuse(failure)
@@ -128,10 +130,10 @@ func (t *tenant) searchStream(stream *pinnedStream, probableVersion uint64) {
 }
 
 // findStreamVersion passes done the version of a stream in the log that is applied at the time of the call.
-func (t *tenant) findStreamVersion(key keyindex.StreamKey, probableVersion uint64, done func(uint64, int, *fairlogv1.Failure)) {
+func (t *tenant) findStreamVersion(key keyindex.StreamKey, probableVersion uint64, maxWait time.Duration, done func(uint64, int, *fairlogv1.Failure)) {
 	t.set.keys.FindStreamVersion(keyindex.StreamQuery{
 		LogID: t.logID, Stream: key, EndOffset: t.getApplied().EndOffset, ProbableVersion: probableVersion,
-		StartDeadline: t.set.loop.Now() + maxLookupQueueTime,
+		StartDeadline: t.set.loop.Now() + maxWait,
 	}, func(version uint64, diskLookupCount int, err error) {
 		done(version, diskLookupCount, t.checkLookupResult(err))
 	})

@@ -203,14 +203,13 @@ func (x *Index) startLoads() {
 		if x.failLateLoads(log); len(log.loads) == 0 {
 			continue
 		}
-		x.startLoad(log)
+		x.startLoad(log, x.takeLoad(log))
 		x.scheduleLog(log)
 	}
 }
 
-// startLoad starts the first load of owner, which may have been dropped.
-func (x *Index) startLoad(owner *logState) {
-	request := x.takeLoad(owner)
+// startLoad starts a load of owner, which may have been dropped.
+func (x *Index) startLoad(owner *logState, request loadRequest) {
 	log := x.getLog(request.logID)
 	value, found := x.searchMemory(request.logID, log, request.key)
 	candidates := x.acquireCandidates(x.matchedProbes)

@@ -96,7 +96,7 @@ type StreamQuery struct {
 	EndOffset uint64
 	// ProbableVersion, if it is not 0 and is the result, saves probes of the filters.
 	ProbableVersion uint64
-	StartDeadline   time.Duration // As in LoadBefore.
+	StartDeadline   time.Duration // Of the first disk lookup, as in LoadBefore.
 }
 
 // FindStreamVersion passes done the result of query, and the number of its disk lookups, which is usually 1 if the stream's
@@ -133,8 +133,7 @@ func (s *streamSearch) searchAbove(floor Value) {
 }
 
 func (s *streamSearch) loadEntry(version uint64, resume func(Value)) {
-	s.diskLookupCount++
-	s.index.LoadBefore(s.StartDeadline, s.LogID, s.Stream.makeEntryKey(version), func(value Value, _ bool, err error) {
+	key, done := s.Stream.makeEntryKey(version), func(value Value, _ bool, err error) {
 		switch {
 		case err != nil:
 			s.done(0, s.diskLookupCount, err)
@@ -143,7 +142,12 @@ func (s *streamSearch) loadEntry(version uint64, resume func(Value)) {
 		default:
 			resume(value)
 		}
-	})
+	}
+	if s.diskLookupCount++; s.diskLookupCount == 1 {
+		s.index.LoadBefore(s.StartDeadline, s.LogID, key, done)
+	} else { // It replaces the job of the previous lookup. If it queued again, no search would finish under overload.
+		s.index.startLoad(s.index.getLog(s.LogID), loadRequest{logID: s.LogID, key: key, done: done})
+	}
 }
 
 func (s *streamSearch) isPresent(value Value) bool {

@@ -51,7 +51,9 @@ func (f *streamFixture) checkVersions(logID, endOffset, probableVersion uint64) 
 		}
 		actual := uint64(math.MaxUint64)
 		query := StreamQuery{LogID: logID, Stream: makeTestStream(number), EndOffset: endOffset, ProbableVersion: probableVersion, StartDeadline: math.MaxInt64}
-		f.FindStreamVersion(query, func(version uint64, diskLookupCount int, _ error) { actual, totalCount = version, totalCount+diskLookupCount })
+		f.FindStreamVersion(query, func(version uint64, diskLookupCount int, _ error) {
+			actual, totalCount = version, totalCount+diskLookupCount
+		})
 		if f.manual.RunUntilIdle(); actual != expected {
 			f.t.Fatalf("version of stream %d at offset %d = %d, expected %d", number, endOffset, actual, expected)
 		}
@@ -70,6 +72,22 @@ func TestStreamVersionIsExactWithAnyFiltersAndGuess(t *testing.T) {
 				f.checkVersions(streamLogID, f.endOffset/2, probableVersion)
 			}
 		})
+	}
+}
+
+func TestStartedSearchDoesNotQueueAgain(t *testing.T) {
+	f := newStreamFixture(t, Options{MemoryBudgetBytes: 1, MemtableKeys: 1024})
+	const loadCount = 2000
+	finishedCount, overtakingCount, lookupCount := 0, 0, 0
+	query := StreamQuery{LogID: streamLogID, Stream: makeTestStream(1), EndOffset: f.endOffset, StartDeadline: math.MaxInt64}
+	f.FindStreamVersion(query, func(_ uint64, diskLookupCount int, _ error) {
+		overtakingCount, lookupCount = finishedCount, diskLookupCount
+	})
+	for range loadCount {
+		f.Load(streamLogID|streamsBit, makeTestKey(0), func(Value, bool, error) { finishedCount++ })
+	}
+	if f.manual.RunUntilIdle(); lookupCount < 2 || overtakingCount > lookupCount*maxLogConcurrentLoads {
+		t.Fatalf("%d later loads have finished before a search with %d lookups, expected at most %d for each of several", overtakingCount, lookupCount, maxLogConcurrentLoads)
 	}
 }
 

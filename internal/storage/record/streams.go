@@ -78,7 +78,7 @@ func (a *Append) DecodeStreams(buffer []StreamRange) (ranges []StreamRange, inde
 			ranges[index].RecordCount++
 		}
 	}
-	for _, r := range ranges { // A version counts records of the log.
+	for _, r := range ranges {
 		isValid = isValid && len(r.Name) > 0 && r.RecordCount > 0 && r.FirstVersion > 0 && r.FirstVersion <= math.MaxInt64
 	}
 	if !isValid {

@@ -75,7 +75,7 @@ type key struct {
 	fenceToken    uint64 // The newest that a ResolveKey has returned.
 }
 
-// storedAppend is a committed append. Its envelope has no slices.
+// storedAppend is a committed append. Its envelope has no key and no body.
 type storedAppend struct {
 	record.Append
 	attempt   *attempt
@@ -154,7 +154,7 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 	s.checkNewVersions(t, stored)
 	t.streams.addAppend(stored)
 	t.endOffset, t.endByte = envelope.GetEndOffset(), envelope.FirstByte+uint64(envelope.GetStoredSize())
-	stored.Key, stored.Headers = nil, nil
+	stored.Key, stored.Headers = nil, bytes.Clone(envelope.Headers)
 	t.appends, stored.attempt.write.key.stored = append(t.appends, stored), stored
 }
 

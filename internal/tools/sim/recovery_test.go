@@ -125,7 +125,7 @@ func (s *simulation) deferImportedAppends(p *process, t *tenant, command *metada
 			continue
 		}
 		envelope := stored.Append
-		envelope.Key, envelope.Headers = stored.attempt.write.key.name, stored.attempt.encodeHeaders()
+		envelope.Key = stored.attempt.write.key.name
 		deferred := deferredAppend{tenantID: t.id, groupID: record.TargetGroupId, targetLogID: record.TargetLogId, envelope: envelope}
 		if stored.FirstOffset >= p.store.Logs.GetEndOffset(record.TargetLogId) {
 			deferred.skippingMachine = p.machine
