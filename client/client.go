@@ -61,6 +61,11 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 	return c.core.Read(ctx, request)
 }
 
+// ReadStream returns committed records of one stream. It includes every append that was acknowledged before it began.
+func (c *Client) ReadStream(ctx context.Context, request ReadStreamRequest) (ReadStreamResult, error) {
+	return c.core.ReadStream(ctx, request)
+}
+
 // Tail follows tenants, with one stream per node, and resumes after any failure of a node with no
 // gap or repeat. It calls handle on the calling goroutine, and a slow handle slows the streams.
 //

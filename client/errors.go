@@ -64,6 +64,13 @@ type KeyConflictError = sdk.KeyConflictError
 //	}
 type OffsetMismatchError = sdk.OffsetMismatchError
 
+// VersionMismatchError means that a stream's version differs from that in ExpectedVersions. It matches ErrNotStored.
+//
+//	type VersionMismatchError struct {
+//		CurrentVersions map[string]uint64 // Of each stream in ExpectedVersions.
+//	}
+type VersionMismatchError = sdk.VersionMismatchError
+
 // OffsetTrimmedError means that a read began below its StartOffset.
 //
 //	type OffsetTrimmedError struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,17 +27,19 @@ type appendFlags struct {
 
 	allowUnterminatedLine bool
 
-	key            string
-	binary         bool
-	headers        []string
-	expectedOffset uint64
-	logEpoch       uint64
-	fenceToken     uint64
-	firstSentTime  time.Time
+	key              string
+	binary           bool
+	headers          []string
+	streams          []string
+	expectedVersions []string
+	expectedOffset   uint64
+	logEpoch         uint64
+	fenceToken       uint64
+	firstSentTime    time.Time
 }
 
 // atomicAppendFlagNames lists the flags that make the whole input one append.
-var atomicAppendFlagNames = []string{"key", "binary", "header", "expected-offset", "fence-token"}
+var atomicAppendFlagNames = []string{"key", "binary", "header", "stream", "expected-version", "expected-offset", "fence-token"}
 
 func newAppendCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -50,9 +53,10 @@ newline, unless --allow-unterminated-line is set.
 An interrupted import resumes with no duplicate and no gap. For --file, repeat the command.
 Each run on stdin is a new import, unless --import-id names an earlier one.
 
-With --key, --binary, --header, --expected-offset or --fence-token, the whole input is one
-atomic append of at most 16 MiB and 65,536 records.`,
+With --key, --binary, --header, --stream, --expected-version, --expected-offset or --fence-token,
+the whole input is one atomic append of at most 16 MiB and 65,536 records, or 1,000 with --stream.`,
 		Example: `  echo '{"amount": 12}' | fairlog append payments --key payment-81
+  echo '{"amount": 12}' | fairlog append ledger --stream account-17 --expected-version account-17=4
   fairlog append history --file events.jsonl
   zcat events.jsonl.gz | fairlog append history --import-id events-2026
   fairlog append images --binary --file logo.png`,
@@ -70,6 +74,8 @@ atomic append of at most 16 MiB and 65,536 records.`,
 		"when --key was first sent, in RFC 3339 form (default: the time in a UUIDv7, otherwise now)")
 	flags.BoolVar(&options.binary, "binary", false, "store the whole input, unchanged, as one record")
 	flags.StringArrayVar(&options.headers, "header", nil, "NAME=VALUE header of the append; repeatable")
+	flags.StringArrayVar(&options.streams, "stream", nil, "stream of all records; or repeat it for each record")
+	flags.StringArrayVar(&options.expectedVersions, "expected-version", nil, "STREAM=VERSION: append only if the stream has this version; repeatable")
 	flags.Var((*decimalValue)(&options.expectedOffset), "expected-offset", "append only if the log ends at this offset")
 	addLogEpochFlag(command, &options.logEpoch)
 	flags.Var((*decimalValue)(&options.fenceToken), "fence-token", "token that 'fairlog resolve' returned for --key")
@@ -132,6 +138,9 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 		}
 		request.Headers[name] = value
 	}
+	if request.ExpectedVersions, err = parseExpectedVersions(options.expectedVersions); err != nil {
+		return err
+	}
 	if options.binary {
 		request.Records, err = importer.ReadBinary(command.Context(), input.newReader(command.Context()))
 	} else {
@@ -139,6 +148,9 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 	}
 	if err != nil {
 		return err
+	}
+	if request.Streams = options.streams; len(options.streams) == 1 {
+		request.Streams = slices.Repeat(options.streams, len(request.Records))
 	}
 
 	result, err := connection.Append(command.Context(), request)
@@ -163,6 +175,20 @@ func appendAtomically(command *cobra.Command, connection *client.Client, tenant 
 		return fmt.Errorf("%w\nThe append is stored at offset %d, with --key %q", err, result.FirstOffset, result.Key)
 	}
 	return nil
+}
+
+func parseExpectedVersions(values []string) (map[string]uint64, error) {
+	versions := map[string]uint64{}
+	for _, value := range values {
+		separator := strings.LastIndex(value, "=") // A name can have one too.
+		name := value[:max(separator, 0)]
+		version, err := strconv.ParseUint(value[separator+1:], 10, 64)
+		if _, isRepeated := versions[name]; name == "" || err != nil || isRepeated {
+			return nil, newUsageError("--expected-version is %q, expected STREAM=VERSION with a distinct STREAM", value)
+		}
+		versions[name] = version
+	}
+	return versions, nil
 }
 
 func formatOffsets(firstOffset, lastOffset uint64) string {

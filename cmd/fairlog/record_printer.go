@@ -75,6 +75,7 @@ func (p *recordPrinter) printJSON(tenant string, nextPosition client.Position, r
 	message := &fairlogv1.Record{
 		Offset: record.Offset, Data: record.Data, CommitTime: timestamppb.New(record.CommitTime), Headers: record.Headers,
 		AppendFirstOffset: record.AppendFirstOffset, AppendRecordCount: record.AppendRecordCount,
+		Stream: record.Stream, StreamVersion: record.StreamVersion,
 	}
 	if utf8.ValidString(record.Key) {
 		message.IdempotencyKey = record.Key

@@ -5,18 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 
 	"github.com/hollowmere/fairlog/client"
 )
 
-const (
-	// externalAccount is the source of deposits, and the only account whose balance may be negative.
-	externalAccount   = "external"
-	maxPipelinedCount = 64
-)
+// externalAccount is the source of deposits, and the only account whose balance may be negative.
+const externalAccount = "external"
 
 type transfer struct {
 	ID          string `json:"-"` // The idempotency key.
@@ -25,99 +19,84 @@ type transfer struct {
 	AmountCents int64  `json:"amountCents"`
 }
 
-// decision is one record. A declined transfer is stored too, with an AmountCents of 0, so that a repeat of it
-// is declined whatever the balance is by then.
-type decision struct {
+// entry is a record in the stream of an account. An accepted transfer has one for the payer and one for the payee.
+// A declined one has only the payer's, with an AmountCents of 0, so that its repeat is declined whatever the balance is by then.
+type entry struct {
 	transfer
 	DeclinedCents int64 `json:"declinedCents,omitempty"`
+	BalanceCents  int64 `json:"balanceCents"` // Of the stream's account, after the transfer.
 }
 
-// balances has cents by account.
-type balances map[string]int64
-
-func (b balances) decideTransfer(requested transfer) decision {
-	decided := decision{transfer: requested}
-	if requested.From != externalAccount && b[requested.From] < requested.AmountCents {
-		decided.AmountCents, decided.DeclinedCents = 0, requested.AmountCents
-	}
-	return decided
+// account is the state of a stream.
+type account struct {
+	balanceCents int64
+	version      uint64
+	readAt       client.Position
 }
 
-func (b balances) applyDecision(decided decision) {
-	b[decided.From] -= decided.AmountCents
-	b[decided.To] += decided.AmountCents
-}
-
-// ledger is the state of a log up to position. Only records that were read from the log change it.
+// ledger has no state of its own, so any number of instances can share a tenant.
 type ledger struct {
-	fairlog        *client.Client
-	tenant         string
-	position       client.Position
-	balances       balances
-	isDeclinedByID map[string]bool
+	fairlog *client.Client
+	tenant  string
 }
 
-// decideTransfers returns once the log has a decision for each of transfers, whose IDs must differ.
-func (l *ledger) decideTransfers(ctx context.Context, transfers []transfer) error {
-	for undecided := slices.Clone(transfers); ; {
-		if err := l.readToEnd(ctx); err != nil {
-			return err
-		}
-		if undecided = slices.DeleteFunc(undecided, l.isDecided); len(undecided) == 0 {
-			return nil
-		}
-		if err := l.appendDecisions(ctx, undecided); err != nil && !isSettledByReading(err) {
-			return err
-		}
+// readAccount reads only the newest record, whatever the sizes of the stream and the log.
+func (l *ledger) readAccount(ctx context.Context, name string) (account, error) {
+	page, err := l.fairlog.ReadStream(ctx, client.ReadStreamRequest{Tenant: l.tenant, Stream: name, Backward: true, MaxBytes: 1})
+	var last entry
+	switch {
+	case err != nil || page.Version == 0:
+	case len(page.Records) == 0:
+		err = fmt.Errorf("the last entry of account %q is trimmed", name)
+	default:
+		err = json.Unmarshal(page.Records[0].Data, &last)
 	}
+	return account{last.BalanceCents, page.Version, page.EndPosition}, err
 }
 
-func (l *ledger) isDecided(requested transfer) bool {
-	_, found := l.isDeclinedByID[requested.ID]
-	return found
-}
-
-// isSettledByReading reports whether another instance was faster, or the outcome is unknown. The latter needs no
-// ResolveKey: a delayed attempt can be stored only at its ExpectedOffset, where its decision is right.
-func isSettledByReading(err error) bool {
-	_, isMismatch := errors.AsType[*client.OffsetMismatchError](err)
-	return isMismatch || errors.Is(err, client.ErrKeyConflict) || errors.Is(err, client.ErrOutcomeUnknown)
-}
-
-func (l *ledger) appendDecisions(ctx context.Context, transfers []transfer) error {
-	writer, assumed := l.fairlog.NewWriter(l.tenant, client.WriterOptions{}), maps.Clone(l.balances)
-	for index, requested := range transfers {
-		decided := assumed.decideTransfer(requested)
-		assumed.applyDecision(decided)
-		data, err := json.Marshal(decided)
-		if err != nil {
-			return errors.Join(err, writer.Close(ctx))
-		}
-		writer.AppendAsync(ctx, client.AppendRequest{
-			Key: requested.ID, Records: [][]byte{data},
-			TenantID: l.position.TenantID, LogEpoch: l.position.LogEpoch,
-			ExpectedOffset: new(l.position.Offset + uint64(index)),
-		}, nil)
-	}
-	return writer.Close(ctx)
-}
-
-func (l *ledger) readToEnd(ctx context.Context) error {
+// decideTransfer returns the decision that the log has for requested, whose accounts must differ.
+func (l *ledger) decideTransfer(ctx context.Context, requested transfer) (isDeclined bool, err error) {
 	for {
-		page, err := l.fairlog.Read(ctx, client.ReadRequest{Tenant: l.tenant, Position: l.position})
+		request, err := l.prepareAppend(ctx, requested)
 		if err != nil {
-			return err
+			return false, err
 		}
-		for _, record := range page.Records {
-			var decided decision
-			if err := json.Unmarshal(record.Data, &decided); err != nil {
-				return fmt.Errorf("decode offset %d: %w", record.Offset, err)
-			}
-			l.balances.applyDecision(decided)
-			l.isDeclinedByID[strings.Clone(record.Key)] = decided.DeclinedCents > 0
+		result, err := l.fairlog.Append(ctx, request)
+		if conflict, isDecided := errors.AsType[*client.KeyConflictError](err); isDecided { // Earlier, with other balances.
+			return conflict.RecordCount == 1, nil
 		}
-		if l.position = page.NextPosition; page.NextOffset >= page.EndOffset {
-			return nil
+		// An unknown outcome needs no ResolveKey: a delayed attempt can be stored only at the versions for which it is right.
+		if _, isStale := errors.AsType[*client.VersionMismatchError](err); !isStale && !errors.Is(err, client.ErrOutcomeUnknown) {
+			return result.RecordCount == 1, err
 		}
 	}
+}
+
+// prepareAppend decides requested against the current balances, and makes the append depend on their versions.
+func (l *ledger) prepareAppend(ctx context.Context, requested transfer) (client.AppendRequest, error) {
+	payer, payerErr := l.readAccount(ctx, requested.From)
+	payee, payeeErr := l.readAccount(ctx, requested.To)
+	err := errors.Join(payerErr, payeeErr)
+	if err == nil && payer.readAt.LogEpoch != payee.readAt.LogEpoch {
+		return l.prepareAppend(ctx, requested)
+	}
+	request := client.AppendRequest{
+		Tenant: l.tenant, Key: requested.ID, Streams: []string{requested.From, requested.To},
+		ExpectedVersions: map[string]uint64{requested.From: payer.version, requested.To: payee.version},
+		After:            payee.readAt, // After a recovery that has lost records, equal versions can have other balances.
+	}
+	entries := []entry{
+		{transfer: requested, BalanceCents: payer.balanceCents - requested.AmountCents},
+		{transfer: requested, BalanceCents: payee.balanceCents + requested.AmountCents},
+	}
+	if requested.From != externalAccount && payer.balanceCents < requested.AmountCents {
+		declined := entry{transfer: requested, DeclinedCents: requested.AmountCents, BalanceCents: payer.balanceCents}
+		declined.AmountCents = 0
+		entries, request.Streams = []entry{declined}, request.Streams[:1]
+	}
+	for _, added := range entries {
+		data, encodingErr := json.Marshal(added)
+		request.Records, err = append(request.Records, data), errors.Join(err, encodingErr)
+	}
+	return request, err
 }

@@ -1,9 +1,8 @@
 // Command ledger decides transfers exactly once and never overdraws an account, however many instances run at once.
 //
-// The log is the only shared state. An instance reads it, decides a series of transfers against the balances, and
-// pipelines the decisions. Each has the offset that it was decided for as its ExpectedOffset, and the Writer stores
-// none after one that fails. So a decision is stored only behind the records that it took into account. After a
-// conflict or an unknown outcome, the instance reads the log again, and decides the transfers that it lacks.
+// Each account is a stream, whose newest record has its balance. A transfer reads both accounts, and appends to both
+// with the versions that it has read as its ExpectedVersions. So it is stored only if neither has changed, and transfers
+// between other accounts never delay it. After a mismatch or an unknown outcome, it reads the accounts again.
 package main
 
 import (
@@ -11,10 +10,11 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"slices"
 
 	"github.com/hollowmere/fairlog/examples/internal/connection"
 )
+
+var accounts = []string{"checking", "savings", "fees"}
 
 func main() {
 	tenant := flag.String("tenant", "ledger", "an existing tenant")
@@ -28,7 +28,6 @@ func main() {
 
 // generateTransfers returns deposits and payments, of which some exceed the payer's balance.
 func generateTransfers(prefix string, count int) (transfers []transfer) {
-	accounts := []string{"checking", "savings", "fees"}
 	for index := range count {
 		next := transfer{fmt.Sprint(prefix, "-", index), accounts[index%3], accounts[(index+1)%3], int64(10 + index%7*20)}
 		if index%10 == 0 {
@@ -46,18 +45,24 @@ func runLedger(ctx context.Context, tenant string, transfers []transfer) error {
 	}
 	defer func() { _ = fairlog.Close() }()
 
-	l := &ledger{fairlog: fairlog, tenant: tenant, balances: balances{}, isDeclinedByID: map[string]bool{}}
-	declinedCount := 0
-	for series := range slices.Chunk(transfers, maxPipelinedCount) {
-		if err := l.decideTransfers(ctx, series); err != nil {
-			return err
+	l, declinedCount := &ledger{fairlog: fairlog, tenant: tenant}, 0
+	for _, requested := range transfers {
+		isDeclined, err := l.decideTransfer(ctx, requested)
+		if err != nil {
+			return fmt.Errorf("transfer %s: %w", requested.ID, err)
 		}
-		for _, decided := range series {
-			if l.isDeclinedByID[decided.ID] {
-				declinedCount++
-			}
+		if isDeclined {
+			declinedCount++
 		}
 	}
-	fmt.Printf("%d transfers decided, %d of them declined; balances %v\n", len(transfers), declinedCount, l.balances)
+	balances := map[string]int64{}
+	for _, name := range accounts {
+		current, err := l.readAccount(ctx, name)
+		if err != nil {
+			return err
+		}
+		balances[name] = current.balanceCents
+	}
+	fmt.Printf("%d transfers decided, %d of them declined; balances %v\n", len(transfers), declinedCount, balances)
 	return nil
 }

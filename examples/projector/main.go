@@ -89,6 +89,9 @@ func (p *projection) applyBatch(batch client.TailBatch) error {
 		return batch.Err
 	}
 	for _, record := range batch.Records {
+		if record.Offset != record.AppendFirstOffset {
+			continue // The copy of the transfer in the payee's stream.
+		}
 		var decoded transfer
 		if err := json.Unmarshal(record.Data, &decoded); err != nil {
 			return fmt.Errorf("decode offset %d: %w", record.Offset, err)

@@ -3,6 +3,7 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -132,23 +133,44 @@ func computeAppendCost(request *AppendRequest) (int, *fairlogv1.Failure) {
 		return 0, fairlogv1.NewRefusal(tooLarge, "append has %d headers of %d bytes, expected at most %d headers and %d bytes",
 			len(request.Headers), headerBytes, fairlogv1.MaxHeaderCount, fairlogv1.MaxHeaderBytes)
 	}
+	if hasStreams(request) {
+		var buffer [4]string
+		_, streamBytes, failure := fairlogv1.ValidateStreams(buffer[:0], len(request.Records), request.Streams, request.ExpectedVersions)
+		if headerBytes += streamBytes; failure != nil {
+			return 0, failure
+		}
+	}
 	return fairlogv1.ComputeCost(payloadBytes+headerBytes, len(request.Records)), nil
+}
+
+func hasStreams(request *AppendRequest) bool {
+	return len(request.Streams)+len(request.ExpectedVersions) > 0
+}
+
+// explainMissingKey replaces the refusal of stream_idempotency_key by a node that does not know that field.
+func explainMissingKey(request *AppendRequest, failure *fairlogv1.Failure) *fairlogv1.Failure {
+	if failure.Reason == fairlogv1.Reason_INVALID_ARGUMENT && hasStreams(request) && strings.HasPrefix(failure.Message, "idempotency_key is empty") {
+		return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the tenant's leader runs a release without streams: upgrade every node first")
+	}
+	return failure
 }
 
 // ForwardAppend is Append for a protobuf request. It adds neither a key nor a first_sent_time.
 func (c *Client) ForwardAppend(ctx context.Context, request *fairlogv1.AppendRequest) (*fairlogv1.AppendResponse, error) {
 	call := &call{ctx: ctx, finishedSignal: make(chan struct{}), request: AppendRequest{
-		Tenant:         request.Tenant,
-		TenantID:       request.TenantId,
-		Key:            joinKey(request.IdempotencyKey, request.BinaryIdempotencyKey),
-		AfterKey:       joinKey(request.AfterKey, request.BinaryAfterKey),
-		After:          Position{LogEpoch: request.AfterLogEpoch, Offset: request.AfterOffset},
-		Records:        request.Records,
-		Headers:        request.Headers,
-		ExpectedOffset: request.ExpectedOffset,
-		LogEpoch:       request.LogEpoch,
-		FenceToken:     request.FenceToken,
-		Bulk:           request.Bulk,
+		Tenant:           request.Tenant,
+		TenantID:         request.TenantId,
+		Key:              joinKey(request.IdempotencyKey, request.BinaryIdempotencyKey),
+		AfterKey:         joinKey(request.AfterKey, request.BinaryAfterKey),
+		After:            Position{LogEpoch: request.AfterLogEpoch, Offset: request.AfterOffset},
+		Records:          request.Records,
+		Headers:          request.Headers,
+		Streams:          request.Streams,
+		ExpectedVersions: request.ExpectedVersions,
+		ExpectedOffset:   request.ExpectedOffset,
+		LogEpoch:         request.LogEpoch,
+		FenceToken:       request.FenceToken,
+		Bulk:             request.Bulk,
 	}}
 	call.forwardedTokenID, call.isForwarded = request.ForwardedTokenId, c.isForwarder
 	if request.FirstSentTime != nil {

@@ -61,7 +61,12 @@ func (m *appendMessage) getFieldBytes() int {
 func (m *appendMessage) setRequest(source *AppendRequest, tenantID uint64, timeout time.Duration) *fairlogv1.AppendRequest {
 	request := &m.request
 	request.Tenant, request.TenantId = source.Tenant, tenantID
-	request.IdempotencyKey, request.BinaryIdempotencyKey = splitKey(source.Key)
+	request.Streams, request.ExpectedVersions, request.StreamIdempotencyKey = source.Streams, source.ExpectedVersions, request.StreamIdempotencyKey[:0]
+	if hasStreams(source) {
+		request.IdempotencyKey, request.BinaryIdempotencyKey, request.StreamIdempotencyKey = "", nil, append(request.StreamIdempotencyKey, source.Key...)
+	} else {
+		request.IdempotencyKey, request.BinaryIdempotencyKey = splitKey(source.Key)
+	}
 	request.AfterKey, request.BinaryAfterKey = splitKey(source.AfterKey)
 	request.Records, request.Headers, request.Bulk = source.Records, source.Headers, source.Bulk
 	request.ExpectedOffset, request.LogEpoch = source.ExpectedOffset, source.LogEpoch

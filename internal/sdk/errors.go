@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -103,6 +104,12 @@ type OffsetMismatchError struct {
 	LogEpoch  uint64 // Of EndOffset.
 }
 
+// VersionMismatchError means that a stream's version differs from that in ExpectedVersions. It matches ErrNotStored.
+type VersionMismatchError struct {
+	wrappedError
+	CurrentVersions map[string]uint64 // Of each stream in ExpectedVersions.
+}
+
 // OffsetTrimmedError means that a read began below StartOffset.
 type OffsetTrimmedError struct {
 	wrappedError
@@ -131,6 +138,8 @@ func newError(failure *fairlogv1.Failure, cause error) error {
 		return &ThrottledError{wrapped, failure.RetryAfter.AsDuration()}
 	case reason == fairlogv1.Reason_OFFSET_MISMATCH && isRefusal:
 		return &OffsetMismatchError{wrapped, failure.EndOffset, failure.LogEpoch}
+	case reason == fairlogv1.Reason_VERSION_MISMATCH && isRefusal:
+		return &VersionMismatchError{wrapped, maps.Clone(failure.CurrentVersions)}
 	case reason == fairlogv1.Reason_OFFSET_TRIMMED:
 		return &OffsetTrimmedError{wrapped, failure.StartOffset, failure.LogEpoch}
 	case reason == fairlogv1.Reason_POSITION_DISCARDED:

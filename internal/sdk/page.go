@@ -87,6 +87,8 @@ func (d *pageDecoder) decodePage(data []byte, recordsField protowire.Number, mer
 			Offset:            message.Offset,
 			Data:              slices.Clip(message.Data), // An append to Data must not overwrite the next record.
 			CommitTime:        commitTime.AsTime(),
+			Stream:            message.Stream,
+			StreamVersion:     message.StreamVersion,
 			Key:               joinKey(message.IdempotencyKey, message.BinaryIdempotencyKey),
 			Headers:           message.Headers,
 			AppendFirstOffset: message.AppendFirstOffset,

@@ -16,6 +16,7 @@ const (
 
 // handleFailure learns from the failure of a detached call at call.node, and then resends or finishes the call.
 func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
+	failure = explainMissingKey(&call.request, failure)
 	hasNoEffect := failure.Outcome == fairlogv1.Outcome_NOT_STORED || call.isReadOnly
 	call.isUnknown = call.isUnknown || !hasNoEffect
 	call.lastFailure = failure

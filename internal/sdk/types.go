@@ -6,7 +6,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-// AppendRequest is one atomic append. Records, Headers and the values behind pointers are not
+// AppendRequest is one atomic append. Its slices, maps and the values behind pointers are not
 // copied, and must not be modified until the call has finished.
 type AppendRequest struct {
 	Tenant string
@@ -16,6 +16,11 @@ type AppendRequest struct {
 	Records [][]byte
 	// Headers has at most 16 entries, of at most 4 KiB in total.
 	Headers map[string]string
+	// Streams is empty, or has the stream of each record: 1 to 255 bytes of UTF-8. Records then has at most 1,000.
+	Streams []string
+	// ExpectedVersions has the version that each of these streams must have, or 0 for one that has never had a record.
+	// Otherwise the append fails with a *VersionMismatchError. With Streams, it has at most 100 distinct names.
+	ExpectedVersions map[string]uint64
 	// ExpectedOffset, if set, must equal the log's end offset.
 	ExpectedOffset *uint64
 	// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
@@ -120,11 +125,41 @@ type ReadResult struct {
 	EndOffset    uint64
 }
 
-// Record is one committed record. Data and Key share memory with the other records of their response.
+// ReadStreamRequest asks for the records of one stream.
+type ReadStreamRequest struct {
+	Tenant string
+	Stream string
+	// FromVersion is that of the first record. The default is the oldest retained one, or the newest with Backward.
+	// A forward read from a trimmed version fails with an *OffsetTrimmedError.
+	FromVersion uint64
+	Backward    bool
+	// MaxBytes is as in ReadRequest. It counts the whole appends that have the records.
+	MaxBytes int
+	// TenantID, if not 0, must be the ID of Tenant.
+	TenantID uint64
+	// Retry, if set, replaces the client's policy.
+	Retry *RetryPolicy
+}
+
+// ReadStreamResult is a page of a stream.
+type ReadStreamResult struct {
+	Records []Record
+	// Version is the stream's current one, also if its records are trimmed. It is 0 if the stream has never had a record.
+	Version uint64
+	// NextVersion is FromVersion of the next page. The read is complete if it is above Version, or 0 with Backward.
+	NextVersion uint64
+	// EndPosition is the end of the log at which the stream had Version. It is a value for AppendRequest.After.
+	EndPosition Position
+}
+
+// Record is one committed record. Data, Key and Stream share memory with the other records of their response.
 type Record struct {
 	Offset     uint64
 	Data       []byte
 	CommitTime time.Time
+	// Stream is empty and StreamVersion 0 for a record without a stream.
+	Stream        string
+	StreamVersion uint64
 
 	// The append that the record belongs to.
 	Key               string

@@ -120,7 +120,7 @@ func invokeLeader[Response any](ctx context.Context, c *Client, method string, r
 		*tenantIDField, *logEpochField, response = tenantID, call.omitAmbiguousEpoch(logEpoch), new(Response)
 		return invokeMethod(withoutForwarding(ctx), connection, method, request, response)
 	}
-	if method != fairlogv1.LogService_Read_FullMethodName {
+	if method != fairlogv1.LogService_Read_FullMethodName && method != fairlogv1.LogService_ReadStream_FullMethodName {
 		call.class, call.isReadOnly = classControl, method == fairlogv1.LogService_LookupKey_FullMethodName
 	}
 	// The response of a repeated trim would omit the records that the first has deleted, which the audit log needs.

@@ -236,7 +236,7 @@ func TestReadJSONIsWrittenInBoundedPieces(t *testing.T) {
 	records := slices.Repeat([]*fairlogv1.Record{{IdempotencyKey: strings.Repeat("\x01", fairlogv1.MaxKeyBytes)}}, 1000)
 	records = append(records, &fairlogv1.Record{Data: make([]byte, 1<<20)})
 	var sizes writeSizes
-	must(0, writeReadJSON(&sizes, &fairlogv1.ReadResponse{Records: records}))
+	must(0, writeRecordsJSON(&sizes, records, formatReadMembers(new(fairlogv1.ReadResponse))))
 	if actual, limit := slices.Max(sizes), 3*jsonPieceBytes; actual > limit {
 		t.Errorf("the largest write has %d bytes, expected at most %d", actual, limit)
 	}

@@ -65,7 +65,7 @@ func (a *attempt) submit(ctx context.Context) {
 		a.inbox.Post(a.account, func() { a.inbox.Shard.SubmitAppends(a.getRequest()) })
 		return
 	}
-	costBytes := fairlogv1.ComputeCost(int(a.BodyBytes)+len(a.Headers), int(a.RecordCount))
+	costBytes := fairlogv1.ComputeCost(int(a.BodyBytes)+len(a.Headers)+a.Streams.GetCostBytes(), int(a.RecordCount))
 	if failure := a.account.AwaitAdmission(ctx, &a.Append, costBytes); failure != nil {
 		a.completion <- nodeapi.AppendResult{Failure: failure}
 		return

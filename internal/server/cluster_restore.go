@@ -21,7 +21,7 @@ import (
 
 const (
 	// maxEnvelopeBytes and maxStoredAppendBytes exceed those sizes of any valid append.
-	maxEnvelopeBytes     = 2 * fairlogv1.MaxHeaderBytes
+	maxEnvelopeBytes     = 2 * (fairlogv1.MaxHeaderBytes + fairlogv1.MaxAppendStreamCount*fairlogv1.MaxStreamNameBytes)
 	maxStoredAppendBytes = maxEnvelopeBytes + fairlogv1.MaxPayloadBytes + fairlogv1.MaxRecordCount*maxLengthPrefixBytes
 	// restoreBatchBytes is the size at which a batch waits for the running step.
 	restoreBatchBytes = 2 << 20
@@ -227,6 +227,11 @@ func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fai
 		if len(request.KeyPage) > fairlogv1.MaxChunkBytes || keyindex.ValidatePage(request.KeyPage) != nil {
 			return newInvalidArgument("key_page has %d bytes that are not a page of keys", len(request.KeyPage))
 		}
+		if keyindex.IsStreamsPage(request.KeyPage) {
+			if failure := metadata.CheckStreamFormat(r.server.metadata.GetFormatVersion()); failure != nil {
+				return failure
+			}
+		}
 		return r.runStep(nodeapi.RestoreStep{KeyPage: request.KeyPage})
 	}
 	log, err := groupstate.DecodeLog(request.Log, request.Ages)
@@ -294,6 +299,9 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 // addAppend adds stored to the batch. The appends of a step are consecutive, so a gap of trimmed ones ends the batch.
 func (r *restoreStream) addAppend(stored *record.Append) *fairlogv1.Failure {
 	failure := checkRestoredPosition("an append", stored.FirstOffset, stored.FirstByte, stored.CommitTime)
+	if stored.HasStreams() {
+		failure = cmp.Or(failure, metadata.CheckStreamFormat(r.server.metadata.GetFormatVersion()), checkRestoredStreams(stored))
+	}
 	if failure == nil && len(r.batch) > 0 && stored.FirstOffset > r.batch[len(r.batch)-1].GetEndOffset() {
 		failure = r.startBatch()
 	}
@@ -301,6 +309,18 @@ func (r *restoreStream) addAppend(stored *record.Append) *fairlogv1.Failure {
 		r.batch, r.batchBytes = append(r.batch, *stored), r.batchBytes+stored.GetStoredSize()
 	}
 	return failure
+}
+
+func checkRestoredStreams(stored *record.Append) *fairlogv1.Failure {
+	ranges, _, err := stored.DecodeStreams(nil)
+	isValid := err == nil && stored.RecordCount <= fairlogv1.MaxStreamRecordCount
+	for _, r := range ranges {
+		isValid = isValid && fairlogv1.ValidateStreamName(string(r.Name)) == nil && r.FirstVersion <= maxRestoredPosition
+	}
+	if !isValid {
+		return newInvalidArgument("the append with offset %d has malformed streams", stored.FirstOffset)
+	}
+	return nil
 }
 
 // isLater reports whether stored follows previous, directly or after trimmed appends.

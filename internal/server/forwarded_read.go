@@ -30,9 +30,13 @@ func estimateForwardedMemory(appends []record.Append) (memoryBytes int) {
 	for index := range appends {
 		stored := &appends[index]
 		memoryBytes += 2*(int(stored.BodyBytes)+len(stored.Key)+len(stored.Headers)) + int(stored.RecordCount)*decodedRecordBytes
-		if len(stored.Headers) > 0 {
-			memoryBytes += decodedHeadersBytes
+		headers, streams := record.SplitHeaders(stored.Headers)
+		headerCopyCount := min(len(headers), 1)
+		if streams != nil { // Each record then has all of its fields.
+			memoryBytes += 2 * (estimateEncodedBytes(stored) - int(stored.BodyBytes))
+			headerCopyCount *= int(stored.RecordCount)
 		}
+		memoryBytes += headerCopyCount * decodedHeadersBytes
 	}
 	return memoryBytes
 }

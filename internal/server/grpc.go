@@ -126,6 +126,7 @@ func (s *Server) describeLogService() *grpc.ServiceDesc {
 			describe("AppendStream", true, true, s.serveAppendStream),
 			describe("Upload", true, true, s.serveUpload),
 			describe("Read", false, false, s.serveReadOrImportScan),
+			describe("ReadStream", false, false, s.serveReadStream),
 			describe("Tail", false, true, s.serveTail),
 			describe("Trim", false, false, adaptUnary(s.trimRecords)),
 			describe("ResolveKey", false, false, adaptUnary(s.resolveKey)),

@@ -50,6 +50,8 @@ func (s *Server) newHTTPServer() *http.Server {
 		"POST /v1/tenants/{tenant}/keys:resolve": adaptLogMethod(s.resolveKey),
 		"POST /v1/tenants/{tenant}/keys:lookup":  adaptLogMethod(s.lookUpKey),
 
+		"GET /v1/tenants/{tenant}/streams/{stream}": s.handleReadStream,
+
 		"POST /v1/tenants":                           adaptMethod(cluster.CreateTenant),
 		"GET /v1/tenants":                            adaptMethod(cluster.ListTenants),
 		"GET /v1/tenants/{name}":                     adaptMethod(cluster.GetTenant),
@@ -107,7 +109,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 		ctx, failure := s.admitCall(request.Context(), callHeader{
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
-			isLogCall:     strings.Contains(request.Pattern, "/records") || strings.Contains(request.Pattern, "/keys"),
+			isLogCall:     strings.Contains(request.Pattern, "/records") || strings.Contains(request.Pattern, "/keys") || strings.Contains(request.Pattern, "/streams"),
 		})
 		if source.payer.Load() != nil {
 			defer source.payer.Store(s.limiter.GetAccount(0)) // Behind a proxy, the next request can be another tenant's.

@@ -76,15 +76,19 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *
 		return failure
 	}
 	result, failure := s.readRecords(request.Context(), message)
-	if failure != nil {
-		return failure
+	if failure == nil {
+		writePage(writer, request, result, formatReadMembers(result.ReadResponse))
 	}
+	return failure
+}
+
+// writePage responds with the records of result and then the JSON members, and releases result.
+func writePage(writer http.ResponseWriter, request *http.Request, result *page, members string) {
 	defer result.release()
 	receiver := getCaller(request.Context()).connection
 	defer result.watchForEviction(receiver, base64.StdEncoding.EncodedLen(min(result.reservedBytes, maxResponseBytes)))()
 	startJSON(writer, http.StatusOK)
-	_ = writeReadJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result.ReadResponse)
-	return nil
+	_ = writeRecordsJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result.Records, members)
 }
 
 // meteredWriter waits for the caller's processor time before each write but the first.

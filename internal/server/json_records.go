@@ -96,9 +96,15 @@ func cutToken(text []byte, token byte) (rest []byte, ok bool) {
 	return bytes.CutPrefix(bytes.TrimLeft(text, jsonWhitespace), []byte{token})
 }
 
-// writeReadJSON writes the same JSON value as encodeJSON, in pieces. Escapes in the key and headers that each record
+// formatReadMembers returns the JSON members of response without its records.
+func formatReadMembers(response *fairlogv1.ReadResponse) string {
+	return fmt.Sprintf(`"nextOffset":"%d","endOffset":"%d","startOffset":"%d","tenantId":"%d","logEpoch":"%d"`,
+		response.NextOffset, response.EndOffset, response.StartOffset, response.TenantId, response.LogEpoch)
+}
+
+// writeRecordsJSON writes an object with records, as encodeJSON would, and members, in pieces. Escapes in the key and headers that each record
 // repeats can make it 3,000 times as large as its append.
-func writeReadJSON(writer io.Writer, response *fairlogv1.ReadResponse) (err error) {
+func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members string) (err error) {
 	var (
 		piece        = append(make([]byte, 0, recordJSONBytes), `{"records":[`...)
 		previous     *fairlogv1.Record
@@ -110,7 +116,7 @@ func writeReadJSON(writer io.Writer, response *fairlogv1.ReadResponse) (err erro
 			piece = piece[:0]
 		}
 	}
-	for _, record := range response.Records {
+	for _, record := range records {
 		if previous != nil {
 			piece = append(piece, ',')
 		}
@@ -129,13 +135,12 @@ func writeReadJSON(writer io.Writer, response *fairlogv1.ReadResponse) (err erro
 			return err
 		}
 	}
-	piece = fmt.Appendf(piece, `],"nextOffset":"%d","endOffset":"%d","startOffset":"%d","tenantId":"%d","logEpoch":"%d"}`+"\n",
-		response.NextOffset, response.EndOffset, response.StartOffset, response.TenantId, response.LogEpoch)
+	piece = fmt.Appendf(piece, "],%s}\n", members)
 	writeFrom(0)
 	return err
 }
 
-// encodeAppendFields appends the members that the records of one append share, and the closing brace.
+// encodeAppendFields appends the members of record without its offset and data, and the closing brace.
 func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
 	commitTime, _ := protojson.Marshal(record.CommitTime) // Unix nanoseconds are always in range.
 	key, _ := json.Marshal(record.IdempotencyKey)         // Strings and maps of them always have an encoding.
@@ -143,6 +148,8 @@ func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
 	if len(record.Headers) > 0 {
 		headers, _ = json.Marshal(record.Headers)
 	}
+	stream, _ := json.Marshal(record.Stream)
+	buffer = fmt.Appendf(buffer, `"stream":%s,"streamVersion":"%d",`, stream, record.StreamVersion)
 	return fmt.Appendf(buffer, `"idempotencyKey":%s,"commitTime":%s,"appendFirstOffset":"%d","appendRecordCount":%d,"headers":%s,"binaryIdempotencyKey":"%s"}`,
 		key, commitTime, record.AppendFirstOffset, record.AppendRecordCount, headers, base64.StdEncoding.EncodeToString(record.BinaryIdempotencyKey))
 }

@@ -42,12 +42,14 @@ func TestReadJSONMatchesProtojson(t *testing.T) {
 		{Offset: 1, IdempotencyKey: "k\"\\\u2028", CommitTime: commitTime, AppendRecordCount: 3, Headers: headers},
 		{Offset: 2, Data: makeRandomBytes(2*jsonPieceBytes + 1), IdempotencyKey: "k\"\\\u2028", CommitTime: commitTime, AppendRecordCount: 3},
 		{Offset: 1 << 60, BinaryIdempotencyKey: []byte{0xff}, CommitTime: new(timestamppb.Timestamp), AppendFirstOffset: 1 << 60, AppendRecordCount: 1},
+		{Offset: 7, CommitTime: commitTime, AppendFirstOffset: 7, AppendRecordCount: 2, Stream: "a\"", StreamVersion: 1},
+		{Offset: 8, CommitTime: commitTime, AppendFirstOffset: 7, AppendRecordCount: 2, Stream: "b", StreamVersion: 1 << 60},
 	}
 	for recordCount := range len(records) + 1 {
 		response := &fairlogv1.ReadResponse{Records: records[:recordCount], NextOffset: 4, EndOffset: 5, StartOffset: uint64(recordCount)}
 		var actual, expected any
 		var body bytes.Buffer
-		must(0, writeReadJSON(&body, response))
+		must(0, writeRecordsJSON(&body, response.Records, formatReadMembers(response)))
 		must(0, json.Unmarshal(body.Bytes(), &actual))
 		must(0, json.Unmarshal(encodeJSON(response), &expected))
 		if !reflect.DeepEqual(actual, expected) {

@@ -49,7 +49,7 @@ func appendFieldHeader(buffer []byte, field protowire.Number, sizeBytes int) []b
 // A record has all of its append's headers or none.
 func repeatsAppendFields(record, previous *fairlogv1.Record) bool {
 	isSameAppend := previous != nil && record.AppendFirstOffset == previous.AppendFirstOffset
-	return isSameAppend && len(record.Headers) == len(previous.Headers)
+	return isSameAppend && record.Stream == "" && len(record.Headers) == len(previous.Headers)
 }
 
 // pageEncoder builds a message from copied and aliased parts.

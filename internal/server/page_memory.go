@@ -16,6 +16,9 @@ func estimateAppendsMemory(appends []record.Append) (memoryBytes int) {
 	for index := range appends {
 		stored := &appends[index]
 		memoryBytes += int(stored.BodyBytes) + int(stored.RecordCount)*maxRecordMemoryBytes + len(stored.Key) + len(stored.Headers)
+		if stored.HasStreams() { // Each record then has its own encoding of those.
+			memoryBytes += estimateEncodedBytes(stored) - int(stored.BodyBytes)
+		}
 	}
 	return memoryBytes
 }
@@ -45,7 +48,7 @@ func compactRecords(records []*fairlogv1.Record) {
 			}
 			first = current
 			first.Headers, first.IdempotencyKey = headers, strings.Clone(first.IdempotencyKey)
-			first.BinaryIdempotencyKey = bytes.Clone(first.BinaryIdempotencyKey)
+			first.BinaryIdempotencyKey, first.Stream = bytes.Clone(first.BinaryIdempotencyKey), strings.Clone(first.Stream)
 		}
 		current.Data, current.Headers = bytes.Clone(current.Data), first.Headers
 		current.IdempotencyKey, current.BinaryIdempotencyKey = first.IdempotencyKey, first.BinaryIdempotencyKey

@@ -30,6 +30,8 @@ const (
 	smallResponseBytes = 32 << 10
 	// recordOverheadBytes is the largest encoding of a Record without its data, key and headers.
 	recordOverheadBytes = 64
+	// streamOverheadBytes is what a stream adds to that, without its name.
+	streamOverheadBytes = 16
 	// maxRepeatedHeaderBytes limits the copies of an append's headers in its records. Above it, only
 	// the first record in the response has them.
 	maxRepeatedHeaderBytes = 16 << 20
@@ -106,6 +108,11 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	if request.Since != nil && (request.Offset != 0 || !request.Since.IsValid()) {
 		return nil, newInvalidArgument("since is %v and offset is %d: expected a valid time and no offset", request.Since, request.Offset)
 	}
+	if request.Stream != nil {
+		if failure := fairlogv1.ValidateStreamName(request.Stream.Stream); failure != nil {
+			return nil, failure
+		}
+	}
 	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
 	request.TenantId = tenant.Id
 	request.MaxBytes = limitReadBytes(request.MaxBytes)
@@ -141,7 +148,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 		}
 		// The page can have records that were appended after the token had ended.
 		failure = cmp.Or(s.checkCallToken(ctx), failure)
-		if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED {
+		if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED && request.Stream == nil {
 			s.recordPage(ctx, request.TenantId, pageBounds{nextOffset: failure.StartOffset})
 		}
 		if failure != nil {
@@ -152,7 +159,9 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 			if request.MaxBytes < fullPageBytes && result.NextOffset < result.EndOffset {
 				s.connections.shortenedPageCount.Add(1)
 			}
-			s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
+			if request.Stream == nil {
+				s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
+			}
 			return result, nil
 		}
 		// The log can grow during the wait, so the reservation covers max_bytes.
@@ -183,6 +192,9 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	if request.Since != nil {
 		query.SinceTime = max(int64(request.Since.AsTime().Sub(time.Unix(0, 0))), 1) // Sub saturates.
 	}
+	if stream := request.Stream; stream != nil {
+		query.Offset, query.Stream = 0, &nodeapi.StreamRead{Name: []byte(stream.Stream), FromVersion: stream.FromVersion, IsBackward: stream.Backward}
+	}
 	if failure := startRead(ctx, target.account, tenantlimit.Reads); failure != nil {
 		return 0, failure
 	}
@@ -201,6 +213,9 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	if sizeBytes = min(sizeBytes, estimateAppendsMemory(result.Appends)); target.tryReserve(sizeBytes) {
 		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
 		target.TenantId, target.LogEpoch, target.isArchived = query.TenantID, result.LogEpoch, result.IsArchived
+		if query.Stream != nil {
+			selectStreamRecords(target.ReadResponse, query.Stream, result)
+		}
 	}
 	return sizeBytes, nil
 }
@@ -217,7 +232,8 @@ func (s *Server) readFromEngine(
 		}
 		shard.Read(query, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 			byteCount := sumBodyBytes(result.Appends)
-			account.ChargeWork(time.Duration(len(result.Appends))*tenantlimit.ReadAppendWork + time.Duration(byteCount)*tenantlimit.ByteWork)
+			account.ChargeWork(time.Duration(len(result.Appends))*tenantlimit.ReadAppendWork + time.Duration(byteCount)*tenantlimit.ByteWork +
+				time.Duration(result.LookupCount)*tenantlimit.LookupWork)
 			account.Release(tenantlimit.Reads, 1)
 			done(result, failure)
 		})
@@ -252,7 +268,12 @@ func startRead(ctx context.Context, account *tenantlimit.Account, resource tenan
 // estimateEncodedBytes returns an upper bound of the encoding of an append's records.
 func estimateEncodedBytes(stored *record.Append) int {
 	// A header's encoding has at most 3 times its stored size.
-	return int(stored.BodyBytes) + int(stored.RecordCount)*(recordOverheadBytes+len(stored.Key)+3*len(stored.Headers))
+	headers, streams := record.SplitHeaders(stored.Headers)
+	fieldBytes := recordOverheadBytes + len(stored.Key) + 3*len(headers)
+	if streams != nil {
+		fieldBytes += streamOverheadBytes + min(len(streams), fairlogv1.MaxStreamNameBytes)
+	}
+	return int(stored.BodyBytes) + int(stored.RecordCount)*fieldBytes
 }
 
 // limitResponse ends result before the append that would take the encoded response above maxBytes,
@@ -277,6 +298,7 @@ type appendFields struct {
 	textKey    string
 	binaryKey  []byte
 	headers    map[string]string
+	positions  []record.StreamPosition // Of each record, or nil.
 }
 
 // decodeAppendFields overwrites commitTime, to which its result refers.
@@ -284,6 +306,9 @@ func decodeAppendFields(stored *record.Append, timeCuts groupstate.TimeCuts, com
 	date := timeCuts.FindDate(stored.CommitTime)
 	commitTime.Seconds, commitTime.Nanos = date/int64(time.Second), int32(date%int64(time.Second))
 	fields := appendFields{stored: stored, commitTime: commitTime, binaryKey: stored.Key, headers: record.DecodeHeaders(stored.Headers)}
+	if len(stored.Headers) > 0 {
+		fields.positions = stored.ListStreamPositions()
+	}
 	if utf8.Valid(stored.Key) {
 		fields.textKey, fields.binaryKey = string(stored.Key), nil
 	}
@@ -294,6 +319,10 @@ func (f *appendFields) fillRecord(target *fairlogv1.Record, offset uint64, data 
 	target.Offset, target.Data, target.CommitTime, target.Headers = offset, data, f.commitTime, f.headers
 	target.IdempotencyKey, target.BinaryIdempotencyKey = f.textKey, f.binaryKey
 	target.AppendFirstOffset, target.AppendRecordCount = f.stored.FirstOffset, f.stored.RecordCount
+	if target.Stream, target.StreamVersion = "", 0; f.positions != nil {
+		position := f.positions[offset-f.stored.FirstOffset]
+		target.Stream, target.StreamVersion = position.Name, position.Version
+	}
 }
 
 // buildReadResponse converts the records from offset on.
@@ -318,7 +347,7 @@ func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.Read
 			converted := &records[len(response.Records)]
 			fields.fillRecord(converted, recordOffset, data)
 			response.Records, response.NextOffset = append(response.Records, converted), recordOffset+1
-			if int(stored.RecordCount)*len(stored.Headers) > maxRepeatedHeaderBytes {
+			if fields.positions == nil && int(stored.RecordCount)*len(stored.Headers) > maxRepeatedHeaderBytes {
 				fields.headers = nil
 			}
 		}

@@ -15,12 +15,14 @@ import (
 
 // Field numbers of AppendBatch and AppendRequest.
 const (
-	appendsField   = 1
-	tenantField    = 1
-	recordsField   = 3
-	headersField   = 8
-	tenantIDField  = 10
-	requestIDField = 13
+	appendsField          = 1
+	tenantField           = 1
+	recordsField          = 3
+	headersField          = 8
+	tenantIDField         = 10
+	requestIDField        = 13
+	streamsField          = 20
+	expectedVersionsField = 21
 )
 
 // maxUnixSeconds is the last second that fits in Unix nanoseconds.
@@ -28,15 +30,18 @@ const maxUnixSeconds = 9223372035
 
 // appendSummary is what scanAppend learns of an encoded AppendRequest without allocating.
 type appendSummary struct {
-	tenantName               []byte
-	requestID, tenantID      uint64
-	fieldCount               int
-	recordCount, headerCount int
+	tenantName                        []byte
+	requestID, tenantID               uint64
+	fieldCount                        int
+	recordCount, headerCount          int
+	streamCount, expectedVersionCount int
 }
 
 func (s *appendSummary) estimateWork() time.Duration {
 	decodedHeaderCount := min(s.headerCount, fairlogv1.MaxHeaderCount)
-	return time.Duration(s.fieldCount)*tenantlimit.FieldWork + time.Duration(decodedHeaderCount)*tenantlimit.HeaderWork
+	decodedStreamCount := min(s.streamCount, fairlogv1.MaxStreamRecordCount) + min(s.expectedVersionCount, fairlogv1.MaxAppendStreamCount)
+	return time.Duration(s.fieldCount)*tenantlimit.FieldWork + time.Duration(decodedHeaderCount)*tenantlimit.HeaderWork +
+		time.Duration(decodedStreamCount)*tenantlimit.StreamWork
 }
 
 // startsWithGroup reports whether the first field of data, which is not empty, is a group. proto3 has none, and
@@ -64,6 +69,10 @@ func scanAppend(data []byte) (appendSummary, bool) {
 			summary.recordCount++
 		case number == headersField:
 			summary.headerCount++
+		case number == streamsField:
+			summary.streamCount++
+		case number == expectedVersionsField:
+			summary.expectedVersionCount++
 		case number == tenantField && wireType == protowire.BytesType:
 			summary.tenantName, _ = protowire.ConsumeBytes(data)
 		case number == tenantIDField && wireType == protowire.VarintType:
@@ -81,6 +90,9 @@ func scanAppend(data []byte) (appendSummary, bool) {
 // because a 2-byte field decodes to 24 bytes or more.
 func decodeAppend(data []byte, summary appendSummary, request *fairlogv1.AppendRequest) *fairlogv1.Failure {
 	if failure := validateCounts(summary.recordCount, summary.headerCount); failure != nil {
+		return failure
+	}
+	if failure := fairlogv1.ValidateStreamCounts(summary.recordCount, summary.streamCount, summary.expectedVersionCount); failure != nil {
 		return failure
 	}
 	if err := request.UnmarshalVTUnsafe(data); err != nil {
@@ -131,8 +143,18 @@ func convertFirstSentTime(timestamp *timestamppb.Timestamp) (int64, *fairlogv1.F
 	return seconds*int64(time.Second) + nanoseconds, nil
 }
 
-// convertEnvelope validates everything in request but its tenant and records, and copies it to converted.
+// convertEnvelope validates everything in request but its tenant and records, and copies it to converted, which has its
+// RecordCount. headerBytes includes the cost of streams.
 func convertEnvelope(request *fairlogv1.AppendRequest, converted *nodeapi.Append) (headerBytes int, failure *fairlogv1.Failure) {
+	if len(request.StreamIdempotencyKey) > 0 {
+		if request.IdempotencyKey != "" || len(request.BinaryIdempotencyKey) > 0 {
+			return 0, newInvalidArgument("stream_idempotency_key and another idempotency key are both set")
+		}
+		request.BinaryIdempotencyKey, request.StreamIdempotencyKey = request.StreamIdempotencyKey, nil
+	}
+	if converted.Streams, failure = nodeapi.NewAppendStreams(int(converted.RecordCount), request.Streams, request.ExpectedVersions); failure != nil {
+		return 0, failure
+	}
 	if converted.Key, failure = selectIdempotencyKey(converted.Key[:0], request.IdempotencyKey, request.BinaryIdempotencyKey); failure != nil {
 		return 0, failure
 	}
@@ -166,7 +188,7 @@ func convertEnvelope(request *fairlogv1.AppendRequest, converted *nodeapi.Append
 	converted.AfterLogEpoch, converted.AfterOffset = request.AfterLogEpoch, request.AfterOffset
 	converted.FenceToken = request.FenceToken
 	converted.Timeout = time.Duration(request.TimeoutMs) * time.Millisecond
-	return headerBytes, nil
+	return headerBytes + converted.Streams.GetCostBytes(), nil
 }
 
 // convertAppend validates everything in request but its tenant, fills converted as for a point
@@ -175,6 +197,7 @@ func convertAppend(request *fairlogv1.AppendRequest, converted *nodeapi.Append) 
 	if failure := validateCounts(len(request.Records), len(request.Headers)); failure != nil {
 		return false, failure
 	}
+	converted.Records, converted.RecordCount = request.Records, uint32(len(request.Records))
 	headerBytes, failure := convertEnvelope(request, converted)
 	if failure != nil {
 		return false, failure
@@ -187,7 +210,6 @@ func convertAppend(request *fairlogv1.AppendRequest, converted *nodeapi.Append) 
 		return false, newTooLarge("records have %d bytes, above the limit of %d per append", payloadBytes, fairlogv1.MaxPayloadBytes)
 	}
 	digest, bodyBytes := record.DigestRecords(request.Records)
-	converted.Records, converted.RecordCount = request.Records, uint32(len(request.Records))
 	converted.Digest, converted.BodyBytes = digest, uint32(bodyBytes)
 	return request.Bulk || fairlogv1.ComputeCost(payloadBytes+headerBytes, len(request.Records)) > fairlogv1.MaxPointCost, nil
 }

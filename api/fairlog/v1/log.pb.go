@@ -76,7 +76,7 @@ func (x KeyResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use KeyResponse_State.Descriptor instead.
 func (KeyResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type AppendRequest struct {
@@ -110,8 +110,16 @@ type AppendRequest struct {
 	// this append gets POSITION_DISCARDED, so a sequence of appends cannot continue after a gap.
 	AfterOffset   uint64 `protobuf:"varint,18,opt,name=after_offset,json=afterOffset,proto3" json:"after_offset,omitempty"`
 	AfterLogEpoch uint64 `protobuf:"varint,19,opt,name=after_log_epoch,json=afterLogEpoch,proto3" json:"after_log_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty, or the stream of each record: 1 to 255 bytes. With streams, an append has at most 1,000 records.
+	Streams []string `protobuf:"bytes,20,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The version that each of these streams must have, or 0 for one that has never had a record. Otherwise the append gets
+	// VERSION_MISMATCH. With streams, it has at most 100 distinct names, and 64 KiB of names with their repetitions.
+	ExpectedVersions map[string]uint64 `protobuf:"bytes,21,rep,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Replaces idempotency_key. Use it with the two fields above: a node of a release without streams ignores them, and would
+	// store the append unchecked. With this field it refuses the append, for lack of a key.
+	StreamIdempotencyKey []byte `protobuf:"bytes,22,opt,name=stream_idempotency_key,json=streamIdempotencyKey,proto3" json:"stream_idempotency_key,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -275,6 +283,27 @@ func (x *AppendRequest) GetAfterLogEpoch() uint64 {
 		return x.AfterLogEpoch
 	}
 	return 0
+}
+
+func (x *AppendRequest) GetStreams() []string {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetExpectedVersions() map[string]uint64 {
+	if x != nil {
+		return x.ExpectedVersions
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetStreamIdempotencyKey() []byte {
+	if x != nil {
+		return x.StreamIdempotencyKey
+	}
+	return nil
 }
 
 type AppendResponse struct {
@@ -711,8 +740,11 @@ type Record struct {
 	AppendRecordCount    uint32                 `protobuf:"varint,6,opt,name=append_record_count,json=appendRecordCount,proto3" json:"append_record_count,omitempty"`
 	Headers              map[string]string      `protobuf:"bytes,7,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	BinaryIdempotencyKey []byte                 `protobuf:"bytes,8,opt,name=binary_idempotency_key,json=binaryIdempotencyKey,proto3" json:"binary_idempotency_key,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Empty and 0 for a record without a stream. A stream's versions count from 1, without a gap.
+	Stream        string `protobuf:"bytes,9,opt,name=stream,proto3" json:"stream,omitempty"`
+	StreamVersion uint64 `protobuf:"varint,10,opt,name=stream_version,json=streamVersion,proto3" json:"stream_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -801,6 +833,20 @@ func (x *Record) GetBinaryIdempotencyKey() []byte {
 	return nil
 }
 
+func (x *Record) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Record) GetStreamVersion() uint64 {
+	if x != nil {
+		return x.StreamVersion
+	}
+	return 0
+}
+
 type ReadRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -816,7 +862,9 @@ type ReadRequest struct {
 	// A record of the response then has only its offset and data if its other fields equal those of the previous one.
 	ReservedBytes uint32 `protobuf:"varint,7,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// Set by a node that forwards a read of a Tail, which must not wait for the archive. Ignored from other callers.
-	SkipsArchive  bool `protobuf:"varint,8,opt,name=skips_archive,json=skipsArchive,proto3" json:"skips_archive,omitempty"`
+	SkipsArchive bool `protobuf:"varint,8,opt,name=skips_archive,json=skipsArchive,proto3" json:"skips_archive,omitempty"`
+	// Set by a node that forwards ReadStream. Other callers use that method.
+	Stream        *ReadStreamRequest `protobuf:"bytes,9,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +955,13 @@ func (x *ReadRequest) GetSkipsArchive() bool {
 	return false
 }
 
+func (x *ReadRequest) GetStream() *ReadStreamRequest {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Records     []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -920,8 +975,11 @@ type ReadResponse struct {
 	RequiredBytes *uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3,oneof" json:"required_bytes,omitempty"`
 	// Set instead of every other field if the request has skips_archive, and only the archive has its offset.
 	ArchiveSkipped *bool `protobuf:"varint,8,opt,name=archive_skipped,json=archiveSkipped,proto3,oneof" json:"archive_skipped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If the request has stream: version and next_version of the ReadStreamResponse.
+	StreamVersion     *uint64 `protobuf:"varint,9,opt,name=stream_version,json=streamVersion,proto3,oneof" json:"stream_version,omitempty"`
+	NextStreamVersion *uint64 `protobuf:"varint,10,opt,name=next_stream_version,json=nextStreamVersion,proto3,oneof" json:"next_stream_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1010,6 +1068,195 @@ func (x *ReadResponse) GetArchiveSkipped() bool {
 	return false
 }
 
+func (x *ReadResponse) GetStreamVersion() uint64 {
+	if x != nil && x.StreamVersion != nil {
+		return *x.StreamVersion
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetNextStreamVersion() uint64 {
+	if x != nil && x.NextStreamVersion != nil {
+		return *x.NextStreamVersion
+	}
+	return 0
+}
+
+type ReadStreamRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Stream string                 `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The version of the first record. 0 is the oldest retained one, or the newest with backward.
+	// A forward read from a trimmed version gets OFFSET_TRIMMED.
+	FromVersion uint64 `protobuf:"varint,3,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
+	Backward    bool   `protobuf:"varint,4,opt,name=backward,proto3" json:"backward,omitempty"`
+	// As in ReadRequest. It counts the whole appends that have the records.
+	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	TenantId      uint64 `protobuf:"varint,6,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStreamRequest) Reset() {
+	*x = ReadStreamRequest{}
+	mi := &file_fairlog_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStreamRequest) ProtoMessage() {}
+
+func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
+func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadStreamRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ReadStreamRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *ReadStreamRequest) GetFromVersion() uint64 {
+	if x != nil {
+		return x.FromVersion
+	}
+	return 0
+}
+
+func (x *ReadStreamRequest) GetBackward() bool {
+	if x != nil {
+		return x.Backward
+	}
+	return false
+}
+
+func (x *ReadStreamRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ReadStreamRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+type ReadStreamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With consecutive versions, which descend with backward.
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The stream's current version, also if its records are trimmed. 0 if it has never had one.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// from_version of the next page. The read is complete if it is above version, or 0 with backward.
+	NextVersion uint64 `protobuf:"varint,3,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	// The position at which the stream had that version.
+	TenantId      uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch      uint64 `protobuf:"varint,5,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	EndOffset     uint64 `protobuf:"varint,6,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStreamResponse) Reset() {
+	*x = ReadStreamResponse{}
+	mi := &file_fairlog_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStreamResponse) ProtoMessage() {}
+
+func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
+func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadStreamResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReadStreamResponse) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
+	}
+	return 0
+}
+
+func (x *ReadStreamResponse) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *ReadStreamResponse) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
+func (x *ReadStreamResponse) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
 type TailPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1022,7 +1269,7 @@ type TailPosition struct {
 
 func (x *TailPosition) Reset() {
 	*x = TailPosition{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[11]
+	mi := &file_fairlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1281,7 @@ func (x *TailPosition) String() string {
 func (*TailPosition) ProtoMessage() {}
 
 func (x *TailPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[11]
+	mi := &file_fairlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1294,7 @@ func (x *TailPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailPosition.ProtoReflect.Descriptor instead.
 func (*TailPosition) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TailPosition) GetTenant() string {
@@ -1090,7 +1337,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[12]
+	mi := &file_fairlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1349,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[12]
+	mi := &file_fairlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1362,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TailRequest) GetPositions() []*TailPosition {
@@ -1158,7 +1405,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[13]
+	mi := &file_fairlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1417,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[13]
+	mi := &file_fairlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1430,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TailResponse) GetTenant() string {
@@ -1247,7 +1494,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[14]
+	mi := &file_fairlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1506,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[14]
+	mi := &file_fairlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1519,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TrimRequest) GetTenant() string {
@@ -1314,7 +1561,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[15]
+	mi := &file_fairlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1573,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[15]
+	mi := &file_fairlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1586,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrimResponse) GetStartOffset() uint64 {
@@ -1369,7 +1616,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[16]
+	mi := &file_fairlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1628,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[16]
+	mi := &file_fairlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1641,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeyRequest) GetTenant() string {
@@ -1444,7 +1691,7 @@ type KeyResponse struct {
 
 func (x *KeyResponse) Reset() {
 	*x = KeyResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[17]
+	mi := &file_fairlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1703,7 @@ func (x *KeyResponse) String() string {
 func (*KeyResponse) ProtoMessage() {}
 
 func (x *KeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[17]
+	mi := &file_fairlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1716,7 @@ func (x *KeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyResponse.ProtoReflect.Descriptor instead.
 func (*KeyResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyResponse) GetState() KeyResponse_State {
@@ -1505,7 +1752,7 @@ var File_fairlog_v1_log_proto protoreflect.FileDescriptor
 const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x14fairlog/v1/log.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x06\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xae\b\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1529,10 +1776,16 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\tlog_epoch\x18\x10 \x01(\x04R\blogEpoch\x12,\n" +
 	"\x12forwarded_token_id\x18\x11 \x01(\tR\x10forwardedTokenId\x12!\n" +
 	"\fafter_offset\x18\x12 \x01(\x04R\vafterOffset\x12&\n" +
-	"\x0fafter_log_epoch\x18\x13 \x01(\x04R\rafterLogEpoch\x1a:\n" +
+	"\x0fafter_log_epoch\x18\x13 \x01(\x04R\rafterLogEpoch\x12\x18\n" +
+	"\astreams\x18\x14 \x03(\tR\astreams\x12\\\n" +
+	"\x11expected_versions\x18\x15 \x03(\v2/.fairlog.v1.AppendRequest.ExpectedVersionsEntryR\x10expectedVersions\x124\n" +
+	"\x16stream_idempotency_key\x18\x16 \x01(\fR\x14streamIdempotencyKey\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
+	"\x15ExpectedVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x12\n" +
 	"\x10_expected_offset\"t\n" +
 	"\x0eAppendResponse\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12!\n" +
@@ -1563,7 +1816,7 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\x05chunk\x18\x02 \x01(\fR\x05chunk\"g\n" +
 	"\x0eUploadResponse\x12#\n" +
 	"\rgranted_bytes\x18\x01 \x01(\rR\fgrantedBytes\x120\n" +
-	"\x06result\x18\x02 \x01(\v2\x18.fairlog.v1.AppendResultR\x06result\"\xa7\x03\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.fairlog.v1.AppendResultR\x06result\"\xe6\x03\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
@@ -1573,10 +1826,13 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\x13append_first_offset\x18\x05 \x01(\x04R\x11appendFirstOffset\x12.\n" +
 	"\x13append_record_count\x18\x06 \x01(\rR\x11appendRecordCount\x129\n" +
 	"\aheaders\x18\a \x03(\v2\x1f.fairlog.v1.Record.HeadersEntryR\aheaders\x124\n" +
-	"\x16binary_idempotency_key\x18\b \x01(\fR\x14binaryIdempotencyKey\x1a:\n" +
+	"\x16binary_idempotency_key\x18\b \x01(\fR\x14binaryIdempotencyKey\x12\x16\n" +
+	"\x06stream\x18\t \x01(\tR\x06stream\x12%\n" +
+	"\x0estream_version\x18\n" +
+	" \x01(\x04R\rstreamVersion\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x02\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
@@ -1585,7 +1841,8 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12%\n" +
 	"\x0ereserved_bytes\x18\a \x01(\rR\rreservedBytes\x12#\n" +
-	"\rskips_archive\x18\b \x01(\bR\fskipsArchive\"\xda\x02\n" +
+	"\rskips_archive\x18\b \x01(\bR\fskipsArchive\x125\n" +
+	"\x06stream\x18\t \x01(\v2\x1d.fairlog.v1.ReadStreamRequestR\x06stream\"\xe6\x03\n" +
 	"\fReadResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -1596,9 +1853,29 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12*\n" +
 	"\x0erequired_bytes\x18\a \x01(\rH\x00R\rrequiredBytes\x88\x01\x01\x12,\n" +
-	"\x0farchive_skipped\x18\b \x01(\bH\x01R\x0earchiveSkipped\x88\x01\x01B\x11\n" +
+	"\x0farchive_skipped\x18\b \x01(\bH\x01R\x0earchiveSkipped\x88\x01\x01\x12*\n" +
+	"\x0estream_version\x18\t \x01(\x04H\x02R\rstreamVersion\x88\x01\x01\x123\n" +
+	"\x13next_stream_version\x18\n" +
+	" \x01(\x04H\x03R\x11nextStreamVersion\x88\x01\x01B\x11\n" +
 	"\x0f_required_bytesB\x12\n" +
-	"\x10_archive_skipped\"x\n" +
+	"\x10_archive_skippedB\x11\n" +
+	"\x0f_stream_versionB\x16\n" +
+	"\x14_next_stream_version\"\xbc\x01\n" +
+	"\x11ReadStreamRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12!\n" +
+	"\ffrom_version\x18\x03 \x01(\x04R\vfromVersion\x12\x1a\n" +
+	"\bbackward\x18\x04 \x01(\bR\bbackward\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1b\n" +
+	"\ttenant_id\x18\x06 \x01(\x04R\btenantId\"\xd8\x01\n" +
+	"\x12ReadStreamResponse\x12,\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
+	"\fnext_version\x18\x03 \x01(\x04R\vnextVersion\x12\x1b\n" +
+	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x06 \x01(\x04R\tendOffset\"x\n" +
 	"\fTailPosition\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
@@ -1646,13 +1923,15 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"NOT_STORED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\x12\r\n" +
-	"\tNOT_FOUND\x10\x042\x8e\x04\n" +
+	"\tNOT_FOUND\x10\x042\xdb\x04\n" +
 	"\n" +
 	"LogService\x12?\n" +
 	"\x06Append\x12\x19.fairlog.v1.AppendRequest\x1a\x1a.fairlog.v1.AppendResponse\x12J\n" +
 	"\fAppendStream\x12\x17.fairlog.v1.AppendBatch\x1a\x1d.fairlog.v1.AppendResultBatch(\x010\x01\x12C\n" +
 	"\x06Upload\x12\x19.fairlog.v1.UploadRequest\x1a\x1a.fairlog.v1.UploadResponse(\x010\x01\x129\n" +
-	"\x04Read\x12\x17.fairlog.v1.ReadRequest\x1a\x18.fairlog.v1.ReadResponse\x12;\n" +
+	"\x04Read\x12\x17.fairlog.v1.ReadRequest\x1a\x18.fairlog.v1.ReadResponse\x12K\n" +
+	"\n" +
+	"ReadStream\x12\x1d.fairlog.v1.ReadStreamRequest\x1a\x1e.fairlog.v1.ReadStreamResponse\x12;\n" +
 	"\x04Tail\x12\x17.fairlog.v1.TailRequest\x1a\x18.fairlog.v1.TailResponse0\x01\x129\n" +
 	"\x04Trim\x12\x17.fairlog.v1.TrimRequest\x1a\x18.fairlog.v1.TrimResponse\x12=\n" +
 	"\n" +
@@ -1673,7 +1952,7 @@ func file_fairlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_fairlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fairlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fairlog_v1_log_proto_goTypes = []any{
 	(KeyResponse_State)(0),        // 0: fairlog.v1.KeyResponse.State
 	(*AppendRequest)(nil),         // 1: fairlog.v1.AppendRequest
@@ -1687,58 +1966,66 @@ var file_fairlog_v1_log_proto_goTypes = []any{
 	(*Record)(nil),                // 9: fairlog.v1.Record
 	(*ReadRequest)(nil),           // 10: fairlog.v1.ReadRequest
 	(*ReadResponse)(nil),          // 11: fairlog.v1.ReadResponse
-	(*TailPosition)(nil),          // 12: fairlog.v1.TailPosition
-	(*TailRequest)(nil),           // 13: fairlog.v1.TailRequest
-	(*TailResponse)(nil),          // 14: fairlog.v1.TailResponse
-	(*TrimRequest)(nil),           // 15: fairlog.v1.TrimRequest
-	(*TrimResponse)(nil),          // 16: fairlog.v1.TrimResponse
-	(*KeyRequest)(nil),            // 17: fairlog.v1.KeyRequest
-	(*KeyResponse)(nil),           // 18: fairlog.v1.KeyResponse
-	nil,                           // 19: fairlog.v1.AppendRequest.HeadersEntry
-	nil,                           // 20: fairlog.v1.Record.HeadersEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*Failure)(nil),               // 22: fairlog.v1.Failure
+	(*ReadStreamRequest)(nil),     // 12: fairlog.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),    // 13: fairlog.v1.ReadStreamResponse
+	(*TailPosition)(nil),          // 14: fairlog.v1.TailPosition
+	(*TailRequest)(nil),           // 15: fairlog.v1.TailRequest
+	(*TailResponse)(nil),          // 16: fairlog.v1.TailResponse
+	(*TrimRequest)(nil),           // 17: fairlog.v1.TrimRequest
+	(*TrimResponse)(nil),          // 18: fairlog.v1.TrimResponse
+	(*KeyRequest)(nil),            // 19: fairlog.v1.KeyRequest
+	(*KeyResponse)(nil),           // 20: fairlog.v1.KeyResponse
+	nil,                           // 21: fairlog.v1.AppendRequest.HeadersEntry
+	nil,                           // 22: fairlog.v1.AppendRequest.ExpectedVersionsEntry
+	nil,                           // 23: fairlog.v1.Record.HeadersEntry
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*Failure)(nil),               // 25: fairlog.v1.Failure
 }
 var file_fairlog_v1_log_proto_depIdxs = []int32{
-	21, // 0: fairlog.v1.AppendRequest.first_sent_time:type_name -> google.protobuf.Timestamp
-	19, // 1: fairlog.v1.AppendRequest.headers:type_name -> fairlog.v1.AppendRequest.HeadersEntry
-	1,  // 2: fairlog.v1.AppendBatch.appends:type_name -> fairlog.v1.AppendRequest
-	22, // 3: fairlog.v1.AppendResult.failure:type_name -> fairlog.v1.Failure
-	4,  // 4: fairlog.v1.AppendResultBatch.results:type_name -> fairlog.v1.AppendResult
-	1,  // 5: fairlog.v1.UploadHeader.append:type_name -> fairlog.v1.AppendRequest
-	6,  // 6: fairlog.v1.UploadRequest.header:type_name -> fairlog.v1.UploadHeader
-	4,  // 7: fairlog.v1.UploadResponse.result:type_name -> fairlog.v1.AppendResult
-	21, // 8: fairlog.v1.Record.commit_time:type_name -> google.protobuf.Timestamp
-	20, // 9: fairlog.v1.Record.headers:type_name -> fairlog.v1.Record.HeadersEntry
-	21, // 10: fairlog.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
-	9,  // 11: fairlog.v1.ReadResponse.records:type_name -> fairlog.v1.Record
-	12, // 12: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
-	9,  // 13: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
-	22, // 14: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
-	14, // 15: fairlog.v1.TailResponse.batch:type_name -> fairlog.v1.TailResponse
-	21, // 16: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
-	0,  // 17: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
-	1,  // 18: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
-	3,  // 19: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
-	7,  // 20: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
-	10, // 21: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
-	13, // 22: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
-	15, // 23: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
-	17, // 24: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
-	17, // 25: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
-	2,  // 26: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
-	5,  // 27: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
-	8,  // 28: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
-	11, // 29: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
-	14, // 30: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
-	16, // 31: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
-	18, // 32: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
-	18, // 33: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 0: fairlog.v1.AppendRequest.first_sent_time:type_name -> google.protobuf.Timestamp
+	21, // 1: fairlog.v1.AppendRequest.headers:type_name -> fairlog.v1.AppendRequest.HeadersEntry
+	22, // 2: fairlog.v1.AppendRequest.expected_versions:type_name -> fairlog.v1.AppendRequest.ExpectedVersionsEntry
+	1,  // 3: fairlog.v1.AppendBatch.appends:type_name -> fairlog.v1.AppendRequest
+	25, // 4: fairlog.v1.AppendResult.failure:type_name -> fairlog.v1.Failure
+	4,  // 5: fairlog.v1.AppendResultBatch.results:type_name -> fairlog.v1.AppendResult
+	1,  // 6: fairlog.v1.UploadHeader.append:type_name -> fairlog.v1.AppendRequest
+	6,  // 7: fairlog.v1.UploadRequest.header:type_name -> fairlog.v1.UploadHeader
+	4,  // 8: fairlog.v1.UploadResponse.result:type_name -> fairlog.v1.AppendResult
+	24, // 9: fairlog.v1.Record.commit_time:type_name -> google.protobuf.Timestamp
+	23, // 10: fairlog.v1.Record.headers:type_name -> fairlog.v1.Record.HeadersEntry
+	24, // 11: fairlog.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	12, // 12: fairlog.v1.ReadRequest.stream:type_name -> fairlog.v1.ReadStreamRequest
+	9,  // 13: fairlog.v1.ReadResponse.records:type_name -> fairlog.v1.Record
+	9,  // 14: fairlog.v1.ReadStreamResponse.records:type_name -> fairlog.v1.Record
+	14, // 15: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
+	9,  // 16: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
+	25, // 17: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
+	16, // 18: fairlog.v1.TailResponse.batch:type_name -> fairlog.v1.TailResponse
+	24, // 19: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
+	0,  // 20: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
+	1,  // 21: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
+	3,  // 22: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
+	7,  // 23: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
+	10, // 24: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
+	12, // 25: fairlog.v1.LogService.ReadStream:input_type -> fairlog.v1.ReadStreamRequest
+	15, // 26: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
+	17, // 27: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
+	19, // 28: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
+	19, // 29: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
+	2,  // 30: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
+	5,  // 31: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
+	8,  // 32: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
+	11, // 33: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
+	13, // 34: fairlog.v1.LogService.ReadStream:output_type -> fairlog.v1.ReadStreamResponse
+	16, // 35: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
+	18, // 36: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
+	20, // 37: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
+	20, // 38: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
+	30, // [30:39] is the sub-list for method output_type
+	21, // [21:30] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_log_proto_init() }
@@ -1749,14 +2036,14 @@ func file_fairlog_v1_log_proto_init() {
 	file_fairlog_v1_failure_proto_init()
 	file_fairlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_fairlog_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
-	file_fairlog_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fairlog_v1_log_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_log_proto_rawDesc), len(file_fairlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	LogService_AppendStream_FullMethodName = "/fairlog.v1.LogService/AppendStream"
 	LogService_Upload_FullMethodName       = "/fairlog.v1.LogService/Upload"
 	LogService_Read_FullMethodName         = "/fairlog.v1.LogService/Read"
+	LogService_ReadStream_FullMethodName   = "/fairlog.v1.LogService/ReadStream"
 	LogService_Tail_FullMethodName         = "/fairlog.v1.LogService/Tail"
 	LogService_Trim_FullMethodName         = "/fairlog.v1.LogService/Trim"
 	LogService_ResolveKey_FullMethodName   = "/fairlog.v1.LogService/ResolveKey"
@@ -54,6 +55,8 @@ type LogServiceClient interface {
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadRequest, UploadResponse], error)
 	// Read is linearizable.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	// ReadStream returns the records of one stream, and is linearizable.
+	ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error)
 	// Tail follows many tenants on one stream.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TailResponse], error)
 	// Trim drops the whole appends below an offset.
@@ -112,6 +115,16 @@ func (c *logServiceClient) Read(ctx context.Context, in *ReadRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadResponse)
 	err := c.cc.Invoke(ctx, LogService_Read_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logServiceClient) ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadStreamResponse)
+	err := c.cc.Invoke(ctx, LogService_ReadStream_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +205,8 @@ type LogServiceServer interface {
 	Upload(grpc.BidiStreamingServer[UploadRequest, UploadResponse]) error
 	// Read is linearizable.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// ReadStream returns the records of one stream, and is linearizable.
+	ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error)
 	// Tail follows many tenants on one stream.
 	Tail(*TailRequest, grpc.ServerStreamingServer[TailResponse]) error
 	// Trim drops the whole appends below an offset.
@@ -221,6 +236,9 @@ func (UnimplementedLogServiceServer) Upload(grpc.BidiStreamingServer[UploadReque
 }
 func (UnimplementedLogServiceServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedLogServiceServer) ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadStream not implemented")
 }
 func (UnimplementedLogServiceServer) Tail(*TailRequest, grpc.ServerStreamingServer[TailResponse]) error {
 	return status.Error(codes.Unimplemented, "method Tail not implemented")
@@ -305,6 +323,24 @@ func _LogService_Read_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LogService_ReadStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).ReadStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_ReadStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).ReadStream(ctx, req.(*ReadStreamRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LogService_Tail_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(TailRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -384,6 +420,10 @@ var LogService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Read",
 			Handler:    _LogService_Read_Handler,
+		},
+		{
+			MethodName: "ReadStream",
+			Handler:    _LogService_ReadStream_Handler,
 		},
 		{
 			MethodName: "Trim",

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -247,6 +248,13 @@ type download struct {
 	redaction archive.Redaction
 }
 
+func (d *download) hasStreams() bool {
+	if d.appends == nil {
+		return keyindex.IsStreamsPage(d.data)
+	}
+	return slices.ContainsFunc(d.appends, func(stored record.Append) bool { return stored.HasStreams() })
+}
+
 // startDownloads returns the downloads of the blocks from offset on, in order.
 func (t *tenantRestore) startDownloads(ctx context.Context, history *archive.History, offset uint64) <-chan chan download {
 	downloads := make(chan chan download, prefetchedBlockCount)
@@ -292,6 +300,9 @@ func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, histo
 	offset := t.result.EndOffset
 	for finished := range t.startDownloads(ctx, history, offset) {
 		d := <-finished
+		if failure := metadata.CheckStreamFormat(formatVersion); failure != nil && d.hasStreams() { // An earlier release would not notice.
+			return unrestorableError{errors.New(failure.Message)}
+		}
 		if d.err == nil && d.appends == nil && d.data != nil {
 			d.data, d.err = nil, stream.sendRequest(&fairlogv1.RestoreLogRequest{KeyPage: d.data})
 		}

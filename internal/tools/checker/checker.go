@@ -19,6 +19,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/tools/checker/history"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
@@ -81,6 +82,7 @@ type session struct {
 	admin      *client.Client
 	httpClient *http.Client
 	tenants    []*tenant
+	hasStreams bool                                    // Unless the cluster's format version or the driver lacks them.
 	driver     *driver                                 // Nil without a ClientCommand.
 	nodes      atomic.Pointer[[]*fairlogv1.NodeStatus] // From the latest status.
 }
@@ -112,9 +114,11 @@ func RecordHistory(ctx context.Context, options Options) (operations []*history.
 	s.admin = sdks[0]
 	s.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: s.config.TLS, MaxIdleConnsPerHost: options.ClientCount}}
 	defer s.httpClient.CloseIdleConnections()
-	if _, err := s.getStatus(ctx); err != nil {
+	status, err := s.getStatus(ctx)
+	if err != nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
+	s.hasStreams = len(options.ClientCommand) == 0 && metadata.CheckStreamFormat(status.FormatVersion) == nil
 	if err := s.createTenants(ctx); err != nil {
 		return nil, err
 	}

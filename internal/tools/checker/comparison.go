@@ -143,7 +143,7 @@ func (s *session) readReplica(ctx context.Context, t *tenant, groupID, nodeID ui
 	return s.readWholeLog(ctx, t, newGRPCRoute(s.admin, nodeID, false), transferLeader)
 }
 
-// readWholeLog reads every record and key of a tenant from one node. It calls onFailure, if set, after each failure.
+// readWholeLog reads every record, stream and key of a tenant from one node. It calls onFailure, if set, after each failure.
 func (s *session) readWholeLog(ctx context.Context, t *tenant, via route, onFailure func(context.Context) error) error {
 	s.addOperation(&history.Operation{Kind: history.Replica, Tenant: t.name, NodeID: via.nodeID, Start: s.getElapsedTime()})
 	for offset := uint64(0); ; {
@@ -156,6 +156,9 @@ func (s *session) readWholeLog(ctx context.Context, t *tenant, via route, onFail
 			break
 		}
 		offset = nextOffset
+	}
+	if err := s.readAllStreams(ctx, t, via, onFailure); err != nil {
+		return err
 	}
 	keys, _ := s.listKeys(t)
 	return queryKeys(ctx, keys, func(ctx context.Context, key uint64) error {

@@ -97,6 +97,7 @@ func makeAppendRequest(operation *history.Operation) *fairlogv1.AppendRequest {
 	for index := range operation.RecordCount {
 		request.Records = append(request.Records, makeRecord(operation.Payload, index))
 	}
+	addStreams(request, operation)
 	return request
 }
 
@@ -124,11 +125,14 @@ func summarizeRecords(records []*fairlogv1.Record) []history.RecordRun {
 			CommitTime: record.CommitTime.AsTime().UnixNano(), IsFutureDated: record.CommitTime.AsTime().After(futureTime),
 			AppendFirstOffset: record.AppendFirstOffset, AppendRecordCount: record.AppendRecordCount,
 		}
+		if record.Stream != "" || record.StreamVersion != 0 {
+			run.Positions = string(history.AppendPosition(nil, parseStream(record.Stream), record.StreamVersion))
+		}
 		if len(runs) > 0 {
 			last, merged := &runs[len(runs)-1], run
 			merged.Offset, merged.Count, merged.DataBytes = run.Offset-uint64(last.Count), last.Count, last.DataBytes
-			if merged == *last {
-				last.Count, last.DataBytes = last.Count+1, last.DataBytes+run.DataBytes
+			if merged.Positions = last.Positions; merged == *last {
+				last.Count, last.DataBytes, last.Positions = last.Count+1, last.DataBytes+run.DataBytes, last.Positions+run.Positions
 				continue
 			}
 		}

@@ -81,6 +81,12 @@ func (r *recorder) callService(ctx context.Context, via route, o *history.Operat
 			&fairlogv1.ReadRequest{Tenant: o.Tenant, LogEpoch: logEpoch, Offset: o.Offset, MaxBytes: o.MaxBytes})
 		o.Response = describeRead(response, err)
 		return err
+	case history.ReadStream:
+		response, err := via.service.ReadStream(ctx, &fairlogv1.ReadStreamRequest{
+			Tenant: o.Tenant, Stream: formatStream(o.Stream), FromVersion: o.FromVersion, Backward: o.IsBackward, MaxBytes: o.MaxBytes,
+		})
+		o.Response = describeStreamRead(response, err)
+		return err
 	case history.Trim:
 		response, err := via.service.Trim(ctx, &fairlogv1.TrimRequest{Tenant: o.Tenant, LogEpoch: logEpoch, Offset: o.Offset})
 		o.Response = describeResponse(history.Response{StartOffset: response.GetStartOffset()}, err)
@@ -128,6 +134,7 @@ func describeResponse(success history.Response, err error) history.Response {
 	response := history.Response{
 		Outcome: history.Unknown, Reason: failure.Reason.String(), Message: failure.Message, RetryAfter: failure.RetryAfter.AsDuration(),
 		FirstOffset: failure.FirstOffset, StoredCount: failure.RecordCount, StartOffset: failure.StartOffset, EndOffset: failure.EndOffset,
+		CurrentVersions: convertKeys(failure.CurrentVersions, parseStream),
 	}
 	if typed := client.NewError(failure); errors.Is(typed, client.ErrKeyConflict) {
 		response.Outcome = history.Conflict

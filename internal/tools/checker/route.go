@@ -18,6 +18,7 @@ const maxResponseBytes = 128 << 20
 type logService interface {
 	Append(context.Context, *fairlogv1.AppendRequest, ...grpc.CallOption) (*fairlogv1.AppendResponse, error)
 	Read(context.Context, *fairlogv1.ReadRequest, ...grpc.CallOption) (*fairlogv1.ReadResponse, error)
+	ReadStream(context.Context, *fairlogv1.ReadStreamRequest, ...grpc.CallOption) (*fairlogv1.ReadStreamResponse, error)
 	Trim(context.Context, *fairlogv1.TrimRequest, ...grpc.CallOption) (*fairlogv1.TrimResponse, error)
 	ResolveKey(context.Context, *fairlogv1.KeyRequest, ...grpc.CallOption) (*fairlogv1.KeyResponse, error)
 	LookupKey(context.Context, *fairlogv1.KeyRequest, ...grpc.CallOption) (*fairlogv1.KeyResponse, error)
@@ -71,6 +72,7 @@ func convertAppendRequest(request *fairlogv1.AppendRequest, policy *client.Retry
 		Tenant: request.Tenant, Key: request.IdempotencyKey + string(request.BinaryIdempotencyKey),
 		Records: request.Records, Headers: request.Headers, ExpectedOffset: request.ExpectedOffset, LogEpoch: request.LogEpoch,
 		AfterKey: request.AfterKey + string(request.BinaryAfterKey), FenceToken: request.FenceToken, Bulk: request.Bulk, Retry: policy,
+		Streams: request.Streams, ExpectedVersions: request.ExpectedVersions,
 	}
 }
 
@@ -84,6 +86,7 @@ func convertRecords(records []client.Record) []*fairlogv1.Record {
 		messages[index] = &fairlogv1.Record{
 			Offset: record.Offset, Data: record.Data, IdempotencyKey: record.Key, CommitTime: timestamppb.New(record.CommitTime),
 			AppendFirstOffset: record.AppendFirstOffset, AppendRecordCount: record.AppendRecordCount, Headers: record.Headers,
+			Stream: record.Stream, StreamVersion: record.StreamVersion,
 		}
 	}
 	return messages

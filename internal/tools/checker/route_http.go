@@ -17,11 +17,12 @@ import (
 
 // httpStatusByReason has the statuses of refusals that the API fixes.
 var httpStatusByReason = map[fairlogv1.Reason]int{
-	fairlogv1.Reason_THROTTLED:    http.StatusTooManyRequests,
-	fairlogv1.Reason_NOT_LEADER:   http.StatusServiceUnavailable,
-	fairlogv1.Reason_UNAVAILABLE:  http.StatusServiceUnavailable,
-	fairlogv1.Reason_DISK_FULL:    http.StatusInsufficientStorage,
-	fairlogv1.Reason_KEY_CONFLICT: http.StatusConflict,
+	fairlogv1.Reason_THROTTLED:        http.StatusTooManyRequests,
+	fairlogv1.Reason_NOT_LEADER:       http.StatusServiceUnavailable,
+	fairlogv1.Reason_UNAVAILABLE:      http.StatusServiceUnavailable,
+	fairlogv1.Reason_DISK_FULL:        http.StatusInsufficientStorage,
+	fairlogv1.Reason_KEY_CONFLICT:     http.StatusConflict,
+	fairlogv1.Reason_VERSION_MISMATCH: http.StatusConflict,
 }
 
 // httpService implements logService with the HTTP/JSON API of one node.

@@ -27,6 +27,8 @@ var scenarios = []scenario{
 	{30, (*worker).appendWithRetries},
 	{25, (*worker).readRecords},
 	{8, (*worker).appendConditionally},
+	{8, (*worker).appendWithVersions},
+	{6, (*worker).readStream},
 	{8, (*worker).raceOnKey},
 	{8, (*worker).resolveDuringAppend},
 	{8, (*worker).queryOldKey},
@@ -103,7 +105,8 @@ func (w *worker) callConcurrently(ctx context.Context, t *tenant, requests ...hi
 }
 
 func (w *worker) newAppend(t *tenant) history.Operation {
-	return history.Operation{Kind: history.Append, Tenant: t.name, Key: t.keyCount.Add(1), Payload: w.drawPayload()}
+	key := t.keyCount.Add(1)
+	return history.Operation{Kind: history.Append, Tenant: t.name, Key: key, Payload: w.drawPayload(), HasStreams: w.hasStreams && key%3 != 0}
 }
 
 func (w *worker) drawPayload() uint64 { return max(1, w.random.Uint64()) }

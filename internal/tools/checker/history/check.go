@@ -20,6 +20,7 @@ const (
 	CheckKeyLinearizable = "key-linearizability"
 	CheckRefusal         = "refusal"
 	CheckResponse        = "response"
+	CheckStreams         = "streams"
 	CheckTrim            = "trim"
 	CheckReplicas        = "replicas"
 	CheckCredit          = "credit"
@@ -28,6 +29,8 @@ const (
 
 const (
 	maxExamplesPerCheck = 10
+	// maxRecordCount is that of an append with streams. It bounds the work for an invalid history.
+	maxRecordCount = 1000
 	// maxTimeoutOverrun allows for a busy client machine.
 	maxTimeoutOverrun = 10 * time.Second
 	// minDateCorrectionDelay is the time for which docs/clocks.md leaves a future commit time unchanged.
@@ -98,6 +101,7 @@ func Check(operations []*Operation) *Report {
 		log.checkLogLinearizability()
 		log.checkKeyLinearizability()
 		log.checkTrims()
+		log.checkStreams()
 		log.checkReplicas()
 	}
 	return report

@@ -19,7 +19,9 @@ type tenantLog struct {
 
 	operationsByKey map[uint64][]*Operation
 	entriesByKey    map[uint64]*entry
-	entries         []*entry // In the order of firstOffset.
+	entries         []*entry                   // In the order of firstOffset.
+	trims           []*Operation               // Those that can have had an effect.
+	streams         map[uint64][]streamVersion // From version 1 on.
 }
 
 // entry is a stored append, as the responses describe it.
@@ -33,14 +35,16 @@ type entry struct {
 	// witness is the first response that proves this entry or a later one to be committed.
 	witness *Operation
 	// sentTime is the start of the first call that can have stored the entry.
-	sentTime time.Duration
+	sentTime   time.Duration
+	origins    []*Operation // The calls that can have stored it.
+	hasStreams bool
 }
 
 func (e *entry) getEndOffset() uint64 { return e.firstOffset + uint64(e.recordCount) }
 
 // getObservedEnd returns the log's end offset, if the response states it.
 func (o *Operation) getObservedEnd() (endOffset uint64, ok bool) {
-	return o.EndOffset, o.Kind == Read && o.Outcome == Succeeded || o.isRefusedWith("OFFSET_MISMATCH") || o.isRefusedWith("OFFSET_OUT_OF_RANGE")
+	return o.EndOffset, (o.Kind == Read || o.Kind == ReadStream) && o.Outcome == Succeeded || o.isRefusedWith("OFFSET_MISMATCH") || o.isRefusedWith("OFFSET_OUT_OF_RANGE")
 }
 
 // reconstructEntries merges what all responses state about stored appends, and reports contradictions.
@@ -163,6 +167,7 @@ func (l *tenantLog) checkOrigin(e *entry) {
 		l.addViolation(CheckRefusal, append(listOperations(e.source), calls...), "key %d is stored, but each call with its payload was refused", e.key)
 		return
 	}
+	e.origins = origins
 	e.sentTime = slices.MinFunc(origins, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) }).Start
 	evidence := append(listOperations(e.source), origins...)
 	if !slices.ContainsFunc(origins, func(o *Operation) bool { return o.ExpectedOffset == nil || *o.ExpectedOffset == e.firstOffset }) {

@@ -83,7 +83,8 @@ func makeAnsweredStep(o *Operation) keyStep {
 		return requireState(func(s keyState) bool { return s.payload != 0 && s.payload != o.Payload })
 	case o.isRefusedWith("KEY_FENCED"):
 		return requireState(func(s keyState) bool { return s.payload == 0 && !s.isAccepting(o) })
-	case o.KeyState == "NOT_FOUND", o.isRefusedWith("OFFSET_MISMATCH"), o.isRefusedWith("PREDECESSOR_MISSING") && !o.IsPipelined:
+	case o.KeyState == "NOT_FOUND", o.isRefusedWith("OFFSET_MISMATCH"), o.isRefusedWith("VERSION_MISMATCH"),
+		o.isRefusedWith("PREDECESSOR_MISSING") && !o.IsPipelined:
 		return requireState(func(s keyState) bool { return s.payload == 0 })
 	case o.KeyState == "STORED":
 		return requireState(func(s keyState) bool { return s.payload != 0 })

@@ -20,16 +20,17 @@ type Kind string
 
 // The kinds of operations.
 const (
-	Append  Kind = "append"
-	Resolve Kind = "resolve"
-	Lookup  Kind = "lookup"
-	Read    Kind = "read"
-	Tail    Kind = "tail" // One batch of a stream.
-	Trim    Kind = "trim"
-	Fault   Kind = "fault"   // Message describes an injected fault.
-	Replica Kind = "replica" // NodeID is a voter of Tenant's group after the recovery.
-	Rest    Kind = "rest"    // The credit and queue bytes of NodeID after the load.
-	Error   Kind = "error"   // Message describes a crash, or a recovery that did not finish.
+	Append     Kind = "append"
+	Resolve    Kind = "resolve"
+	Lookup     Kind = "lookup"
+	Read       Kind = "read"
+	ReadStream Kind = "read-stream"
+	Tail       Kind = "tail" // One batch of a stream.
+	Trim       Kind = "trim"
+	Fault      Kind = "fault"   // Message describes an injected fault.
+	Replica    Kind = "replica" // NodeID is a voter of Tenant's group after the recovery.
+	Rest       Kind = "rest"    // The credit and queue bytes of NodeID after the load.
+	Error      Kind = "error"   // Message describes a crash, or a recovery that did not finish.
 )
 
 // Outcome is the result class of a request. The empty Outcome is invalid.
@@ -43,7 +44,7 @@ const (
 	Unknown   Outcome = "unknown"
 )
 
-// Operation is one call with its response. Keys and payloads are numbers from which the
+// Operation is one call with its response. Keys, streams and payloads are numbers from which the
 // recorder derives the bytes; 0 stands for bytes that no number yields.
 type Operation struct {
 	Kind Kind `json:"kind"`
@@ -70,6 +71,13 @@ type Operation struct {
 	Offset      uint64 `json:"offset,omitempty"`
 	MaxBytes    uint32 `json:"max_bytes,omitempty"`
 
+	// HasStreams gives each record the stream of GetStream. All appends of a key have the same value.
+	HasStreams       bool              `json:"has_streams,omitempty"`
+	ExpectedVersions map[uint64]uint64 `json:"expected_versions,omitempty"`
+	Stream           uint64            `json:"stream,omitempty"`
+	FromVersion      uint64            `json:"from_version,omitempty"`
+	IsBackward       bool              `json:"backward,omitempty"`
+
 	Response `json:"response"`
 }
 
@@ -91,12 +99,17 @@ type Response struct {
 	NextOffset  uint64      `json:"next_offset,omitempty"`
 	Runs        []RecordRun `json:"runs,omitempty"`
 
+	CurrentVersions map[uint64]uint64 `json:"current_versions,omitempty"`
+	Version         uint64            `json:"version,omitempty"`
+	NextVersion     uint64            `json:"next_version,omitempty"`
+	StreamRecords   []StreamRecord    `json:"stream_records,omitempty"`
+
 	OutstandingBytes uint64 `json:"outstanding_bytes,omitempty"`
 	QueuedBytes      uint64 `json:"queued_bytes,omitempty"`
 }
 
 // RecordRun is a maximal sequence of records in a response that have consecutive offsets and
-// agree in every other field.
+// agree in every other field but their streams.
 type RecordRun struct {
 	Offset            uint64 `json:"offset"`
 	Count             uint32 `json:"count"`
@@ -106,14 +119,17 @@ type RecordRun struct {
 	CommitTime        int64  `json:"commit_time"`
 	AppendFirstOffset uint64 `json:"append_first_offset"`
 	AppendRecordCount uint32 `json:"append_record_count"`
+	// Positions has the result of AppendPosition for each record with a stream.
+	Positions string `json:"positions,omitempty"`
 	// IsFutureDated is set if CommitTime was over a minute ahead of the client's clock.
 	IsFutureDated bool `json:"future_dated,omitempty"`
 }
 
-// String returns the operation's line in a history file, with at most three runs.
+// String returns the operation's line in a history file, with at most three runs or records.
 func (o *Operation) String() string {
 	abridged := *o
 	abridged.Runs = o.Runs[:min(len(o.Runs), 3)]
+	abridged.StreamRecords = o.StreamRecords[:min(len(o.StreamRecords), 3)]
 	line, _ := json.Marshal(&abridged)
 	return string(line)
 }

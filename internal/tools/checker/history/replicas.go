@@ -8,6 +8,7 @@ func (l *tenantLog) checkReplicas() {
 		l.addViolation(CheckReplicas, nil, "no replica of tenant %s was compared", l.tenant)
 	}
 	for _, replica := range replicas {
+		l.checkReplicaStreams(replica.NodeID)
 		var startOffset uint64
 		isRead, keyStates := map[uint64]bool{}, map[uint64]string{}
 		for _, o := range l.operations {

@@ -56,12 +56,14 @@ func (l *tenantLog) isFailureExpected(o *Operation) bool {
 			l.overlapsRecovery(o)
 	case "OFFSET_MISMATCH":
 		return o.ExpectedOffset != nil && (o.Outcome == Unknown || *o.ExpectedOffset != o.EndOffset)
+	case "VERSION_MISMATCH":
+		return len(o.ExpectedVersions) > 0
 	case "POSITION_DISCARDED": // Of a retry after a recovery. The checker repeats a refused request with the epoch.
 		return (o.ExpectedOffset != nil || o.Kind == Trim) && o.Outcome == Unknown
 	case "PREDECESSOR_MISSING":
 		return o.AfterKey != 0
 	case "OFFSET_TRIMMED":
-		return (o.Kind == Read || o.Kind == Tail) && o.Offset < o.StartOffset
+		return (o.Kind == Read || o.Kind == Tail) && o.Offset < o.StartOffset || o.Kind == ReadStream
 	case "OFFSET_OUT_OF_RANGE":
 		return (o.Kind == Read || o.Kind == Trim) && o.Offset > o.EndOffset
 	default:

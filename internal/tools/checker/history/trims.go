@@ -10,6 +10,7 @@ func (o *Operation) getObservedStart() (startOffset uint64, ok bool) {
 // checkTrims verifies that the start offset never decreases, and advances exactly as far as trims ask.
 func (l *tenantLog) checkTrims() {
 	trims := filterOperations(l.operations, func(o *Operation) bool { return o.Kind == Trim && o.Outcome != Refused })
+	l.trims = trims
 	var advances []*Operation // The responses that raised the highest known start offset.
 	var highestStart uint64
 	for _, o := range l.operations {

@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AppendRequest(_message.Message):
-    __slots__ = ("tenant", "idempotency_key", "records", "expected_offset", "after_key", "fence_token", "first_sent_time", "headers", "bulk", "tenant_id", "binary_idempotency_key", "binary_after_key", "request_id", "timeout_ms", "after_request_id", "log_epoch", "forwarded_token_id", "after_offset", "after_log_epoch")
+    __slots__ = ("tenant", "idempotency_key", "records", "expected_offset", "after_key", "fence_token", "first_sent_time", "headers", "bulk", "tenant_id", "binary_idempotency_key", "binary_after_key", "request_id", "timeout_ms", "after_request_id", "log_epoch", "forwarded_token_id", "after_offset", "after_log_epoch", "streams", "expected_versions", "stream_idempotency_key")
     class HeadersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -17,6 +17,13 @@ class AppendRequest(_message.Message):
         key: str
         value: str
         def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    class ExpectedVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     TENANT_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     RECORDS_FIELD_NUMBER: _ClassVar[int]
@@ -36,6 +43,9 @@ class AppendRequest(_message.Message):
     FORWARDED_TOKEN_ID_FIELD_NUMBER: _ClassVar[int]
     AFTER_OFFSET_FIELD_NUMBER: _ClassVar[int]
     AFTER_LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    STREAMS_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    STREAM_IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     tenant: str
     idempotency_key: str
     records: _containers.RepeatedScalarFieldContainer[bytes]
@@ -55,7 +65,10 @@ class AppendRequest(_message.Message):
     forwarded_token_id: str
     after_offset: int
     after_log_epoch: int
-    def __init__(self, tenant: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., records: _Optional[_Iterable[bytes]] = ..., expected_offset: _Optional[int] = ..., after_key: _Optional[str] = ..., fence_token: _Optional[int] = ..., first_sent_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., headers: _Optional[_Mapping[str, str]] = ..., bulk: bool = ..., tenant_id: _Optional[int] = ..., binary_idempotency_key: _Optional[bytes] = ..., binary_after_key: _Optional[bytes] = ..., request_id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., after_request_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., forwarded_token_id: _Optional[str] = ..., after_offset: _Optional[int] = ..., after_log_epoch: _Optional[int] = ...) -> None: ...
+    streams: _containers.RepeatedScalarFieldContainer[str]
+    expected_versions: _containers.ScalarMap[str, int]
+    stream_idempotency_key: bytes
+    def __init__(self, tenant: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., records: _Optional[_Iterable[bytes]] = ..., expected_offset: _Optional[int] = ..., after_key: _Optional[str] = ..., fence_token: _Optional[int] = ..., first_sent_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., headers: _Optional[_Mapping[str, str]] = ..., bulk: bool = ..., tenant_id: _Optional[int] = ..., binary_idempotency_key: _Optional[bytes] = ..., binary_after_key: _Optional[bytes] = ..., request_id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., after_request_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., forwarded_token_id: _Optional[str] = ..., after_offset: _Optional[int] = ..., after_log_epoch: _Optional[int] = ..., streams: _Optional[_Iterable[str]] = ..., expected_versions: _Optional[_Mapping[str, int]] = ..., stream_idempotency_key: _Optional[bytes] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
     __slots__ = ("first_offset", "record_count", "duplicate")
@@ -126,7 +139,7 @@ class UploadResponse(_message.Message):
     def __init__(self, granted_bytes: _Optional[int] = ..., result: _Optional[_Union[AppendResult, _Mapping]] = ...) -> None: ...
 
 class Record(_message.Message):
-    __slots__ = ("offset", "data", "idempotency_key", "commit_time", "append_first_offset", "append_record_count", "headers", "binary_idempotency_key")
+    __slots__ = ("offset", "data", "idempotency_key", "commit_time", "append_first_offset", "append_record_count", "headers", "binary_idempotency_key", "stream", "stream_version")
     class HeadersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -142,6 +155,8 @@ class Record(_message.Message):
     APPEND_RECORD_COUNT_FIELD_NUMBER: _ClassVar[int]
     HEADERS_FIELD_NUMBER: _ClassVar[int]
     BINARY_IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    STREAM_VERSION_FIELD_NUMBER: _ClassVar[int]
     offset: int
     data: bytes
     idempotency_key: str
@@ -150,10 +165,12 @@ class Record(_message.Message):
     append_record_count: int
     headers: _containers.ScalarMap[str, str]
     binary_idempotency_key: bytes
-    def __init__(self, offset: _Optional[int] = ..., data: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., commit_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., append_first_offset: _Optional[int] = ..., append_record_count: _Optional[int] = ..., headers: _Optional[_Mapping[str, str]] = ..., binary_idempotency_key: _Optional[bytes] = ...) -> None: ...
+    stream: str
+    stream_version: int
+    def __init__(self, offset: _Optional[int] = ..., data: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., commit_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., append_first_offset: _Optional[int] = ..., append_record_count: _Optional[int] = ..., headers: _Optional[_Mapping[str, str]] = ..., binary_idempotency_key: _Optional[bytes] = ..., stream: _Optional[str] = ..., stream_version: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("tenant", "offset", "max_bytes", "tenant_id", "log_epoch", "since", "reserved_bytes", "skips_archive")
+    __slots__ = ("tenant", "offset", "max_bytes", "tenant_id", "log_epoch", "since", "reserved_bytes", "skips_archive", "stream")
     TENANT_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -162,6 +179,7 @@ class ReadRequest(_message.Message):
     SINCE_FIELD_NUMBER: _ClassVar[int]
     RESERVED_BYTES_FIELD_NUMBER: _ClassVar[int]
     SKIPS_ARCHIVE_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     tenant: str
     offset: int
     max_bytes: int
@@ -170,10 +188,11 @@ class ReadRequest(_message.Message):
     since: _timestamp_pb2.Timestamp
     reserved_bytes: int
     skips_archive: bool
-    def __init__(self, tenant: _Optional[str] = ..., offset: _Optional[int] = ..., max_bytes: _Optional[int] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., since: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., reserved_bytes: _Optional[int] = ..., skips_archive: bool = ...) -> None: ...
+    stream: ReadStreamRequest
+    def __init__(self, tenant: _Optional[str] = ..., offset: _Optional[int] = ..., max_bytes: _Optional[int] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., since: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., reserved_bytes: _Optional[int] = ..., skips_archive: bool = ..., stream: _Optional[_Union[ReadStreamRequest, _Mapping]] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("records", "next_offset", "end_offset", "start_offset", "tenant_id", "log_epoch", "required_bytes", "archive_skipped")
+    __slots__ = ("records", "next_offset", "end_offset", "start_offset", "tenant_id", "log_epoch", "required_bytes", "archive_skipped", "stream_version", "next_stream_version")
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     NEXT_OFFSET_FIELD_NUMBER: _ClassVar[int]
     END_OFFSET_FIELD_NUMBER: _ClassVar[int]
@@ -182,6 +201,8 @@ class ReadResponse(_message.Message):
     LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
     REQUIRED_BYTES_FIELD_NUMBER: _ClassVar[int]
     ARCHIVE_SKIPPED_FIELD_NUMBER: _ClassVar[int]
+    STREAM_VERSION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_STREAM_VERSION_FIELD_NUMBER: _ClassVar[int]
     records: _containers.RepeatedCompositeFieldContainer[Record]
     next_offset: int
     end_offset: int
@@ -190,7 +211,41 @@ class ReadResponse(_message.Message):
     log_epoch: int
     required_bytes: int
     archive_skipped: bool
-    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., next_offset: _Optional[int] = ..., end_offset: _Optional[int] = ..., start_offset: _Optional[int] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., required_bytes: _Optional[int] = ..., archive_skipped: bool = ...) -> None: ...
+    stream_version: int
+    next_stream_version: int
+    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., next_offset: _Optional[int] = ..., end_offset: _Optional[int] = ..., start_offset: _Optional[int] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., required_bytes: _Optional[int] = ..., archive_skipped: bool = ..., stream_version: _Optional[int] = ..., next_stream_version: _Optional[int] = ...) -> None: ...
+
+class ReadStreamRequest(_message.Message):
+    __slots__ = ("tenant", "stream", "from_version", "backward", "max_bytes", "tenant_id")
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    FROM_VERSION_FIELD_NUMBER: _ClassVar[int]
+    BACKWARD_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    TENANT_ID_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    stream: str
+    from_version: int
+    backward: bool
+    max_bytes: int
+    tenant_id: int
+    def __init__(self, tenant: _Optional[str] = ..., stream: _Optional[str] = ..., from_version: _Optional[int] = ..., backward: bool = ..., max_bytes: _Optional[int] = ..., tenant_id: _Optional[int] = ...) -> None: ...
+
+class ReadStreamResponse(_message.Message):
+    __slots__ = ("records", "version", "next_version", "tenant_id", "log_epoch", "end_offset")
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_VERSION_FIELD_NUMBER: _ClassVar[int]
+    TENANT_ID_FIELD_NUMBER: _ClassVar[int]
+    LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    END_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    records: _containers.RepeatedCompositeFieldContainer[Record]
+    version: int
+    next_version: int
+    tenant_id: int
+    log_epoch: int
+    end_offset: int
+    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., version: _Optional[int] = ..., next_version: _Optional[int] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., end_offset: _Optional[int] = ...) -> None: ...
 
 class TailPosition(_message.Message):
     __slots__ = ("tenant", "offset", "tenant_id", "log_epoch")

@@ -46,6 +46,11 @@ class LogServiceStub(object):
                 request_serializer=fairlog_dot_v1_dot_log__pb2.ReadRequest.SerializeToString,
                 response_deserializer=fairlog_dot_v1_dot_log__pb2.ReadResponse.FromString,
                 )
+        self.ReadStream = channel.unary_unary(
+                '/fairlog.v1.LogService/ReadStream',
+                request_serializer=fairlog_dot_v1_dot_log__pb2.ReadStreamRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_log__pb2.ReadStreamResponse.FromString,
+                )
         self.Tail = channel.unary_stream(
                 '/fairlog.v1.LogService/Tail',
                 request_serializer=fairlog_dot_v1_dot_log__pb2.TailRequest.SerializeToString,
@@ -111,6 +116,13 @@ class LogServiceServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ReadStream(self, request, context):
+        """ReadStream returns the records of one stream, and is linearizable.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def Tail(self, request, context):
         """Tail follows many tenants on one stream.
         """
@@ -161,6 +173,11 @@ def add_LogServiceServicer_to_server(servicer, server):
                     servicer.Read,
                     request_deserializer=fairlog_dot_v1_dot_log__pb2.ReadRequest.FromString,
                     response_serializer=fairlog_dot_v1_dot_log__pb2.ReadResponse.SerializeToString,
+            ),
+            'ReadStream': grpc.unary_unary_rpc_method_handler(
+                    servicer.ReadStream,
+                    request_deserializer=fairlog_dot_v1_dot_log__pb2.ReadStreamRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_log__pb2.ReadStreamResponse.SerializeToString,
             ),
             'Tail': grpc.unary_stream_rpc_method_handler(
                     servicer.Tail,
@@ -269,6 +286,23 @@ class LogService(object):
         return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/Read',
             fairlog_dot_v1_dot_log__pb2.ReadRequest.SerializeToString,
             fairlog_dot_v1_dot_log__pb2.ReadResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def ReadStream(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/ReadStream',
+            fairlog_dot_v1_dot_log__pb2.ReadStreamRequest.SerializeToString,
+            fairlog_dot_v1_dot_log__pb2.ReadStreamResponse.FromString,
             options, channel_credentials,
             insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
 
