@@ -80,7 +80,7 @@ func (e *extent) readEntries() error {
 
 // ExportBatch is Export for many short ranges, which share their disk reads if they ascend by log ID. It passes done
 // one page for each of the first ranges, and at least for one. A page has all keys of its range, in no order. It is nil
-// if the range is too long, and needs Export.
+// if the range is too long or its log has streams, and needs Export.
 func (x *Index) ExportBatch(ranges []KeyRange, done func(pages [][]byte, err error)) {
 	logs, extents := x.planBatch(ranges)
 	for _, e := range extents {
@@ -123,7 +123,7 @@ func (x *Index) planBatch(ranges []KeyRange) (logs []*batchLog, extents []*exten
 				selected, logKeyCount = append(selected, p), logKeyCount+int(x.runs[p.runIndex].sections[p.sectionIndex].keyCount)
 			}
 		}
-		if log.isTooLong = logKeyCount > maxBatchKeyCount; log.isTooLong {
+		if log.isTooLong = logKeyCount > maxBatchKeyCount || x.hasFlushedStreams(r.LogID); log.isTooLong {
 			selected, logKeyCount = nil, 0
 		}
 		if keyCount += logKeyCount; keyCount > maxBatchKeyCount || extentCount >= maxBatchExtentCount {
@@ -148,7 +148,7 @@ func encodeBatch(logs []*batchLog) [][]byte {
 	pages := make([][]byte, len(logs))
 	for index, log := range logs {
 		if !log.isTooLong {
-			pages[index] = encodePage(log.entries, log.prefixes)
+			pages[index] = encodePage(envelopeVersion, log.entries, log.prefixes)
 		}
 	}
 	return pages
