@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fairlog/v1/log.proto.
  */
 export const file_fairlog_v1_log: GenFile = /*@__PURE__*/
-  fileDesc("ChRmYWlybG9nL3YxL2xvZy5wcm90bxIKZmFpcmxvZy52MSK8BAoNQXBwZW5kUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEg8KB3JlY29yZHMYAyADKAwSHAoPZXhwZWN0ZWRfb2Zmc2V0GAQgASgESACIAQESEQoJYWZ0ZXJfa2V5GAUgASgJEhMKC2ZlbmNlX3Rva2VuGAYgASgEEjMKD2ZpcnN0X3NlbnRfdGltZRgHIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASNwoHaGVhZGVycxgIIAMoCzImLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdC5IZWFkZXJzRW50cnkSDAoEYnVsaxgJIAEoCBIRCgl0ZW5hbnRfaWQYCiABKAQSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgLIAEoDBIYChBiaW5hcnlfYWZ0ZXJfa2V5GAwgASgMEhIKCnJlcXVlc3RfaWQYDSABKAQSEgoKdGltZW91dF9tcxgOIAEoDRIYChBhZnRlcl9yZXF1ZXN0X2lkGA8gASgEEhEKCWxvZ19lcG9jaBgQIAEoBBIaChJmb3J3YXJkZWRfdG9rZW5faWQYESABKAkSFAoMYWZ0ZXJfb2Zmc2V0GBIgASgEEhcKD2FmdGVyX2xvZ19lcG9jaBgTIAEoBBouCgxIZWFkZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4AUISChBfZXhwZWN0ZWRfb2Zmc2V0Ik8KDkFwcGVuZFJlc3BvbnNlEhQKDGZpcnN0X29mZnNldBgBIAEoBBIUCgxyZWNvcmRfY291bnQYAiABKA0SEQoJZHVwbGljYXRlGAMgASgIIjkKC0FwcGVuZEJhdGNoEioKB2FwcGVuZHMYASADKAsyGS5mYWlybG9nLnYxLkFwcGVuZFJlcXVlc3QisAEKDEFwcGVuZFJlc3VsdBISCgpyZXF1ZXN0X2lkGAEgASgEEhQKDGZpcnN0X29mZnNldBgCIAEoBBIUCgxyZWNvcmRfY291bnQYAyABKA0SEQoJZHVwbGljYXRlGAQgASgIEiQKB2ZhaWx1cmUYBSABKAsyEy5mYWlybG9nLnYxLkZhaWx1cmUSFAoMd2luZG93X2J5dGVzGAogASgNEhEKCWxvZ19lcG9jaBgLIAEoBCI+ChFBcHBlbmRSZXN1bHRCYXRjaBIpCgdyZXN1bHRzGAEgAygLMhguZmFpcmxvZy52MS5BcHBlbmRSZXN1bHQicwoMVXBsb2FkSGVhZGVyEikKBmFwcGVuZBgBIAEoCzIZLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdBIUCgxyZWNvcmRfY291bnQYAiABKA0SEgoKYm9keV9ieXRlcxgDIAEoDRIOCgZkaWdlc3QYBCABKAYiSAoNVXBsb2FkUmVxdWVzdBIoCgZoZWFkZXIYASABKAsyGC5mYWlybG9nLnYxLlVwbG9hZEhlYWRlchINCgVjaHVuaxgCIAEoDCJRCg5VcGxvYWRSZXNwb25zZRIVCg1ncmFudGVkX2J5dGVzGAEgASgNEigKBnJlc3VsdBgCIAEoCzIYLmZhaXJsb2cudjEuQXBwZW5kUmVzdWx0IqwCCgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEgwKBGRhdGEYAiABKAwSFwoPaWRlbXBvdGVuY3lfa2V5GAMgASgJEi8KC2NvbW1pdF90aW1lGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIbChNhcHBlbmRfZmlyc3Rfb2Zmc2V0GAUgASgEEhsKE2FwcGVuZF9yZWNvcmRfY291bnQYBiABKA0SMAoHaGVhZGVycxgHIAMoCzIfLmZhaXJsb2cudjEuUmVjb3JkLkhlYWRlcnNFbnRyeRIeChZiaW5hcnlfaWRlbXBvdGVuY3lfa2V5GAggASgMGi4KDEhlYWRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIsABCgtSZWFkUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSDgoGb2Zmc2V0GAIgASgEEhEKCW1heF9ieXRlcxgDIAEoDRIRCgl0ZW5hbnRfaWQYBCABKAQSEQoJbG9nX2Vwb2NoGAUgASgEEikKBXNpbmNlGAYgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIWCg5yZXNlcnZlZF9ieXRlcxgHIAEoDRIVCg1za2lwc19hcmNoaXZlGAggASgIIvoBCgxSZWFkUmVzcG9uc2USIwoHcmVjb3JkcxgBIAMoCzISLmZhaXJsb2cudjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEhIKCmVuZF9vZmZzZXQYAyABKAQSFAoMc3RhcnRfb2Zmc2V0GAQgASgEEhEKCXRlbmFudF9pZBgFIAEoBBIRCglsb2dfZXBvY2gYBiABKAQSGwoOcmVxdWlyZWRfYnl0ZXMYByABKA1IAIgBARIcCg9hcmNoaXZlX3NraXBwZWQYCCABKAhIAYgBAUIRCg9fcmVxdWlyZWRfYnl0ZXNCEgoQX2FyY2hpdmVfc2tpcHBlZCJUCgxUYWlsUG9zaXRpb24SDgoGdGVuYW50GAEgASgJEg4KBm9mZnNldBgCIAEoBBIRCgl0ZW5hbnRfaWQYAyABKAQSEQoJbG9nX2Vwb2NoGAQgASgEImYKC1RhaWxSZXF1ZXN0EisKCXBvc2l0aW9ucxgBIAMoCzIYLmZhaXJsb2cudjEuVGFpbFBvc2l0aW9uEhEKCW1heF9ieXRlcxgCIAEoDRIXCg9hY2NlcHRzX2JhdGNoZXMYAyABKAgizQEKDFRhaWxSZXNwb25zZRIOCgZ0ZW5hbnQYASABKAkSIwoHcmVjb3JkcxgCIAMoCzISLmZhaXJsb2cudjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAMgASgEEiQKB2ZhaWx1cmUYBCABKAsyEy5mYWlybG9nLnYxLkZhaWx1cmUSEQoJdGVuYW50X2lkGAUgASgEEhEKCWxvZ19lcG9jaBgGIAEoBBInCgViYXRjaBgHIAMoCzIYLmZhaXJsb2cudjEuVGFpbFJlc3BvbnNlIlMKC1RyaW1SZXF1ZXN0Eg4KBnRlbmFudBgBIAEoCRIOCgZvZmZzZXQYAiABKAQSEQoJdGVuYW50X2lkGAMgASgEEhEKCWxvZ19lcG9jaBgEIAEoBCJiCgxUcmltUmVzcG9uc2USFAoMc3RhcnRfb2Zmc2V0GAEgASgEEiIKFXByZXZpb3VzX3N0YXJ0X29mZnNldBgCIAEoBEgAiAEBQhgKFl9wcmV2aW91c19zdGFydF9vZmZzZXQinQEKCktleVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEhcKD2lkZW1wb3RlbmN5X2tleRgCIAEoCRIzCg9maXJzdF9zZW50X3RpbWUYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCXRlbmFudF9pZBgEIAEoBBIeChZiaW5hcnlfaWRlbXBvdGVuY3lfa2V5GAUgASgMItQBCgtLZXlSZXNwb25zZRIsCgVzdGF0ZRgBIAEoDjIdLmZhaXJsb2cudjEuS2V5UmVzcG9uc2UuU3RhdGUSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEhQKDHJlY29yZF9jb3VudBgDIAEoDRITCgtmZW5jZV90b2tlbhgEIAEoBCJWCgVTdGF0ZRIVChFTVEFURV9VTlNQRUNJRklFRBAAEgoKBlNUT1JFRBABEg4KCk5PVF9TVE9SRUQQAhILCgdFWFBJUkVEEAMSDQoJTk9UX0ZPVU5EEAQyjgQKCkxvZ1NlcnZpY2USPwoGQXBwZW5kEhkuZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0GhouZmFpcmxvZy52MS5BcHBlbmRSZXNwb25zZRJKCgxBcHBlbmRTdHJlYW0SFy5mYWlybG9nLnYxLkFwcGVuZEJhdGNoGh0uZmFpcmxvZy52MS5BcHBlbmRSZXN1bHRCYXRjaCgBMAESQwoGVXBsb2FkEhkuZmFpcmxvZy52MS5VcGxvYWRSZXF1ZXN0GhouZmFpcmxvZy52MS5VcGxvYWRSZXNwb25zZSgBMAESOQoEUmVhZBIXLmZhaXJsb2cudjEuUmVhZFJlcXVlc3QaGC5mYWlybG9nLnYxLlJlYWRSZXNwb25zZRI7CgRUYWlsEhcuZmFpcmxvZy52MS5UYWlsUmVxdWVzdBoYLmZhaXJsb2cudjEuVGFpbFJlc3BvbnNlMAESOQoEVHJpbRIXLmZhaXJsb2cudjEuVHJpbVJlcXVlc3QaGC5mYWlybG9nLnYxLlRyaW1SZXNwb25zZRI9CgpSZXNvbHZlS2V5EhYuZmFpcmxvZy52MS5LZXlSZXF1ZXN0GhcuZmFpcmxvZy52MS5LZXlSZXNwb25zZRI8CglMb29rdXBLZXkSFi5mYWlybG9nLnYxLktleVJlcXVlc3QaFy5mYWlybG9nLnYxLktleVJlc3BvbnNlQlUKGWNvbS5ob2xsb3dtZXJlLmZhaXJsb2cudjFQAVo2Z2l0aHViLmNvbS9ob2xsb3dtZXJlL2ZhaXJsb2cvYXBpL2ZhaXJsb2cvdjE7ZmFpcmxvZ3YxYgZwcm90bzM", [file_fairlog_v1_failure, file_google_protobuf_timestamp]);
+  fileDesc("ChRmYWlybG9nL3YxL2xvZy5wcm90bxIKZmFpcmxvZy52MSLyBQoNQXBwZW5kUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEg8KB3JlY29yZHMYAyADKAwSHAoPZXhwZWN0ZWRfb2Zmc2V0GAQgASgESACIAQESEQoJYWZ0ZXJfa2V5GAUgASgJEhMKC2ZlbmNlX3Rva2VuGAYgASgEEjMKD2ZpcnN0X3NlbnRfdGltZRgHIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASNwoHaGVhZGVycxgIIAMoCzImLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdC5IZWFkZXJzRW50cnkSDAoEYnVsaxgJIAEoCBIRCgl0ZW5hbnRfaWQYCiABKAQSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgLIAEoDBIYChBiaW5hcnlfYWZ0ZXJfa2V5GAwgASgMEhIKCnJlcXVlc3RfaWQYDSABKAQSEgoKdGltZW91dF9tcxgOIAEoDRIYChBhZnRlcl9yZXF1ZXN0X2lkGA8gASgEEhEKCWxvZ19lcG9jaBgQIAEoBBIaChJmb3J3YXJkZWRfdG9rZW5faWQYESABKAkSFAoMYWZ0ZXJfb2Zmc2V0GBIgASgEEhcKD2FmdGVyX2xvZ19lcG9jaBgTIAEoBBIPCgdzdHJlYW1zGBQgAygJEkoKEWV4cGVjdGVkX3ZlcnNpb25zGBUgAygLMi8uZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0LkV4cGVjdGVkVmVyc2lvbnNFbnRyeRIeChZzdHJlYW1faWRlbXBvdGVuY3lfa2V5GBYgASgMGi4KDEhlYWRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBGjcKFUV4cGVjdGVkVmVyc2lvbnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQhIKEF9leHBlY3RlZF9vZmZzZXQiTwoOQXBwZW5kUmVzcG9uc2USFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEhQKDHJlY29yZF9jb3VudBgCIAEoDRIRCglkdXBsaWNhdGUYAyABKAgiOQoLQXBwZW5kQmF0Y2gSKgoHYXBwZW5kcxgBIAMoCzIZLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdCKwAQoMQXBwZW5kUmVzdWx0EhIKCnJlcXVlc3RfaWQYASABKAQSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEhQKDHJlY29yZF9jb3VudBgDIAEoDRIRCglkdXBsaWNhdGUYBCABKAgSJAoHZmFpbHVyZRgFIAEoCzITLmZhaXJsb2cudjEuRmFpbHVyZRIUCgx3aW5kb3dfYnl0ZXMYCiABKA0SEQoJbG9nX2Vwb2NoGAsgASgEIj4KEUFwcGVuZFJlc3VsdEJhdGNoEikKB3Jlc3VsdHMYASADKAsyGC5mYWlybG9nLnYxLkFwcGVuZFJlc3VsdCJzCgxVcGxvYWRIZWFkZXISKQoGYXBwZW5kGAEgASgLMhkuZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0EhQKDHJlY29yZF9jb3VudBgCIAEoDRISCgpib2R5X2J5dGVzGAMgASgNEg4KBmRpZ2VzdBgEIAEoBiJICg1VcGxvYWRSZXF1ZXN0EigKBmhlYWRlchgBIAEoCzIYLmZhaXJsb2cudjEuVXBsb2FkSGVhZGVyEg0KBWNodW5rGAIgASgMIlEKDlVwbG9hZFJlc3BvbnNlEhUKDWdyYW50ZWRfYnl0ZXMYASABKA0SKAoGcmVzdWx0GAIgASgLMhguZmFpcmxvZy52MS5BcHBlbmRSZXN1bHQi1AIKBlJlY29yZBIOCgZvZmZzZXQYASABKAQSDAoEZGF0YRgCIAEoDBIXCg9pZGVtcG90ZW5jeV9rZXkYAyABKAkSLwoLY29tbWl0X3RpbWUYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhsKE2FwcGVuZF9maXJzdF9vZmZzZXQYBSABKAQSGwoTYXBwZW5kX3JlY29yZF9jb3VudBgGIAEoDRIwCgdoZWFkZXJzGAcgAygLMh8uZmFpcmxvZy52MS5SZWNvcmQuSGVhZGVyc0VudHJ5Eh4KFmJpbmFyeV9pZGVtcG90ZW5jeV9rZXkYCCABKAwSDgoGc3RyZWFtGAkgASgJEhYKDnN0cmVhbV92ZXJzaW9uGAogASgEGi4KDEhlYWRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIu8BCgtSZWFkUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSDgoGb2Zmc2V0GAIgASgEEhEKCW1heF9ieXRlcxgDIAEoDRIRCgl0ZW5hbnRfaWQYBCABKAQSEQoJbG9nX2Vwb2NoGAUgASgEEikKBXNpbmNlGAYgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIWCg5yZXNlcnZlZF9ieXRlcxgHIAEoDRIVCg1za2lwc19hcmNoaXZlGAggASgIEi0KBnN0cmVhbRgJIAEoCzIdLmZhaXJsb2cudjEuUmVhZFN0cmVhbVJlcXVlc3Qi5AIKDFJlYWRSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmFpcmxvZy52MS5SZWNvcmQSEwoLbmV4dF9vZmZzZXQYAiABKAQSEgoKZW5kX29mZnNldBgDIAEoBBIUCgxzdGFydF9vZmZzZXQYBCABKAQSEQoJdGVuYW50X2lkGAUgASgEEhEKCWxvZ19lcG9jaBgGIAEoBBIbCg5yZXF1aXJlZF9ieXRlcxgHIAEoDUgAiAEBEhwKD2FyY2hpdmVfc2tpcHBlZBgIIAEoCEgBiAEBEhsKDnN0cmVhbV92ZXJzaW9uGAkgASgESAKIAQESIAoTbmV4dF9zdHJlYW1fdmVyc2lvbhgKIAEoBEgDiAEBQhEKD19yZXF1aXJlZF9ieXRlc0ISChBfYXJjaGl2ZV9za2lwcGVkQhEKD19zdHJlYW1fdmVyc2lvbkIWChRfbmV4dF9zdHJlYW1fdmVyc2lvbiKBAQoRUmVhZFN0cmVhbVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEg4KBnN0cmVhbRgCIAEoCRIUCgxmcm9tX3ZlcnNpb24YAyABKAQSEAoIYmFja3dhcmQYBCABKAgSEQoJbWF4X2J5dGVzGAUgASgNEhEKCXRlbmFudF9pZBgGIAEoBCKaAQoSUmVhZFN0cmVhbVJlc3BvbnNlEiMKB3JlY29yZHMYASADKAsyEi5mYWlybG9nLnYxLlJlY29yZBIPCgd2ZXJzaW9uGAIgASgEEhQKDG5leHRfdmVyc2lvbhgDIAEoBBIRCgl0ZW5hbnRfaWQYBCABKAQSEQoJbG9nX2Vwb2NoGAUgASgEEhIKCmVuZF9vZmZzZXQYBiABKAQiVAoMVGFpbFBvc2l0aW9uEg4KBnRlbmFudBgBIAEoCRIOCgZvZmZzZXQYAiABKAQSEQoJdGVuYW50X2lkGAMgASgEEhEKCWxvZ19lcG9jaBgEIAEoBCJmCgtUYWlsUmVxdWVzdBIrCglwb3NpdGlvbnMYASADKAsyGC5mYWlybG9nLnYxLlRhaWxQb3NpdGlvbhIRCgltYXhfYnl0ZXMYAiABKA0SFwoPYWNjZXB0c19iYXRjaGVzGAMgASgIIs0BCgxUYWlsUmVzcG9uc2USDgoGdGVuYW50GAEgASgJEiMKB3JlY29yZHMYAiADKAsyEi5mYWlybG9nLnYxLlJlY29yZBITCgtuZXh0X29mZnNldBgDIAEoBBIkCgdmYWlsdXJlGAQgASgLMhMuZmFpcmxvZy52MS5GYWlsdXJlEhEKCXRlbmFudF9pZBgFIAEoBBIRCglsb2dfZXBvY2gYBiABKAQSJwoFYmF0Y2gYByADKAsyGC5mYWlybG9nLnYxLlRhaWxSZXNwb25zZSJTCgtUcmltUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSDgoGb2Zmc2V0GAIgASgEEhEKCXRlbmFudF9pZBgDIAEoBBIRCglsb2dfZXBvY2gYBCABKAQiYgoMVHJpbVJlc3BvbnNlEhQKDHN0YXJ0X29mZnNldBgBIAEoBBIiChVwcmV2aW91c19zdGFydF9vZmZzZXQYAiABKARIAIgBAUIYChZfcHJldmlvdXNfc3RhcnRfb2Zmc2V0Ip0BCgpLZXlSZXF1ZXN0Eg4KBnRlbmFudBgBIAEoCRIXCg9pZGVtcG90ZW5jeV9rZXkYAiABKAkSMwoPZmlyc3Rfc2VudF90aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIRCgl0ZW5hbnRfaWQYBCABKAQSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgFIAEoDCLUAQoLS2V5UmVzcG9uc2USLAoFc3RhdGUYASABKA4yHS5mYWlybG9nLnYxLktleVJlc3BvbnNlLlN0YXRlEhQKDGZpcnN0X29mZnNldBgCIAEoBBIUCgxyZWNvcmRfY291bnQYAyABKA0SEwoLZmVuY2VfdG9rZW4YBCABKAQiVgoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIKCgZTVE9SRUQQARIOCgpOT1RfU1RPUkVEEAISCwoHRVhQSVJFRBADEg0KCU5PVF9GT1VORBAEMtsECgpMb2dTZXJ2aWNlEj8KBkFwcGVuZBIZLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdBoaLmZhaXJsb2cudjEuQXBwZW5kUmVzcG9uc2USSgoMQXBwZW5kU3RyZWFtEhcuZmFpcmxvZy52MS5BcHBlbmRCYXRjaBodLmZhaXJsb2cudjEuQXBwZW5kUmVzdWx0QmF0Y2goATABEkMKBlVwbG9hZBIZLmZhaXJsb2cudjEuVXBsb2FkUmVxdWVzdBoaLmZhaXJsb2cudjEuVXBsb2FkUmVzcG9uc2UoATABEjkKBFJlYWQSFy5mYWlybG9nLnYxLlJlYWRSZXF1ZXN0GhguZmFpcmxvZy52MS5SZWFkUmVzcG9uc2USSwoKUmVhZFN0cmVhbRIdLmZhaXJsb2cudjEuUmVhZFN0cmVhbVJlcXVlc3QaHi5mYWlybG9nLnYxLlJlYWRTdHJlYW1SZXNwb25zZRI7CgRUYWlsEhcuZmFpcmxvZy52MS5UYWlsUmVxdWVzdBoYLmZhaXJsb2cudjEuVGFpbFJlc3BvbnNlMAESOQoEVHJpbRIXLmZhaXJsb2cudjEuVHJpbVJlcXVlc3QaGC5mYWlybG9nLnYxLlRyaW1SZXNwb25zZRI9CgpSZXNvbHZlS2V5EhYuZmFpcmxvZy52MS5LZXlSZXF1ZXN0GhcuZmFpcmxvZy52MS5LZXlSZXNwb25zZRI8CglMb29rdXBLZXkSFi5mYWlybG9nLnYxLktleVJlcXVlc3QaFy5mYWlybG9nLnYxLktleVJlc3BvbnNlQlUKGWNvbS5ob2xsb3dtZXJlLmZhaXJsb2cudjFQAVo2Z2l0aHViLmNvbS9ob2xsb3dtZXJlL2ZhaXJsb2cvYXBpL2ZhaXJsb2cvdjE7ZmFpcmxvZ3YxYgZwcm90bzM", [file_fairlog_v1_failure, file_google_protobuf_timestamp]);
 
 /**
  * @generated from message fairlog.v1.AppendRequest
@@ -132,6 +132,29 @@ export type AppendRequest = Message<"fairlog.v1.AppendRequest"> & {
    * @generated from field: uint64 after_log_epoch = 19;
    */
   afterLogEpoch: bigint;
+
+  /**
+   * Empty, or the stream of each record: 1 to 255 bytes. With streams, an append has at most 1,000 records.
+   *
+   * @generated from field: repeated string streams = 20;
+   */
+  streams: string[];
+
+  /**
+   * The version that each of these streams must have, or 0 for one that has never had a record. Otherwise the append gets
+   * VERSION_MISMATCH. With streams, it has at most 100 distinct names, and 64 KiB of names with their repetitions.
+   *
+   * @generated from field: map<string, uint64> expected_versions = 21;
+   */
+  expectedVersions: { [key: string]: bigint };
+
+  /**
+   * Replaces idempotency_key. Use it with the two fields above: a node of a release without streams ignores them, and would
+   * store the append unchecked. With this field it refuses the append, for lack of a key.
+   *
+   * @generated from field: bytes stream_idempotency_key = 22;
+   */
+  streamIdempotencyKey: Uint8Array;
 };
 
 /**
@@ -390,6 +413,18 @@ export type Record = Message<"fairlog.v1.Record"> & {
    * @generated from field: bytes binary_idempotency_key = 8;
    */
   binaryIdempotencyKey: Uint8Array;
+
+  /**
+   * Empty and 0 for a record without a stream. A stream's versions count from 1, without a gap.
+   *
+   * @generated from field: string stream = 9;
+   */
+  stream: string;
+
+  /**
+   * @generated from field: uint64 stream_version = 10;
+   */
+  streamVersion: bigint;
 };
 
 /**
@@ -452,6 +487,13 @@ export type ReadRequest = Message<"fairlog.v1.ReadRequest"> & {
    * @generated from field: bool skips_archive = 8;
    */
   skipsArchive: boolean;
+
+  /**
+   * Set by a node that forwards ReadStream. Other callers use that method.
+   *
+   * @generated from field: fairlog.v1.ReadStreamRequest stream = 9;
+   */
+  stream?: ReadStreamRequest;
 };
 
 /**
@@ -510,6 +552,18 @@ export type ReadResponse = Message<"fairlog.v1.ReadResponse"> & {
    * @generated from field: optional bool archive_skipped = 8;
    */
   archiveSkipped?: boolean;
+
+  /**
+   * If the request has stream: version and next_version of the ReadStreamResponse.
+   *
+   * @generated from field: optional uint64 stream_version = 9;
+   */
+  streamVersion?: bigint;
+
+  /**
+   * @generated from field: optional uint64 next_stream_version = 10;
+   */
+  nextStreamVersion?: bigint;
 };
 
 /**
@@ -518,6 +572,103 @@ export type ReadResponse = Message<"fairlog.v1.ReadResponse"> & {
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
   messageDesc(file_fairlog_v1_log, 10);
+
+/**
+ * @generated from message fairlog.v1.ReadStreamRequest
+ */
+export type ReadStreamRequest = Message<"fairlog.v1.ReadStreamRequest"> & {
+  /**
+   * @generated from field: string tenant = 1;
+   */
+  tenant: string;
+
+  /**
+   * @generated from field: string stream = 2;
+   */
+  stream: string;
+
+  /**
+   * The version of the first record. 0 is the oldest retained one, or the newest with backward.
+   * A forward read from a trimmed version gets OFFSET_TRIMMED.
+   *
+   * @generated from field: uint64 from_version = 3;
+   */
+  fromVersion: bigint;
+
+  /**
+   * @generated from field: bool backward = 4;
+   */
+  backward: boolean;
+
+  /**
+   * As in ReadRequest. It counts the whole appends that have the records.
+   *
+   * @generated from field: uint32 max_bytes = 5;
+   */
+  maxBytes: number;
+
+  /**
+   * @generated from field: uint64 tenant_id = 6;
+   */
+  tenantId: bigint;
+};
+
+/**
+ * Describes the message fairlog.v1.ReadStreamRequest.
+ * Use `create(ReadStreamRequestSchema)` to create a new message.
+ */
+export const ReadStreamRequestSchema: GenMessage<ReadStreamRequest> = /*@__PURE__*/
+  messageDesc(file_fairlog_v1_log, 11);
+
+/**
+ * @generated from message fairlog.v1.ReadStreamResponse
+ */
+export type ReadStreamResponse = Message<"fairlog.v1.ReadStreamResponse"> & {
+  /**
+   * With consecutive versions, which descend with backward.
+   *
+   * @generated from field: repeated fairlog.v1.Record records = 1;
+   */
+  records: Record[];
+
+  /**
+   * The stream's current version, also if its records are trimmed. 0 if it has never had one.
+   *
+   * @generated from field: uint64 version = 2;
+   */
+  version: bigint;
+
+  /**
+   * from_version of the next page. The read is complete if it is above version, or 0 with backward.
+   *
+   * @generated from field: uint64 next_version = 3;
+   */
+  nextVersion: bigint;
+
+  /**
+   * The position at which the stream had that version.
+   *
+   * @generated from field: uint64 tenant_id = 4;
+   */
+  tenantId: bigint;
+
+  /**
+   * @generated from field: uint64 log_epoch = 5;
+   */
+  logEpoch: bigint;
+
+  /**
+   * @generated from field: uint64 end_offset = 6;
+   */
+  endOffset: bigint;
+};
+
+/**
+ * Describes the message fairlog.v1.ReadStreamResponse.
+ * Use `create(ReadStreamResponseSchema)` to create a new message.
+ */
+export const ReadStreamResponseSchema: GenMessage<ReadStreamResponse> = /*@__PURE__*/
+  messageDesc(file_fairlog_v1_log, 12);
 
 /**
  * @generated from message fairlog.v1.TailPosition
@@ -549,7 +700,7 @@ export type TailPosition = Message<"fairlog.v1.TailPosition"> & {
  * Use `create(TailPositionSchema)` to create a new message.
  */
 export const TailPositionSchema: GenMessage<TailPosition> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 11);
+  messageDesc(file_fairlog_v1_log, 13);
 
 /**
  * @generated from message fairlog.v1.TailRequest
@@ -578,7 +729,7 @@ export type TailRequest = Message<"fairlog.v1.TailRequest"> & {
  * Use `create(TailRequestSchema)` to create a new message.
  */
 export const TailRequestSchema: GenMessage<TailRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 12);
+  messageDesc(file_fairlog_v1_log, 14);
 
 /**
  * TailResponse has whole appends of one tenant, or the failure that ends that tenant's part of the stream.
@@ -632,7 +783,7 @@ export type TailResponse = Message<"fairlog.v1.TailResponse"> & {
  * Use `create(TailResponseSchema)` to create a new message.
  */
 export const TailResponseSchema: GenMessage<TailResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 13);
+  messageDesc(file_fairlog_v1_log, 15);
 
 /**
  * @generated from message fairlog.v1.TrimRequest
@@ -664,7 +815,7 @@ export type TrimRequest = Message<"fairlog.v1.TrimRequest"> & {
  * Use `create(TrimRequestSchema)` to create a new message.
  */
 export const TrimRequestSchema: GenMessage<TrimRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 14);
+  messageDesc(file_fairlog_v1_log, 16);
 
 /**
  * @generated from message fairlog.v1.TrimResponse
@@ -688,7 +839,7 @@ export type TrimResponse = Message<"fairlog.v1.TrimResponse"> & {
  * Use `create(TrimResponseSchema)` to create a new message.
  */
 export const TrimResponseSchema: GenMessage<TrimResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 15);
+  messageDesc(file_fairlog_v1_log, 17);
 
 /**
  * @generated from message fairlog.v1.KeyRequest
@@ -725,7 +876,7 @@ export type KeyRequest = Message<"fairlog.v1.KeyRequest"> & {
  * Use `create(KeyRequestSchema)` to create a new message.
  */
 export const KeyRequestSchema: GenMessage<KeyRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 16);
+  messageDesc(file_fairlog_v1_log, 18);
 
 /**
  * @generated from message fairlog.v1.KeyResponse
@@ -757,7 +908,7 @@ export type KeyResponse = Message<"fairlog.v1.KeyResponse"> & {
  * Use `create(KeyResponseSchema)` to create a new message.
  */
 export const KeyResponseSchema: GenMessage<KeyResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 17);
+  messageDesc(file_fairlog_v1_log, 19);
 
 /**
  * @generated from enum fairlog.v1.KeyResponse.State
@@ -797,7 +948,7 @@ export enum KeyResponse_State {
  * Describes the enum fairlog.v1.KeyResponse.State.
  */
 export const KeyResponse_StateSchema: GenEnum<KeyResponse_State> = /*@__PURE__*/
-  enumDesc(file_fairlog_v1_log, 17, 0);
+  enumDesc(file_fairlog_v1_log, 19, 0);
 
 /**
  * LogService appends to and reads tenants' logs.
@@ -855,6 +1006,16 @@ export const LogService: GenService<{
     methodKind: "unary";
     input: typeof ReadRequestSchema;
     output: typeof ReadResponseSchema;
+  },
+  /**
+   * ReadStream returns the records of one stream, and is linearizable.
+   *
+   * @generated from rpc fairlog.v1.LogService.ReadStream
+   */
+  readStream: {
+    methodKind: "unary";
+    input: typeof ReadStreamRequestSchema;
+    output: typeof ReadStreamResponseSchema;
   },
   /**
    * Tail follows many tenants on one stream.
