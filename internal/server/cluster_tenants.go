@@ -20,6 +20,8 @@ import (
 const (
 	maxRouteCount = 10000
 	maxPageSize   = 1000
+	// routeWork is the processor time of one name in GetRoutes, with its refusal or its route.
+	routeWork = time.Microsecond
 )
 
 // clusterService implements fairlogv1.ClusterServiceServer, for gRPC and HTTP.
@@ -89,6 +91,7 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 	if len(request.Tenants) > maxRouteCount {
 		return nil, newStatusError(newTooLarge("tenants has %d names, above the limit of %d", len(request.Tenants), maxRouteCount))
 	}
+	awaitWork(ctx, time.Duration(len(request.Tenants))*routeWork)
 	response, replicasByGroup := &fairlogv1.GetRoutesResponse{ClusterId: s.clusterID}, map[uint32][]uint32{}
 	isSynced := false
 	slices.Sort(request.Tenants)
