@@ -61,6 +61,7 @@ type Limiter struct {
 	firstAppendBytes atomic.Int64
 
 	countBusyGoroutines func() int
+	idleDeadline        atomic.Int64 // Until when the last sample with an idle processor rules out saturation.
 
 	mutex      sync.RWMutex
 	accounts   map[uint64]*Account

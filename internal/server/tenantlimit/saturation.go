@@ -11,6 +11,9 @@ import (
 const (
 	minYieldTime        = 250 * time.Millisecond
 	saturatedWorkFactor = 4
+	// maxBusyTime separates a standing run queue from a burst, such as the calls that one timer releases. An idle processor
+	// proves that the queue was empty and the network was polled, so no other tenant's call has waited for longer.
+	maxBusyTime = 5 * time.Millisecond
 )
 
 func (m *workMeter) mustYield(now int64) bool {
@@ -26,7 +29,13 @@ func countBusyGoroutines() int {
 	return int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }
 
-// isSaturated reports whether no processor is idle, and the caller is not the only cause.
-func (l *Limiter) isSaturated() bool {
-	return float64(l.countBusyGoroutines()) >= max(l.options.CoreCount, 2)
+func (l *Limiter) isSaturated() bool { return l.sampleSaturation(ReadClock()) }
+
+// sampleSaturation reports whether neither this sample nor any other within maxBusyTime has found an idle processor.
+// The caller alone does not saturate a node of one core.
+func (l *Limiter) sampleSaturation(now time.Duration) bool {
+	if float64(l.countBusyGoroutines()) < max(l.options.CoreCount, 2) {
+		l.idleDeadline.Store(int64(now + maxBusyTime))
+	}
+	return int64(now) >= l.idleDeadline.Load()
 }
