@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -15,8 +16,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
+
+// storedAppendCallWork is the processor time of a unary or HTTP call that stores an append. The rest of
+// tenantlimit.CallWork, which covers a key's read or a forwarded call, is refunded. See journal/request-paths.md.
+const storedAppendCallWork = 50 * time.Microsecond
 
 const (
 	// maxAppendRequestBytes has room for the largest append with its framing.
@@ -116,6 +122,9 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 
 	result := runAttempt(ctx, local, request.Records, memory)
 	if result.Failure == nil {
+		if !result.Duplicate {
+			getCaller(ctx).account.ChargeWork(storedAppendCallWork - tenantlimit.CallWork)
+		}
 		return &fairlogv1.AppendResponse{FirstOffset: result.FirstOffset, RecordCount: result.RecordCount, Duplicate: result.Duplicate}, nil
 	}
 	// The key makes it safe to repeat an attempt that a leader change interrupted.
