@@ -19,6 +19,9 @@ const (
 	maxBatchBytes       = 512 << 10
 	// stallTimeout is how long a batch may be unsent before its queue is discarded.
 	stallTimeout = time.Second
+	// maxSubscribedDelay is a debt that the waits of the tenant's appends have not prevented, as when another node takes them.
+	// A read costs many times as much as a delivery, so ending a subscription at any debt would keep its tenant in debt.
+	maxSubscribedDelay = 250 * time.Millisecond
 )
 
 // deliveryQueue passes committed appends from the event loops to the sender of one stream. It has copies, so it pins no buffer
@@ -108,9 +111,9 @@ func (s *subscription) isAbandoned() bool {
 	return s.isEnded || s.queue.isClosed
 }
 
-// chargeWork ends the subscription of a tenant in debt. It continues with reads, which wait for its processor time.
+// chargeWork ends the subscription of a tenant whose debt exceeds maxSubscribedDelay. It continues with reads, which wait.
 func (s *subscription) chargeWork(payer *tenantlimit.Account, work time.Duration) {
-	if payer.ChargeWork(work); payer.GetDelay() > 0 {
+	if payer.ChargeWork(work); payer.GetDelay() > maxSubscribedDelay {
 		s.EndSubscription()
 	}
 }

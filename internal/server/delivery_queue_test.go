@@ -33,3 +33,16 @@ func TestDeliveryQueueIsDiscardedWhileItsSenderStalls(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALargeDebtEndsASubscription(t *testing.T) {
+	payer := tenantlimit.New(tenantlimit.Options{CoreCount: 4}).GetAnonymousAccount() // It may use one core.
+	queue := newDeliveryQueue(payer)
+	defer queue.close()
+	subscribed := &subscription{queue: queue, onEnd: func() {}}
+	for _, work := range []time.Duration{maxSubscribedDelay, time.Minute} {
+		subscribed.chargeWork(payer, work)
+		if actual, expected := subscribed.isAbandoned(), work > maxSubscribedDelay; actual != expected {
+			t.Errorf("after work of %v, isAbandoned = %t, expected %t", work, actual, expected)
+		}
+	}
+}
