@@ -12,7 +12,7 @@ import (
 func TestOnlyAUnaryAppendThatIsStoredPaysLessThanACall(t *testing.T) {
 	f := startFixture(t)
 	alpha, account := f.withToken(f.createToken("alpha", "append").Token), f.getLeaderAccount("alpha")
-	// The number of socket reads of a call varies, so each price is the lowest of several calls.
+	// The charges for socket reads vary, so each price is the lowest of several calls.
 	measurePrice := func(data string) time.Duration {
 		price := time.Hour
 		for index := range 100 {
@@ -22,7 +22,7 @@ func TestOnlyAUnaryAppendThatIsStoredPaysLessThanACall(t *testing.T) {
 		}
 		return price
 	}
-	const callPrice = tenantlimit.CallWork + tenantlimit.SocketReadWork
+	const callPrice = tenantlimit.CallWork
 	if actual := measurePrice("a"); actual < storedAppendCallWork || actual >= callPrice {
 		t.Errorf("price of a stored append = %v, expected %v to %v", actual, storedAppendCallWork, callPrice)
 	}
