@@ -163,6 +163,7 @@ func (d *daemon) openStore(ctx context.Context) (err error) {
 		Keys: keyindex.Options{MemoryBudgetBytes: uint64(d.config.PlanMemory().KeyIndexBytes)},
 	}
 	options.DiskLimits = d.config.DiskLimits
+	options.IndexBacklogBytes = d.config.PlanMemory().ReplicationBytes
 	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
 	if err := retryWhileLocked(func() (err error) { d.store, err = storage.Open(options); return err }); err != nil {
 		return err

@@ -13,8 +13,10 @@ const (
 	defaultCheckpointInterval = 3 * time.Second
 	maxTickInterval           = 100 * time.Millisecond
 	// maxTailSegments is the amount of WAL after the last checkpoint that starts the next one early.
-	// It bounds the time of Replay.
+	// It bounds the time of Replay. A disk that writes more in a third of the interval reads it as fast, so that is the least pause.
 	maxTailSegments = 12
+	// unflushedKeyBytes is the memory of a key in a memtable, with its sorted copy.
+	unflushedKeyBytes = 100
 )
 
 // Capture is the engine's part of a checkpoint. The store keeps its slices.
@@ -41,6 +43,7 @@ type checkpointState struct {
 	source    Source
 	isRunning bool
 	dueTime   time.Duration // Of the next periodic checkpoint.
+	tailTime  time.Duration // From when the size of the WAL can start one.
 	retryTime time.Duration // No checkpoint starts earlier.
 	// isUnsettled asks for another checkpoint without new writes, because the last one failed or
 	// because the engine's RetainPosition was still advancing.
@@ -69,9 +72,12 @@ func (s *Store) RequestCheckpoint(done func()) {
 	}
 }
 
-// IsCheckpointBehind reports whether a memtable exceeds twice its budget. The engine then applies
-// no entries.
-func (s *Store) IsCheckpointBehind() bool { return s.Logs.IsFlushBehind() || s.Keys.IsFlushBehind() }
+// IsCheckpointBehind reports whether a memtable exceeds twice its budget, and both together exceed
+// Options.IndexBacklogBytes. The engine then applies no entries.
+func (s *Store) IsCheckpointBehind() bool {
+	return (s.Logs.IsFlushBehind() || s.Keys.IsFlushBehind()) &&
+		s.Logs.GetUnflushedBytes()+int(s.Keys.GetStats().MemtableKeyCount)*unflushedKeyBytes > s.options.IndexBacklogBytes
+}
 
 // GetCheckpointCount returns the number of checkpoints since Open.
 func (s *Store) GetCheckpointCount() uint64 { return s.checkpoints.count }
@@ -79,6 +85,7 @@ func (s *Store) GetCheckpointCount() uint64 { return s.checkpoints.count }
 func (s *Store) scheduleNextCheckpoint() {
 	jitter := 0.75 + s.options.Random.Float64()/2
 	s.checkpoints.dueTime = s.loop.Now() + time.Duration(jitter*float64(s.options.CheckpointInterval))
+	s.checkpoints.tailTime = s.loop.Now() + s.options.CheckpointInterval/3
 }
 
 func (s *Store) startCheckpointIfDue() {
@@ -88,7 +95,8 @@ func (s *Store) startCheckpointIfDue() {
 	}
 	tailBytes := s.WAL.GetEndPosition() - s.durable.endPosition
 	switch {
-	case len(state.requests) > 0 || s.Logs.NeedsFlush() || s.Keys.NeedsFlush() || tailBytes > maxTailSegments*s.history.segmentBytes:
+	case len(state.requests) > 0 || s.Logs.NeedsFlush() || s.Keys.NeedsFlush(),
+		tailBytes > maxTailSegments*s.history.segmentBytes && now >= state.tailTime:
 		s.startCheckpoint()
 	case now < state.dueTime:
 	case tailBytes > 0 || state.isUnsettled || s.Logs.HasChanges() || s.Keys.GetStats().MemtableKeyCount > 0:

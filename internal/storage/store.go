@@ -49,6 +49,9 @@ type Options struct {
 	SegmentBytes uint64
 	// CheckpointInterval is the mean time between checkpoints while there are changes. Default 3 s.
 	CheckpointInterval time.Duration
+	// IndexBacklogBytes is the memory that unflushed index entries may take during a slow checkpoint, if that is more than
+	// the indexes' own limits.
+	IndexBacklogBytes int
 	// ScrubPeriod is the time in which the scrub verifies all appends and index blocks. Default 7 days.
 	ScrubPeriod time.Duration
 	// DiskLimits are those of the volume, if they are known.

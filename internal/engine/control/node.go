@@ -39,8 +39,8 @@ type Config struct {
 	AssumeNoRollback bool
 	MaxTenantCount   int
 	OnFatal          func(error)
-	// ReceiveWindowBytes is the most unsynced payload that the disk accepts from all its leaders together.
-	ReceiveWindowBytes uint64
+	// MaxReceiveWindowBytes limits the unsynced payload that the disk accepts from all its leaders together.
+	MaxReceiveWindowBytes uint64
 	// ScanEntry is groupstate.Indexes.ScanEntry.
 	ScanEntry func(scan *groupstate.Scan, payload []byte)
 }
@@ -60,6 +60,7 @@ type Node struct {
 	startedAt time.Duration
 	tickCount int
 
+	receiveWindow      receiveWindow
 	receiveWindowBytes uint64
 	grantRate          float64 // Of the disk, for all leaders.
 
@@ -90,7 +91,8 @@ var _ nodeapi.Engine = (*Node)(nil)
 func New(config Config) *Node {
 	n := &Node{
 		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
-		random: config.Random, logger: config.Logger, onFatal: config.OnFatal, receiveWindowBytes: config.ReceiveWindowBytes,
+		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
+		receiveWindow: receiveWindow{maxBytes: config.MaxReceiveWindowBytes}, receiveWindowBytes: min(minReceiveWindowBytes, config.MaxReceiveWindowBytes),
 		clock: clock.New(config.Loop), marks: rollback.NewWitnessExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
 	n.groupsByID = map[uint32]*group{}

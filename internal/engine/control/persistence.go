@@ -53,6 +53,7 @@ func (n *Node) findPinnedPositions() (diskPosition, cachePosition uint64) {
 func (n *Node) tickPersistence() {
 	_, cachePosition := n.findPinnedPositions()
 	n.store.WAL.PinCache(cachePosition)
+	n.receiveWindowBytes = n.receiveWindow.recordTick(n.store.WAL.GetDurablePosition())
 	if n.isTickDue(2, 0) && !n.getMetadataShard().IsWriteBacklogged() {
 		n.writeWitnessedMarks()
 	}

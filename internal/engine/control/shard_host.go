@@ -31,6 +31,8 @@ func (h *shardHost) IsMisaddressed(nodeID uint32) bool {
 	return h.node.transport.GetPeerState(nodeID).DialError != nil
 }
 
+func (h *shardHost) GetReceiveWindowBytes() uint64 { return h.node.receiveWindowBytes }
+
 func (h *shardHost) GetLastSpaceTime() time.Duration { return h.node.balance.hasSpaceAt }
 
 func (h *shardHost) HasDivergedMetadata() bool { return h.node.hasDivergedMetadata() }

@@ -22,9 +22,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
-// maxReceiveWindowBytes is the most unsynced payload that a disk accepts from all its leaders together.
-// Two flushes of a 150 ms disk fit at 300 MB/s.
-const maxReceiveWindowBytes = 96 << 20
+// defaultReplicationBytes is that of a memory limit of 1 GiB.
+const defaultReplicationBytes = 64 << 20
 
 // Config holds what a node is built from. Every field but Archive and Observer is required.
 type Config struct {
@@ -69,7 +68,9 @@ func New(config Config) (*Node, error) {
 		NodeID: config.NodeID, Loop: config.Loop, Store: config.Store, Transport: config.Transport, Metadata: config.Metadata,
 		Random: config.Random, Logger: config.Logger, Continuity: config.Continuity, MarkLocation: config.MarkLocation,
 		AssumeNoRollback: config.AssumeNoRollback, MaxTenantCount: config.MaxTenantCount, OnFatal: config.OnFatal,
-		ReceiveWindowBytes: config.getReceiveWindowBytes(), ScanEntry: indexes.ScanEntry,
+		ScanEntry: indexes.ScanEntry,
+		// Unsynced entries also displace the WAL's cache.
+		MaxReceiveWindowBytes: uint64(cmp.Or(config.ReplicationBytes, defaultReplicationBytes)) * 3 / 2,
 	})}
 	n.shards = []*shard.Shard{n.newShard(config, indexes)}
 	if err := n.Start(n.shards); err != nil {
@@ -78,20 +79,13 @@ func New(config Config) (*Node, error) {
 	return n, nil
 }
 
-func (c Config) getReceiveWindowBytes() uint64 {
-	if c.ReplicationBytes > 0 { // Unsynced entries also displace the WAL's cache.
-		return uint64(min(c.ReplicationBytes*3/2, maxReceiveWindowBytes))
-	}
-	return maxReceiveWindowBytes
-}
-
 func (n *Node) newShard(config Config, indexes *groupstate.Indexes) *shard.Shard {
 	host, peers := n.GetShardHost(), n.GetPeers()
 	return shard.New(shard.Config{
 		NodeID: config.NodeID, Loop: config.Loop, Host: host, WAL: config.Store.WAL, Disk: config.Store, Peers: peers,
 		Metadata: config.Metadata, Clock: n.GetClock(), Logger: config.Logger, Observer: config.Observer,
 		Indexes: indexes, Random: config.Random, Admission: config.Admission,
-		MaxUnsyncedBytes: config.getReceiveWindowBytes() * 3 / 2, MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt),
+		MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt),
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {
 			return logcopy.NewService(logcopy.Config{
 				NodeID: config.NodeID, Loop: config.Loop, Store: config.Store, Metadata: config.Metadata, Random: config.Random,

@@ -76,6 +76,8 @@ type Conditions interface {
 	IsSlow(nodeID uint32) bool
 	// IsMisaddressed reports whether the last dial of another node's peer_address has failed.
 	IsMisaddressed(nodeID uint32) bool
+	// GetReceiveWindowBytes returns the unsynced payload that this node's disk accepts from all its leaders together.
+	GetReceiveWindowBytes() uint64
 	// GetLastSpaceTime returns the last time at which this node's disk was not full.
 	GetLastSpaceTime() time.Duration
 	// HasDivergedMetadata reports whether the node's metadata is from a history that the metadata group has lost.

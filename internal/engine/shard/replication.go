@@ -23,15 +23,17 @@ const (
 	pinnedSpaceDivisor = 4
 )
 
+func (s *Shard) getMaxUnsyncedBytes() uint64 { return s.host.GetReceiveWindowBytes() * 3 / 2 }
+
 // IsWriteBacklogged reports whether the shard takes no more entries, as a leader or a follower.
 func (s *Shard) IsWriteBacklogged() bool {
-	return s.wal.GetUnsyncedBytes() > s.maxUnsyncedBytes || s.disk.IsCheckpointBehind()
+	return s.wal.GetUnsyncedBytes() > s.getMaxUnsyncedBytes() || s.disk.IsCheckpointBehind()
 }
 
 // IsDiskFallingBehind reports whether the disk has a third of the backlog that would stop this node's leaders. They then
 // hold bulk work at its floor, and all hand off at once if the node is slow. The WAL does not count such a disk's large flushes as slow.
 func (s *Shard) IsDiskFallingBehind() bool {
-	return s.wal.GetUnsyncedBytes() > s.maxUnsyncedBytes/3
+	return s.wal.GetUnsyncedBytes() > s.getMaxUnsyncedBytes()/3
 }
 
 // forEachFollower calls visit for each follower of each group that the shard leads.

@@ -50,8 +50,6 @@ type Config struct {
 	NewCopies   func(logcopy.Host) *logcopy.Service
 	NewArchiver func(archiver.Host) *archiver.Service
 
-	// MaxUnsyncedBytes is the WAL backlog at which the shard takes no more entries, as a leader or a follower.
-	MaxUnsyncedBytes uint64
 	// MaxLogMemoryBytes limits the result of GetLogMemoryBytes.
 	MaxLogMemoryBytes int
 }
@@ -82,7 +80,6 @@ type Shard struct {
 	observer Observer
 	clock    *clock.Clock
 
-	maxUnsyncedBytes  uint64
 	maxLogMemoryBytes int
 
 	groups     []*Group // Sorted by ID.
@@ -105,8 +102,8 @@ func New(config Config) *Shard {
 		nodeID: config.NodeID, loop: config.Loop, host: config.Host, wal: config.WAL, disk: config.Disk,
 		peers: config.Peers, self: config.Peers.GetSelf(), metadata: config.Metadata, clock: config.Clock,
 		random: config.Random, logger: config.Logger, observer: config.Observer,
-		maxUnsyncedBytes: config.MaxUnsyncedBytes, maxLogMemoryBytes: config.MaxLogMemoryBytes,
-		groupsByID: map[uint32]*Group{},
+		maxLogMemoryBytes: config.MaxLogMemoryBytes,
+		groupsByID:        map[uint32]*Group{},
 	}
 	s.Copies, s.Archiver = config.NewCopies(s), config.NewArchiver(s)
 	s.leaders = leader.NewSet(leader.Config{

@@ -17,7 +17,7 @@ const (
 	// of the limit, and the key index gets the rest: it alone needs more memory as the history grows.
 	baseBytes = 1 << 30
 	// Queues stop growing at a scale of maxQueueScaleBytes, because longer queues only add delay.
-	// Caches stop at maxCacheScaleBytes, and connections and calls at maxClientScaleBytes.
+	// Caches stop at maxCacheScaleBytes, and connections, calls and replication at maxClientScaleBytes.
 	maxQueueScaleBytes  = 2 << 30
 	maxCacheScaleBytes  = 4 << 30
 	maxClientScaleBytes = 8 << 30
@@ -36,7 +36,7 @@ type Plan struct {
 	ConnectionBytes  int // Buffers and goroutines of client connections.
 	CallBytes        int // Goroutines and small messages of open streams and running requests.
 	RequestBytes     int // Requests from their arrival until their result, and responses until they are sent.
-	ReplicationBytes int // Entries that are not yet durable in the WAL, and frames queued for peers.
+	ReplicationBytes int // Entries and index entries that are not yet durable, and frames queued for peers.
 	CacheBytes       int // The WAL's cache, the offset index, read-ahead and compaction.
 	ArchiveBytes     int // Objects that are being uploaded, and blocks that are being read.
 	KeyIndexBytes    int // Takes all that the other parts leave.
@@ -51,7 +51,7 @@ func NewPlan(totalBytes int) Plan {
 		ConnectionBytes:  clientScale / 8,
 		CallBytes:        clientScale / 8,
 		RequestBytes:     queueScale / 16 * 5,
-		ReplicationBytes: queueScale / 16,
+		ReplicationBytes: clientScale / 16,
 		CacheBytes:       min(scaleBytes, maxCacheScaleBytes) / 8,
 	}
 	plan.KeyIndexBytes = totalBytes/16*13 + min(totalBytes, baseBytes)/32 -

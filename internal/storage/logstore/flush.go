@@ -13,15 +13,15 @@ var errClosed = errors.New("offset index is closed")
 // NeedsFlush reports whether the entries that a Flush would release have reached their memory budget,
 // or the disk is nearly full and a merge or compaction has replaced files.
 func (s *Store) NeedsFlush() bool {
-	return s.getUnflushedBytes()-s.flushingBytes >= s.options.MemtableBytes || s.maintenance.isSpaceLow && s.hasUncommittedOutput()
+	return s.GetUnflushedBytes()-s.flushingBytes >= s.options.MemtableBytes || s.maintenance.isSpaceLow && s.hasUncommittedOutput()
 }
 
 // IsFlushBehind reports whether the unflushed entries exceed twice their memory budget.
-func (s *Store) IsFlushBehind() bool { return s.getUnflushedBytes() > 2*s.options.MemtableBytes }
+func (s *Store) IsFlushBehind() bool { return s.GetUnflushedBytes() > 2*s.options.MemtableBytes }
 
-// getUnflushedBytes returns the size of the entries that no Flush has written. Those of a run can
+// GetUnflushedBytes returns the size of the entries that no Flush has written. Those of a run can
 // stay in memory after that, but maxSlotCount and maxSortCount bound them.
-func (s *Store) getUnflushedBytes() int { return s.sealedBytes + s.memtable.getSizeBytes() }
+func (s *Store) GetUnflushedBytes() int { return s.sealedBytes + s.memtable.getSizeBytes() }
 
 // HasChanges reports whether the durable manifest lacks an Add, Trim, Drop, merge or compaction, or
 // WAL segments have stopped being live since the last CommitManifest.

@@ -14,11 +14,11 @@ const (
 	// The number of prepared segments after the current one is minPreparedCount, plus one for each
 	// rollover within rolloverWindow.
 	minPreparedCount = 2
-	maxPreparedCount = 8
+	maxPreparedCount = 16
 	rolloverWindow   = 2 * time.Second
 	busyWindow       = 10 * time.Second
 
-	maxAllocationJobs = 4
+	maxAllocationJobs = 8
 	noSpaceRetryDelay = 200 * time.Millisecond
 
 	maxSpareCount = 32

@@ -35,7 +35,7 @@ func (s *simulation) checkBounds() {
 			continue
 		}
 		if audit := p.engine.Audit(); audit.QueuedBytes < 0 || audit.QueuedBytes > maxQueuedBytes || audit.UnappliedBytes > maxUnappliedBytes ||
-			audit.UnsyncedBytes > maxUnsyncedBytes || audit.HeldMessageCount > maxHeldMessageCount || len(p.workers) > maxJobCount {
+			audit.UnsyncedBytes > max(maxUnsyncedBytes, s.settings.replicationBytes*5/2) || audit.HeldMessageCount > maxHeldMessageCount || len(p.workers) > maxJobCount {
 			s.fail(checkMemory, "node %d has %d jobs and holds %+v", m.id, len(p.workers), audit)
 		} else if audit.StaleCreditGroupCount != 0 || audit.UncommittedCreditBytes < 0 {
 			s.fail(checkCredit, "node %d has credit that belongs to no leadership: %+v", m.id, audit)
