@@ -14,8 +14,10 @@ import (
 // See journal/bugs/catch-up-never-ends-with-few-iops.md.
 
 const (
-	// replayRangeBytes is the part of the WAL whose entries are loaded for one peer at a time.
-	replayRangeBytes = 4 << 20
+	// The entries of a range of the WAL are loaded for one peer at a time. It has at least minReplayRangeBytes, and
+	// 1/replayRangeDivisor of the receive window, which is what the disk writes in a second.
+	minReplayRangeBytes = 4 << 20
+	replayRangeDivisor  = 50
 	// replayJobCount jobs divide a range. The I/O scheduler always admits four if their reads are small.
 	replayJobCount = 4
 )
@@ -40,8 +42,9 @@ func (s *Shard) loadReplayRange(replays []replay) {
 		return
 	}
 	var loads []replica.Load
+	endPosition := startPosition + max(minReplayRangeBytes, s.host.GetReceiveWindowBytes()/replayRangeDivisor)
 	for _, r := range replays {
-		if endPosition := startPosition + replayRangeBytes; r.group.Replica.GetLoadPosition(r.follower, cacheStart) < endPosition {
+		if r.group.Replica.GetLoadPosition(r.follower, cacheStart) < endPosition {
 			loads = append(loads, r.group.Replica.StartLoad(r.follower, endPosition))
 		}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 const (
 	// minCatchUpBytes is the least catch-up payload in flight to a healthy disk, which other groups may depend on.
 	minCatchUpBytes = 1 << 20
-	// maxBatchCatchUpBytes bounds the payload that one batch of events copies for the catch-ups that no commit waits for.
-	maxBatchCatchUpBytes = 1 << 20
+	// For the catch-ups that no commit waits for, one batch of events copies batchCatchUpBytes more than it has added to
+	// the WAL. They then gain on the log however long the batches are.
+	batchCatchUpBytes = 1 << 20
 	// starvedCatchUpTime spans the pauses between the reads of a catch-up.
 	starvedCatchUpTime = time.Second
 	// The WAL that is kept for lagging followers takes at most 1/pinnedSpaceDivisor of the free space. One that lags more
@@ -62,7 +64,9 @@ func (s *Shard) sendEntries() {
 			p.CatchUpBytes += inFlightBytes
 		}
 	})
-	batchBudgetBytes, replays := maxBatchCatchUpBytes, map[*peers.Peer][]replay{}
+	endPosition, replays := s.wal.GetEndPosition(), map[*peers.Peer][]replay{}
+	batchBudgetBytes := batchCatchUpBytes + int(endPosition-cmp.Or(s.lastBatchPosition, endPosition))
+	s.lastBatchPosition = endPosition
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
 		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
 		isCatchUp := !follower.IsLive()

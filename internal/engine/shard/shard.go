@@ -88,6 +88,7 @@ type Shard struct {
 	isStopped           bool
 	tickCount           int
 	raftPosition        uint64 // End of the shard's last WAL record that a mark must cover.
+	lastBatchPosition   uint64 // End of the WAL at the last sendEntries.
 	prefix              []byte // Scratch space of encodePrefix.
 	catchUpStarvedUntil time.Duration
 	largeLog            largeLogThreshold
