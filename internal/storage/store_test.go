@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -117,6 +118,31 @@ func TestCheckpointWaitsForTheWAL(t *testing.T) {
 	f.disk.SetHook(nil)
 	if f.loop.Advance(time.Second); !isDone {
 		t.Fatal("the checkpoint did not finish after the WAL was synced")
+	}
+}
+
+func TestLongWALStartsACheckpointAtMostThriceInAnInterval(t *testing.T) {
+	f := startFixture(t)
+	for range 100 {
+		for range maxTailSegments + 1 {
+			f.WAL.Append(make([]byte, testSegmentBytes/2+1))
+		}
+		f.WAL.Flush()
+		f.loop.Advance(testInterval / 10)
+	}
+	if actual := f.GetCheckpointCount(); actual < 15 || actual > 30 {
+		t.Fatalf("checkpoint count in 10 intervals = %d, expected 15 to 30", actual)
+	}
+}
+
+func TestCheckpointIsBehindOnlyBeyondTheIndexBacklog(t *testing.T) {
+	f := startFixture(t)
+	f.options.IndexBacklogBytes = 1000 * unflushedKeyBytes
+	for keyCount := 1; keyCount <= 1001; keyCount++ {
+		f.Keys.Put(testLogID, testHasher.MakeKey(1, encodeOffset(uint64(keyCount))), keyindex.Value{CommitTime: 1})
+		if actual, expected := f.IsCheckpointBehind(), keyCount > 1000; actual != expected {
+			t.Fatalf("IsCheckpointBehind with %d unflushed keys = %t, expected %t", keyCount, actual, expected)
+		}
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 
 const (
 	// The number of prepared segments after the current one is minPreparedCount, plus one for each
-	// rollover within rolloverWindow.
+	// rollover within rolloverWindow. A slow disk doubles the latter, because a preparation waits for two syncs.
 	minPreparedCount = 2
-	maxPreparedCount = 16
+	maxPreparedCount = 8
 	rolloverWindow   = 2 * time.Second
 	busyWindow       = 10 * time.Second
 
@@ -59,11 +59,14 @@ func (p *sparePool) recordRollover(now time.Duration) {
 	p.busyUntil = now + busyWindow
 }
 
-func (p *sparePool) getPreparedTarget(now time.Duration) int {
-	target := minPreparedCount
+func (p *sparePool) getPreparedTarget(now time.Duration, isSlow bool) int {
+	target, step := minPreparedCount, 1
+	if isSlow {
+		step = 2
+	}
 	for _, expiry := range p.rolloverExpiry {
 		if now < expiry && !p.isSpaceLow {
-			target++
+			target += step
 		}
 	}
 	return target
@@ -107,7 +110,7 @@ func (w *sharedLog) prepareSegments() {
 	}
 	nextNumber := w.segments.writable[len(w.segments.writable)-1].number + 1
 	preparedCount := int(nextNumber-w.layout.getNumber(w.submittedPosition)) - 1 + spares.renamingCount + spares.unsyncedCount
-	missingCount := spares.getPreparedTarget(w.loop.Now()) - preparedCount
+	missingCount := spares.getPreparedTarget(w.loop.Now(), w.isSlow()) - preparedCount
 	neededCount := missingCount
 	if spares.isSpaceFull {
 		neededCount = int(w.layout.getNumber(w.endPosition.Load())-w.layout.getNumber(w.submittedPosition)) + 1 - preparedCount

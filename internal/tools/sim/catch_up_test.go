@@ -182,3 +182,20 @@ func TestAbsentFollowerPinsOnlyAPartOfTheFreeSpace(t *testing.T) {
 		s.a.disk.setFreeBytes(diskBytes)
 	})
 }
+
+// The segments fill as often as those of 32 MiB do at 1 GB/s.
+func TestFollowerWithSlowSyncsKeepsUpWithQuicklyFilledSegments(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.startSteadyWrites(scriptGroupID, 2<<20)
+		s.repeat(4*time.Millisecond, func() {
+			if s.workload.isRunning {
+				s.sendLoadWrite(&load{}, s.newWrite(s.tenant, 1, 40_000), func() {})
+			}
+		})
+		s.advance(time.Second)
+		s.c.disk.syncDelay = 150 * time.Millisecond
+		s.advance(3 * time.Second)
+		actual := s.c.process.store.WAL.GetUnsyncedBytes()
+		s.assertTrue(actual < 15<<20, "unsyncedBytes = %d, expected under 15 MiB, which is half a second of writes", actual)
+	})
+}
