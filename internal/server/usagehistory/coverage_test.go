@@ -139,3 +139,28 @@ func TestDamageNeverHidesAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestReportedRowSurvivesACrash(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	node := c.nodes[1]
+	node.addAppends(0, time.Millisecond, 7)
+	node.mergePeriod(<-node.periods, node)
+	before, _ := c.queryAllPages(7, false)
+	node.restartHistory()
+	if after, _ := c.queryAllPages(7, false); len(before) != 1 || len(after) != 1 {
+		t.Errorf("rows = %v before the crash and %v after it, expected one each", before, after)
+	}
+}
+
+func TestCoverageIsSavedAfterTheOtherBlocksOfItsMinute(t *testing.T) {
+	node := startCluster(t, 1, 0).nodes[1]
+	var tenantIDs []uint64
+	for tenantID := range uint64(maxRecordCount + 1) {
+		tenantIDs = append(tenantIDs, tenantID+1)
+	}
+	node.addAppends(0, time.Millisecond, tenantIDs...)
+	node.mergePeriod(<-node.periods, node)
+	if pending := node.unsaved.listPending(); len(pending) != 2 || pending[1].block.BlockId != node.openBlocks[0].blockID {
+		t.Errorf("%d blocks are pending, expected 2 of which the last has the coverage", len(pending))
+	}
+}

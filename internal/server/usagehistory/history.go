@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -142,7 +143,7 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 	for _, counts := range period.Tenants {
 		h.openTenant(counts.GetTenantID(), peers).AddRecord(counts.BuildRecord())
 	}
-	for _, open := range h.openBlocks {
+	for _, open := range slices.Backward(h.openBlocks) { // The coverage claims that the counts are stored, so its block is last.
 		open.revision++
 		block := &fairlogv1.UsageBlock{
 			Minute: h.openMinute, NodeId: h.source.NodeID, DiskId: h.source.DiskID, BlockId: open.blockID,

@@ -31,6 +31,8 @@ type outbox struct {
 	failureMessage string
 	logger         *slog.Logger
 
+	deliveryMutex sync.Mutex // Held by deliverPending.
+
 	mutex   sync.Mutex
 	pending []*delivery // Oldest first.
 }
@@ -58,6 +60,8 @@ func (o *outbox) listPending() []*delivery {
 
 // deliverPending returns the last error. It skips the further blocks for a destination that has failed.
 func (o *outbox) deliverPending(ctx context.Context) (lastErr error) {
+	o.deliveryMutex.Lock()
+	defer o.deliveryMutex.Unlock()
 	hasFailed := map[uint32]bool{}
 	for _, next := range o.listPending() {
 		if hasFailed[next.copyNodeID] {

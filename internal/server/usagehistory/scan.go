@@ -21,7 +21,9 @@ func (h *History) ReadRecords(
 	}
 	responses := make(chan *fairlogv1.GetNodeUsageResponse, 1)
 	go func() { // A stalled disk must not keep the caller from using the copies.
-		responses <- h.scanBlocks(ctx, request)
+		response := h.scanBlocks(ctx, request)
+		_ = h.unsaved.deliverPending(ctx) // A crash must not lose what a response has reported. Run logs a failure.
+		responses <- response
 		<-h.scanSlots
 	}()
 	select {
