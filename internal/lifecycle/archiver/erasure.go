@@ -26,8 +26,9 @@ type erasure struct {
 // delete their packs.
 func (c *coordinator) markDeletions(a *archive.Archive) {
 	var unmarked []*metadatapb.Erasures_Deletion
+	maxVersion := min(c.catalogVersion, c.findDroppedVersion())
 	for _, deletion := range c.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
-		if deletion.Version > c.catalogVersion || c.config.Metadata.GetTombstone(deletion.Name).GetTenantId() == deletion.TenantId {
+		if deletion.Version > maxVersion {
 			break
 		}
 		if deletion.Version > c.markedVersion {

@@ -196,7 +196,7 @@ func (c *coordinator) copyNextName(b *bucketCopy) {
 func (c *coordinator) runCopyStep(b *bucketCopy, work func() error, done func(error)) {
 	b.runningCount++
 	var err error
-	c.config.Loop.Go(func() { err = work() }, func() {
+	c.runVersionedJob(0, func() { err = work() }, func() { // The earlier bucket can have any deleted tenant.
 		if b.runningCount--; err != nil {
 			b.err, b.retryAt = err, c.config.Loop.Now()+c.config.Interval/scansPerInterval
 		}

@@ -17,9 +17,29 @@ import (
 // deleted up to it. A node returns it in each response to PING, and confirms no later deletion.
 func (s *Service) GetSettledVersion() uint64 {
 	if len(s.jobVersions) > 0 {
-		return s.jobVersions[0]
+		return slices.Min(s.jobVersions)
 	}
 	return s.config.Metadata.GetVersion()
+}
+
+// runVersionedJob runs work that stores no records of a tenant that was deleted up to the metadata version.
+func (s *Service) runVersionedJob(version uint64, work, done func()) {
+	s.jobVersions = append(s.jobVersions, version)
+	s.config.Loop.Go(work, func() {
+		index := slices.Index(s.jobVersions, version)
+		s.jobVersions = slices.Delete(s.jobVersions, index, index+1)
+		done()
+	})
+}
+
+// findDroppedVersion returns the metadata version up to which the groups have dropped the logs of the deleted tenants.
+func (c *coordinator) findDroppedVersion() uint64 {
+	for _, deletion := range c.config.Metadata.ListUnerased(metadata.ArchiveNodeID) {
+		if c.config.Metadata.GetTombstone(deletion.Name).GetTenantId() == deletion.TenantId {
+			return deletion.Version - 1
+		}
+	}
+	return c.config.Metadata.GetVersion()
 }
 
 // peerJobs is what the coordinator knows of another node's jobs.
@@ -29,9 +49,10 @@ type peerJobs struct {
 }
 
 // findSettledVersion returns the lowest GetSettledVersion of all nodes, as far as it is known. It calls the nodes that
-// an erasure waits for.
+// an erasure waits for. A response counts only for the logs that were dropped before the call, because a node that
+// restarts on older metadata can upload any other.
 func (c *coordinator) findSettledVersion() uint64 {
-	state, version := c.config.Metadata, c.GetSettledVersion()
+	state, version, droppedVersion := c.config.Metadata, c.GetSettledVersion(), c.findDroppedVersion()
 	for _, node := range state.GetNodes() {
 		unerased := state.ListUnerased(node.Id)
 		if len(unerased) == 0 || node.Id == c.config.NodeID || !metadata.IsRegistered(node) {
@@ -42,10 +63,10 @@ func (c *coordinator) findSettledVersion() uint64 {
 		}
 		peer := c.peerJobs[node.Id]
 		version = min(version, max(unerased[0].Version-1, peer.settledVersion))
-		if !peer.isCalling && peer.settledVersion < unerased[len(unerased)-1].Version {
+		if !peer.isCalling && peer.settledVersion < min(unerased[len(unerased)-1].Version, droppedVersion) {
 			peer.isCalling = true
 			c.config.Host.CallPeer(node.Id, &peerpb.Request{Method: peerpb.Request_PING}, c.config.Interval, func(response *peerpb.Response) {
-				peer.isCalling, peer.settledVersion = false, max(peer.settledVersion, response.Version)
+				peer.isCalling, peer.settledVersion = false, max(peer.settledVersion, min(response.Version, droppedVersion))
 			})
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -100,7 +99,7 @@ type Service struct {
 	exports exportQueue
 	reads   readSet
 	catalog catalogAge
-	// jobVersions has the metadata version at the start of each running runJob, oldest first.
+	// jobVersions has the version of each running runVersionedJob.
 	jobVersions []uint64
 
 	verifications verificationQueue
@@ -185,11 +184,7 @@ func (s *Service) Tick(now time.Duration) {
 // bucket answers again.
 func (s *Service) runJob(work func() error, done func(error)) {
 	var err error
-	version := s.config.Metadata.GetVersion()
-	s.jobVersions = append(s.jobVersions, version)
-	s.config.Loop.Go(func() { err = work() }, func() {
-		index := slices.Index(s.jobVersions, version)
-		s.jobVersions = slices.Delete(s.jobVersions, index, index+1)
+	s.runVersionedJob(s.config.Metadata.GetVersion(), func() { err = work() }, func() {
 		if err != nil {
 			s.recordError(err)
 		}

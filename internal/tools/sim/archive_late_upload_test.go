@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
@@ -112,5 +114,70 @@ func TestUploadOfAPausedAndRemovedNodeDoesNotArriveAfterTheErasure(t *testing.T)
 		u.advance(250 * time.Second)
 		u.assertTrue(!u.isStored(), "the bucket has tenant %d 250 intervals after its late upload", u.deleted.id)
 		knownissue.ExpectFailure(t, "upload-arrives-after-erase-time", isReproduced, "an upload of tenant %d has arrived after erase_time", u.deleted.id)
+	})
+}
+
+func TestErasureWaitsForTheCopyOfAFormerMetadataLeader(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		const copyDuration = time.Minute
+		old := s.separateOldBucket()
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.settings.archive.URL = "copy"
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.waitFor("the handover", func() bool { return s.isRefusedByRestores(old) })
+		s.bucket.putDelay, s.bucket.delayedNamePart, s.bucket.ignoresCancellation = copyDuration, "/tenants/", true // No node cancels a copy.
+		s.waitFor("the copy of a segment", func() bool { return s.bucket.delayedPutCount > 0 })
+		u := lateUpload{s, s.tenant, s.now + copyDuration}
+		s.bucket.putDelay = 0
+		former := s.findLeader(metadata.GroupID)
+		s.moveMetadataLeader(slices.DeleteFunc(s.listMachines(), func(m *machine) bool { return m == former })[0])
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
+		u.deleteUploadedTenant()
+		u.waitForUploadEnd()
+		u.expectNoCopyAtEraseTime()
+	})
+}
+
+// The uploader answers the coordinator before it has saved the deletion, and while the tenant's leader has not learned of it.
+func TestErasureWaitsForAnUploaderThatRestartsOnOlderMetadata(t *testing.T) {
+	const uploadDuration = time.Minute
+	settings := makeScriptSettings()
+	settings.nodeCount, settings.groupCount, settings.archive.Interval, settings.archive.MemoryBytes = 6, 2, time.Second, 8*objectBytes
+	runBareScript(t, settings, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID})
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: sourceGroupID})
+		s.advance(10 * time.Second)
+		members, leader := s.listMemberMachines(sourceGroupID), s.findLeader(sourceGroupID)
+		others := slices.DeleteFunc(slices.Clone(members), func(m *machine) bool { return m == leader })
+		uploader := others[0]
+		s.bucket.putDelay, s.bucket.delayedNamePart, s.bucket.refusesPuts = uploadDuration, "/tenants/", true
+		s.store(s.newWrite(deleted, 1, objectBytes))
+		s.withholdMetadata(leader, others[1])
+		deleted.isDeleted = true
+		s.deleteTenantAt(s.findLeader(metadata.GroupID), deleted)
+		s.waitFor("the deletion", func() bool { return uploader.process.metadata.GetTenant(deleted.id) == nil })
+		s.advance(300 * time.Millisecond)
+		s.withholdMetadata(uploader)
+		uploader.process.crash(true)
+		uploader.restartNode()
+		s.advance(3 * time.Second)
+		s.assertTrue(uploader.process.metadata.GetTenant(deleted.id) != nil, "node %d has saved the deletion", uploader.id)
+		s.waitFor("the transfer", func() bool {
+			if current := s.findLeader(sourceGroupID); current != nil && current != uploader {
+				s.transferLeader(current, sourceGroupID, uploader.id)
+			}
+			return s.findLeader(sourceGroupID) == uploader
+		})
+		s.bucket.refusesPuts, s.bucket.ignoresCancellation = false, true
+		s.waitFor("the upload", func() bool { return s.bucket.delayedPutCount > 0 })
+		s.bucket.putDelay = 0
+		u := lateUpload{s, deleted, s.now + uploadDuration}
+		s.healNetwork()
+		u.waitForUploadEnd()
+		u.expectNoCopyAtEraseTime()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io/fs"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
@@ -29,6 +30,7 @@ type bucket struct {
 	cancelCount int // Of the calls of CancelPuts.
 	// delayedPutCount counts the calls of Put that putDelay has applied to.
 	delayedPutCount int
+	delayedNamePart string // putDelay applies only to the names that contain it.
 	// ignoresCancellation makes CancelPuts do nothing, as in a directory on a stalled volume.
 	ignoresCancellation bool
 	// copiesByURL has the separate buckets of a script. Any other URL names this one.
@@ -124,7 +126,7 @@ func (b *bucket) Put(name string, data []byte) error {
 	if b.refusesPuts {
 		return fs.ErrPermission
 	}
-	if s, cancelCount := b.simulation, b.cancelCount; b.putDelay > 0 && s.jobs.current != nil {
+	if s, cancelCount := b.simulation, b.cancelCount; b.putDelay > 0 && s.jobs.current != nil && strings.Contains(name, b.delayedNamePart) {
 		b.delayedPutCount++
 		if !s.jobs.current.process.machine.disk.sleep(b.putDelay) || b.cancelCount != cancelCount && !b.ignoresCancellation {
 			return context.Canceled
