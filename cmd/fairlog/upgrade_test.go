@@ -240,6 +240,23 @@ func TestMoveOfTheArchiveDuringAnUpgradeWaitsForTheFormatVersion(t *testing.T) {
 	target.checkStdout("read payments", "a\nb\n")
 }
 
+// The metadata leader is upgraded, and the responses of its peers to PING have no version.
+func TestErasureEndsDuringAnUpgrade(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{
+		Binary: getReleaseBinary(t, metadata.FormatVersion3), NodeCount: 3, GroupCount: 1,
+		ArchiveURL: "file://" + t.TempDir(), ExtraArguments: []string{"--archive-interval=100ms"},
+	})
+	c.checkCommand("tenant create payments", "", 0, "")
+	c.checkCommand("append payments", "a\n", 0, "")
+	c.waitForUploads()
+	c.applyToNodes(c.Terminate, 1)
+	c.startNodesWithRelease(metadata.MaxFormatVersion, 1)
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	c.checkCommand("group transfer-leader 0 1", "", 0, "")
+	c.checkCommand("tenant delete payments --yes", "", 0, "")
+	c.checkCommand("tenant deletions payments --wait", "", 0, "")
+}
+
 // c141ecf would ignore the flags, and acknowledge writes on one disk although the command says otherwise.
 func TestRecoveryNeedsAnUpgradeOfTheSurvivor(t *testing.T) {
 	c := startRelease(t, metadata.FormatVersion3, 3)

@@ -32,7 +32,11 @@ func (p *Plan) ListAffectedTenants(state *metadata.State, firstEpochID uint64) (
 	for _, group := range state.GetGroups() {
 		for _, tenant := range state.ListGroupTenants(group.Id) {
 			described := &fairlogv1.RecoverNodeResponse_Tenant{Name: tenant.Name, GroupId: group.Id}
-			for _, epoch := range listRecoveryEpochs(tenant) {
+			epochs := listRecoveryEpochs(tenant)
+			if metadata.IsRestoring(tenant) { // The recovery drops its log, which can have served if the restore's end is lost.
+				epochs = slices.DeleteFunc(slices.Clone(tenant.Epochs), func(epoch *metadatapb.LogEpoch) bool { return epoch.LogId != tenant.LogId })
+			}
+			for _, epoch := range epochs {
 				if epoch.Id >= firstEpochID && (described.EndOffset == nil || epoch.StartOffset <= *described.EndOffset) {
 					described.EndOffset, described.LogEpoch = new(epoch.StartOffset), epoch.Id
 				}

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -179,14 +180,22 @@ func TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove(t *testing.T) {
 }
 
 func TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore(t *testing.T) {
+	var firstEpochID uint64
 	recoverWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
 		s.startEmptyRestore()
+		firstEpochID = s.metadata.GetNextID()
 		s.loseMembersThatSaved(func() {
 			s.finishEmptyRestore()
 			s.appendRecords(2)
 			s.advance(time.Second)
 		})
-	}, func(s *script, expected uint64) { s.expectLossOfSurvivingAppends(t, expected) })
+	}, func(s *script, expected uint64) {
+		reported := (&recovery.Plan{Command: new(metadatapb.RecoverGroups)}).ListAffectedTenants(s.metadata, firstEpochID)
+		s.assertTrue(slices.ContainsFunc(reported, func(r *fairlogv1.RecoverNodeResponse_Tenant) bool {
+			return r.Name == "restored" && r.EndOffset != nil && *r.EndOffset == 0
+		}), "reported tenants = %v, expected the restored one with offset 0", reported)
+		s.expectLossOfSurvivingAppends(t, expected)
+	})
 }
 
 // The log has not grown, so each new leader checks the saved metadata again. The follower has missed the end of the restore.
