@@ -61,6 +61,20 @@ func TestUsageIsExactUntilItsLeaderCrashes(t *testing.T) {
 	runner.checkCommand("tenant usage payments --summary", "", 0, "+ ")
 }
 
+func TestUsageIsIncompleteIfALeaderCrashesJustAfterItsTransfer(t *testing.T) {
+	t.Parallel()
+	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
+	runner.checkCommand("tenant create payments", "", 0, "")
+	runner.checkCommand("group transfer-leader 1 1", "", 0, "")
+	runner.checkCommand("append payments", "counted\n", 0, "")
+	runner.waitForUsage(func(*fairlogv1.UsageRow) bool { return true })
+	runner.checkCommand("group transfer-leader 1 2", "", 0, "")
+	runner.checkCommand("append payments", "uncounted\n", 0, "")
+	runner.requireNoError(cluster.Kill(2))
+	runner.requireNoError(cluster.Restart(2))
+	runner.waitForUsage(func(row *fairlogv1.UsageRow) bool { return row.Incomplete })
+}
+
 func TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost(t *testing.T) {
 	t.Parallel()
 	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})

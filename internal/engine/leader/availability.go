@@ -37,6 +37,29 @@ func (leadership *Leadership) endCoverage(isTransfer bool) {
 	}
 }
 
+// TransferCoverage is the coverage that outlasts this node's last transfer of a group. The zero value is none.
+type TransferCoverage struct {
+	successorTerm uint64
+	startUnixNano int64
+}
+
+// NewTransferCoverage describes a transfer that now ends the Raft term of this node's leadership.
+func (s *Set) NewTransferCoverage(term uint64) TransferCoverage {
+	return TransferCoverage{successorTerm: term + 1, startUnixNano: s.clock.UnixNano()}
+}
+
+// ObserveTerm withdraws the coverage if the successor is replaced before it ends, because it would hide the loss of
+// the successor's counts. It must precede the start of this node's next leadership.
+func (c *TransferCoverage) ObserveTerm(s *Set, groupID uint32, term uint64) {
+	if c.successorTerm == 0 || term <= c.successorTerm {
+		return
+	}
+	if s.clock.UnixNano()-c.startUnixNano <= int64(usage.MaxInterruption) {
+		s.statistics.recorder.EndCoverage(groupID, c.startUnixNano)
+	}
+	*c = TransferCoverage{}
+}
+
 // isClusterFailure reports whether an append has failed for a cause that cannot be its tenant's. The refusals
 // of a leader change or of a move are judged by their duration instead.
 func (s *Set) isClusterFailure(failure *fairlogv1.Failure) bool {

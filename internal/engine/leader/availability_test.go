@@ -62,6 +62,15 @@ func (f *usageFixture) changeLeader(successorNodeID uint32, gap time.Duration) {
 	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
 }
 
+// transferAndReturn ends term 1 with a transfer, and observes laterTerm after gap.
+func (f *usageFixture) transferAndReturn(laterTerm uint64, gap time.Duration) {
+	transfer := f.Set.NewTransferCoverage(1)
+	f.Leadership.End(2)
+	f.Loop.Advance(gap)
+	transfer.ObserveTerm(f.Set, leadertest.GroupID, laterTerm)
+	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
+}
+
 func (f *usageFixture) finishMinute() *fairlogv1.UsageRow {
 	endTime := f.startTime.Add(time.Minute)
 	f.runTicks(endTime.Sub(f.getTime()) + time.Second)
@@ -77,11 +86,14 @@ func TestMinuteWithAnOutageMissesTheTarget(t *testing.T) {
 		expectedUnavailableMs uint64
 		expectedMissed        bool
 	}{
-		"no interruption": {func(*usageFixture) {}, 0, false},
-		"transfer":        {func(f *usageFixture) { f.changeLeader(2, 500*time.Millisecond) }, 0, false},
-		"failed transfer": {func(f *usageFixture) { f.changeLeader(2, 2*time.Second) }, 1400, true},
-		"election":        {func(f *usageFixture) { f.changeLeader(0, 100*time.Millisecond) }, 100, true},
-		"paused process":  {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
+		"no interruption":            {func(*usageFixture) {}, 0, false},
+		"transfer":                   {func(f *usageFixture) { f.changeLeader(2, 500*time.Millisecond) }, 0, false},
+		"failed transfer":            {func(f *usageFixture) { f.changeLeader(2, 2*time.Second) }, 1400, true},
+		"election":                   {func(f *usageFixture) { f.changeLeader(0, 100*time.Millisecond) }, 100, true},
+		"crash after a transfer":     {func(f *usageFixture) { f.transferAndReturn(3, 100*time.Millisecond) }, 100, true},
+		"one term after a transfer":  {func(f *usageFixture) { f.transferAndReturn(2, 100*time.Millisecond) }, 0, false},
+		"late term after a transfer": {func(f *usageFixture) { f.transferAndReturn(3, 700*time.Millisecond) }, 100, true},
+		"paused process":             {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
 		"stalled commit": {func(f *usageFixture) {
 			submitAppend(f.Fixture, "a", "stalled")
 			f.Loop.RunUntilIdle()

@@ -29,8 +29,9 @@ type Group struct {
 	hasCaughtUp  bool          // With some leader, since the boot.
 	leaderLostAt time.Duration // 0 while the replica knows a leader.
 
-	stallTimer     stallTimer
-	unacknowledged leader.UnacknowledgedAppends
+	stallTimer       stallTimer
+	unacknowledged   leader.UnacknowledgedAppends
+	transferCoverage leader.TransferCoverage
 
 	Copies *logcopy.Group
 	// OfferedTerm is the replica's term when it last accepted the offer of a snapshot, or 0 if that is unknown.
@@ -93,7 +94,9 @@ func (g *Group) observeRole() {
 	if l := g.leadership; l != nil && (!g.Replica.IsLeader() || g.Replica.GetTerm() != l.term || g.Shard.host.HasDivergedMetadata()) {
 		l.end()
 	}
+	g.transferCoverage.ObserveTerm(g.Shard.leaders, g.ID, g.Replica.GetTerm())
 	if g.leadership == nil && g.Replica.HasAppliedInheritedLog() && g.mayServe() {
+		g.transferCoverage = leader.TransferCoverage{}
 		g.startLeadership()
 	}
 	g.Shard.RetryDeferred(g.ID)
