@@ -34,9 +34,13 @@ On three local nodes with 8 groups and no load, alternately with 97e72d84: a res
 `tenant move` of one took 0.29 to 0.30 s against 0.28 to 0.32 s. The effect of those checkpoints on other tenants' latency was not measured.
 
 **Limits.** The majority that has saved the metadata can differ from the one that acknowledges an append. If both of its disks are lost with the metadata group, the third replica's appends are dropped, unless another node has saved it.
-That is open, and not inherent: the group has lost its quorum, but its survivor has the appends, and the third option would keep them.
+That is open, and not inherent: the group has lost its quorum, but its survivor has the appends.
 `TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` keeps 3 of 5 appends, and the report has the offset. `TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore` keeps none, and the tenant is restoring again.
-From reading, the report then lists it as a tenant that may have lost writes, without an offset. Both are expected failures.
+The report lists it from offset 0, because the recovery drops its whole log. Both are expected failures.
+A review corrected the claim about the third option. In both tests the two lost members acknowledge the appends by themselves, so a survivor that delays its acknowledgment changes nothing.
+It would only ensure that every acknowledging disk has the metadata, and a group without its other follower would then wait for the metadata group. It was not built or measured.
+Only the recovery can keep those appends. For a move, the source is rebuilt on another node, which needs the rejected log search. For a restore, neither the log nor the surviving metadata has the offset
+at which the restore ended, so the source cluster's positions could not be told from later ones.
 Awaiting all voters would stop moves beside any down node. A node of c141ecf reports no checkpoints and counts as having saved everything, so the hole remains in a group until its nodes are upgraded.
 
 **Tests.** `recovery_unsaved_metadata_test.go`, and `TestCommittedMoveWaitsForSavedMetadataUnlessItsLogExists`. With only the leader's checkpoint awaited, the two tests of moves and both cases of the restore fail.

@@ -28,6 +28,16 @@ The mark errs on one side: an outage without any lost count has it too. Nothing 
 
 **Tests.** `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`, `TestCoverageEndsWithTheLastStoredCounts`, `TestMinutesWhoseCountsCanBeLostAreIncomplete`, `TestUsageIsExactUntilItsLeaderCrashes`.
 
-**Open.** Gaps are measured on the nodes' clocks. A successor whose clock is behind can cover the gap of a leader that has crashed just after the start of a period.
+**A second review** found three ways to lose a count.
 
-**Expected to fail.** `TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind`.
+| Case | Cause | Fix |
+|---|---|---|
+| A reported row vanished after a crash, in 3 of 6 runs of `TestUsageIsExactUntilItsLeaderCrashes`. After the fix, 0 of 17 | A query read blocks that waited up to 1.5 s for their write | A node writes its pending blocks before it responds (`TestReportedRowSurvivesACrash`). If the write fails, it still answers from memory |
+| 2 of 3 appends without a mark, on processes | The new leader crashed after a transfer, and the whole sequence took 143 ms. Its predecessor's coverage lasts 600 ms, and hid the gap | The predecessor withdraws that coverage if it sees a second new term within that time (`TestUsageIsIncompleteIfALeaderCrashesJustAfterItsTransfer`). Two transfers within 600 ms now show the first one's duration as an outage |
+| From reading: a crash between the blocks of one minute | The first block has the coverage, and was written first | It is written last (`TestCoverageIsSavedAfterTheOtherBlocksOfItsMinute`). Copies on different nodes have no order |
+
+**Open.** Gaps are measured on the nodes' clocks. A successor whose clock is behind can cover the gap of a leader that has crashed just after the start of a period.
+So can a predecessor that stops right after its transfer, and sees no further term. Both would end if the coverage named each leader's term and its predecessor's.
+A row names only the groups of its surviving records, so that of a moved tenant misses a gap in its other group. The page still lists the minute.
+
+**Expected to fail.** `TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind`, `TestCrashMarksItsMinuteIfThePredecessorHasStopped`, `TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant`.

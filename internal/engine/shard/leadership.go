@@ -63,7 +63,7 @@ func (l *Leadership) end() {
 	if l.transfer != nil {
 		successorNodeID = metadata.GetNodeID(l.transfer.targetID)
 		l.endTransfer()
-		l.group.transferCoverage = l.shard.leaders.NewTransferCoverage(l.term)
+		l.group.transferCoverage = l.shard.NewTransferCoverage(l.term)
 	}
 	l.archiver.End()
 	l.group.unacknowledged.AddProposals(l.Leadership, l.term)

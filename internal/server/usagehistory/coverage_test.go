@@ -103,6 +103,29 @@ func TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind(t *testing.T) {
 	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
 }
 
+// The first leader transfers the group at 20 s and stops. The second crashes with its counts, and the third starts at 20.2 s.
+func TestCrashMarksItsMinuteIfThePredecessorHasStopped(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[1].leadGroup(0, 20*time.Second+usage.MaxInterruption)
+	c.nodes[2].leadGroup(20200*time.Millisecond, time.Minute)
+	c.flushNodes()
+	rows, _ := c.queryAllPages(7, false)
+	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
+}
+
+// Tenant 7 moves to group 2 at 50 s, whose leader crashes with the counts of that period.
+func TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[1].leadGroup(0, time.Minute)
+	recorder := usage.Recorder{OnPeriod: c.nodes[2].AddPeriod}
+	recorder.Tick(testStart.Add(40*time.Second).UnixNano(), 20*time.Millisecond)
+	recorder.CoverGroup(2, testStart.UnixNano(), 50*time.Second)
+	recorder.EndPeriod()
+	c.flushNodes()
+	rows, _ := c.queryAllPages(7, false)
+	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
+}
+
 func TestUnavailableTimeIsWhatNoRandomLeaderHasCovered(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 20 {
