@@ -426,7 +426,8 @@ The archive's and the move's unit tests encode descriptors; `internal/lifecycle/
 
 ## Incomplete usage
 
-The expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit` became `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`. The history now marks that count as a lower bound instead of promising it. Not yet checked by someone else.
+The expected failure `TestAppendIsCountedIfItsLeaderStopsBeforeTheCommit` became `TestRowIsIncompleteIfItsLeaderStopsBeforeTheCommit`. The history now marks that count as a lower bound instead of promising it.
+Checked by another model: it requires the exact count of 200 and the mark, and fails if an unknown outcome sets no mark. The promise itself is weaker: a lower bound instead of the count of 201.
 
 ## Metadata that only a lost leader had saved
 
@@ -437,9 +438,12 @@ Checked by another model: as strict. The successor has the same lost disks and a
 | `TestMetadataRecoveryKeepsAMoveThatOnlyALostLeaderHasSaved`, an expected failure | The move now waits, so its two appends would go to the source, whose two running members the test destroys | The follower gets the metadata only if the move has not ended after 5 s, and the appends follow the move. With only the leader's checkpoint awaited, it still keeps 3 of 5 |
 ## Late uploads
 
-`TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure` now makes the bucket ignore cancellations, with the same assertions. An isolated node cancels its upload, so the late upload that the test waits for would not arrive. Not yet checked by someone else.
+`TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure` now makes the bucket ignore cancellations, with the same assertions. An isolated node cancels its upload, so the late upload that the test waits for would not arrive.
+Checked by another model: as strict. Both sizes fail if the erasure does not wait for the nodes' jobs.
 
 ## The recipient of a call
+
+Checked by another model: as strict. The first test fails if a replaced connection is not retried. The other two now require what they expected to fail, and the last one also requires node 1.
 
 | Test | Change | Reason |
 |---|---|---|
