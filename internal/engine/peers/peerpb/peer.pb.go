@@ -46,7 +46,8 @@ const (
 	Request_FETCH_LOG_ORDER Request_Method = 51
 	// Asks replica_id for the bytes of the staged chunks that data describes.
 	Request_FETCH_CHUNKS Request_Method = 7
-	// Asks any node for an empty response. It follows the Raft entries that were sent before it.
+	// Asks any node for its archiver's settled metadata version, in Response.version. A program of format version 3 leaves
+	// that 0. The request follows the Raft entries that were sent before it.
 	Request_PING Request_Method = 110
 	// Asks any node for its load, and for the tenants that could move if lists_tenants is set.
 	Request_GET_LOAD Request_Method = 111
