@@ -191,7 +191,7 @@ func (d *daemon) openTransport() error {
 		return fmt.Errorf("--peer-address: %w", err)
 	}
 	options := transport.Options{
-		Loop: d.loop, NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
+		Loops: []eventloop.Loop{d.loop}, NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
 		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger, OnDuplicate: d.reportFatal,
 		MaxQueueBytes: d.config.PlanMemory().ReplicationBytes,
 	}

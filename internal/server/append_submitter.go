@@ -11,7 +11,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
@@ -57,7 +56,7 @@ type streamTenant struct {
 	lastRefusedID   uint64 // At least the highest request ID of this tenant that the server refused.
 	unansweredBytes atomic.Int32
 	isUsed          bool // Since the last evictIdleTenants.
-	pipeline        nodeapi.Pipeline
+	pipeline        tenantlimit.StreamPipeline
 }
 
 // submission is the context of the appends that reach the event loop together.
@@ -167,7 +166,8 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 		s.recordRefusal(encoded)
 		pending.firstRecord[0], pending.Records = nil, pending.firstRecord[:0]
 	} else {
-		pending.AfterRequestID, pending.Pipeline, pending.message = s.request.AfterRequestId, &tenant.pipeline, batch.message
+		pending.AfterRequestID, pending.message = s.request.AfterRequestId, batch.message
+		pending.SelectPipeline(&tenant.pipeline)
 		batch.referenceCount++
 	}
 	pending.TenantID, pending.Sink, pending.stream, pending.tenant = tenant.id, pending, s.stream, tenant

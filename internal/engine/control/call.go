@@ -8,17 +8,60 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
 )
 
+// nodeService serves a request that does not belong to the shard of its group.
+type nodeService func(n *Node, callerID uint32, request *peerpb.Request, respond peers.Responder)
+
+// findNodeService returns nil if the shard of request.GroupId serves request.
+func findNodeService(request *peerpb.Request) nodeService {
+	switch request.Method {
+	case peerpb.Request_PING, peerpb.Request_FIND_CHALLENGE, peerpb.Request_GET_METADATA, peerpb.Request_GET_METADATA_VERSION,
+		peerpb.Request_CHANGE_METADATA:
+		return (*Node).serveOnControlLoop
+	case peerpb.Request_GET_LOAD, peerpb.Request_DESCRIBE_TARGET, peerpb.Request_LIST_ACTIVATED_LOGS, peerpb.Request_PREPARE_REPLICAS,
+		peerpb.Request_LIST_SOURCES:
+		return (*Node).serveFromAllShards
+	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS, peerpb.Request_FETCH_SNAPSHOT_STATE:
+		if logcopy.IsSourceFetch(request) {
+			return (*Node).serveFromAllShards
+		}
+	}
+	return nil
+}
+
+func (h peerHost) FindRequestShard(request *peerpb.Request) int {
+	if findNodeService(request) != nil {
+		return 0
+	}
+	return h.GetShardIndex(request.GroupId)
+}
+
 func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respond peers.Responder) {
-	n := h.Node
+	if serve := findNodeService(request); serve != nil {
+		serve(h.Node, callerID, request, respond)
+	} else {
+		h.shards[h.shardIndex].HandleRequest(callerID, request, respond)
+	}
+}
+
+// serveOnControlLoop does not pause the other loops, since these requests can be frequent.
+func (n *Node) serveOnControlLoop(_ uint32, request *peerpb.Request, respond peers.Responder) {
 	switch request.Method {
 	case peerpb.Request_PING:
 		respond(&peerpb.Response{Version: n.getOnlyShard().Archiver.GetSettledVersion()}, nil)
-	case peerpb.Request_GET_LOAD:
-		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
 	case peerpb.Request_FIND_CHALLENGE:
 		n.getCatalogArchiver().ServeChallenge(request, respond)
 	case peerpb.Request_GET_METADATA:
 		n.metadataCache.ServeFetch(request, respond)
+	default:
+		n.handleMetadataRequest(request, respond)
+	}
+}
+
+func (n *Node) serveFromAllShards(callerID uint32, request *peerpb.Request, respond peers.Responder) {
+	n.loop.PauseSiblings()
+	switch request.Method {
+	case peerpb.Request_GET_LOAD:
+		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
 	case peerpb.Request_DESCRIBE_TARGET:
 		n.serveDescribeTarget(request, respond)
 	case peerpb.Request_LIST_ACTIVATED_LOGS:
@@ -32,16 +75,8 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 			return
 		}
 		n.serveSourceList(respond)
-	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_CHUNKS, peerpb.Request_FETCH_SNAPSHOT_STATE:
-		if logcopy.IsSourceFetch(request) {
-			n.serveSourceFetch(request, respond)
-		} else {
-			n.findShard(request.GroupId).HandleRequest(callerID, request, respond)
-		}
-	case peerpb.Request_GET_METADATA_VERSION, peerpb.Request_CHANGE_METADATA:
-		n.handleMetadataRequest(request, respond)
 	default:
-		n.findShard(request.GroupId).HandleRequest(callerID, request, respond)
+		n.serveSourceFetch(request, respond)
 	}
 }
 

@@ -34,9 +34,14 @@ func (h clearanceHost) IsMetadataCurrent() bool {
 	return isCurrent && !h.isRemoved() && h.metadata.GetNode(h.id).GetDiskId() == h.store.GetDiskID()
 }
 
+func (h clearanceHost) SyncMetadata(done func(*fairlogv1.Failure)) {
+	h.Node.SyncMetadata(h.wrapExclusive(done))
+}
+
 func (h clearanceHost) WaitUntilDurable(done func()) {
 	h.writeWitnessedMarks()
 	h.store.WAL.FlushAndNotify(func() {
+		h.loop.PauseSiblings()
 		var raftPosition uint64
 		for _, s := range h.shards {
 			raftPosition = max(raftPosition, s.GetRaftPosition())
@@ -58,6 +63,7 @@ func (h clearanceHost) HandleStart(groupID uint32) {
 
 // ConfirmDisk implements nodeapi.Engine.
 func (n *Node) ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure) {
+	n.loop.PauseSiblings()
 	return n.clearance.ConfirmDisk(n.loop.Now(), acceptsDataLoss)
 }
 
@@ -69,6 +75,7 @@ func (n *Node) SetSeeds(addresses []string) {
 
 // CheckNodeAddition implements metasync.Leader.
 func (l *metadataLeadership) CheckNodeAddition() *fairlogv1.Failure {
+	l.node.loop.PauseSiblings()
 	return l.node.clearance.CheckNodeAddition()
 }
 

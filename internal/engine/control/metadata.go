@@ -10,7 +10,7 @@ import (
 
 // ProposeMetadata implements nodeapi.Engine.
 func (n *Node) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
-	n.metadataCache.ProposeMetadata(command, done)
+	n.metadataCache.ProposeMetadata(command, n.wrapExclusive(done))
 }
 
 // SyncMetadata implements nodeapi.Engine.

@@ -58,6 +58,7 @@ func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sour
 	request := &peerpb.Request{Method: peerpb.Request_LIST_ACTIVATED_LOGS, GroupId: groupID, Data: codec.AppendList(nil, targetLogIDs)}
 	for _, request.ReplicaId = range replicaIDs {
 		n.peers.Call(metadata.GetNodeID(request.ReplicaId), request, targetPollTimeout, func(response *peerpb.Response) {
+			n.loop.PauseSiblings()
 			targets := groupstate.RetainedLogs{}
 			if targets.DecodeActivated(response.Data) != nil {
 				return
@@ -163,5 +164,9 @@ func (n *Node) serveSourceFetch(request *peerpb.Request, respond peers.Responder
 		return nil
 	}
 	s := n.findLogShard(request.LogId)
-	s.Copies.ServeSourceFetch(request, findLog, func() { s.Indexes.DropRetainedLog(request.LogId) }, respond)
+	n.startSerialWork()
+	s.Copies.ServeSourceFetch(request, findLog, func() { s.Indexes.DropRetainedLog(request.LogId) }, func(response *peerpb.Response, failure *fairlogv1.Failure) {
+		n.finishSerialWork()
+		respond(response, failure)
+	})
 }

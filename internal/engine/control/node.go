@@ -2,7 +2,7 @@
 // balancing, reports and recovery. It serves nodeapi.Engine, and is the Host of the node's shards.
 //
 // All of it runs on the control loop, which is also that of the metadata group's shard, and is deterministic.
-// It uses a shard or one of its groups only while that shard is between two batches.
+// exclusion.go says when it may use the other shards.
 package control
 
 import (
@@ -28,11 +28,9 @@ import (
 // Config holds what a Node is built from. node.Config documents the fields.
 type Config struct {
 	NodeID           uint32
-	Loop             eventloop.Loop
 	Store            *storage.Store
 	Transport        transport.Transport
 	Metadata         *metadata.State
-	Random           *rand.Rand
 	Logger           *slog.Logger
 	Continuity       *rollback.ContinuityMark
 	MarkLocation     rollback.MarkLocation
@@ -41,15 +39,22 @@ type Config struct {
 	OnFatal          func(error)
 	// MaxReceiveWindowBytes limits the unsynced payload that the disk accepts from all its leaders together.
 	MaxReceiveWindowBytes uint64
-	// ScanEntry is groupstate.Indexes.ScanEntry.
-	ScanEntry func(scan *groupstate.Scan, payload []byte)
+	// Shards describes each shard. The control plane shares the loop and the random source of the first.
+	Shards []ShardConfig
+}
+
+// ShardConfig is what the control plane needs of a shard before it exists.
+type ShardConfig struct {
+	Loop    eventloop.Loop
+	Random  *rand.Rand
+	Indexes *groupstate.Indexes
 }
 
 // Node is the state of a node that no shard owns. Its methods must be called on the control loop, unless they say otherwise.
 type Node struct {
 	id        uint32
-	loop      eventloop.Loop
-	store     *storage.Store
+	loop      eventloop.Exclusive
+	store     exclusiveStore
 	transport transport.Transport
 	gate      *identity.Gate
 	metadata  *metadata.State
@@ -65,12 +70,14 @@ type Node struct {
 	grantRate          float64 // Of the disk, for all leaders.
 
 	groupTable
+	published publishedState
 
 	clock           *clock.Clock
 	acceptsOwnClock atomic.Bool // See HasClusterTime.
 
-	peers *peers.Set
-	self  *peers.Peer
+	peerSets []*peers.Set // By shard index.
+	peers    *peers.Set   // The first of peerSets.
+	self     *peers.Peer
 
 	marks     *rollback.WitnessExchange
 	clearance *rollback.Clearance
@@ -83,26 +90,32 @@ type Node struct {
 	erasure            erasureWatch
 
 	adoptionWaiters []adoptionWaiter
+	serialWorkCount int // See startSerialWork.
 }
 
 var _ nodeapi.Engine = (*Node)(nil)
 
 // New returns a control plane that has no shards until Start.
 func New(config Config) *Node {
+	loop := eventloop.Exclusive{Loop: config.Shards[0].Loop}
 	n := &Node{
-		id: config.NodeID, loop: config.Loop, store: config.Store, transport: config.Transport, metadata: config.Metadata,
-		random: config.Random, logger: config.Logger, onFatal: config.OnFatal,
+		id: config.NodeID, loop: loop, store: exclusiveStore{config.Store, loop}, transport: config.Transport, metadata: config.Metadata,
+		random: config.Shards[0].Random, logger: config.Logger, onFatal: config.OnFatal,
 		receiveWindow: receiveWindow{maxBytes: config.MaxReceiveWindowBytes}, receiveWindowBytes: min(minReceiveWindowBytes, config.MaxReceiveWindowBytes),
-		clock: clock.New(config.Loop), marks: rollback.NewWitnessExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
+		clock: clock.New(loop.Loop), marks: rollback.NewWitnessExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
 	n.groupsByID = map[uint32]*group{}
-	n.peers = peers.NewSet(peers.Config{
-		NodeID: n.id, Host: peerHost{n}, Loop: n.loop, Transport: n.transport, Marks: n.marks, Metadata: n.metadata,
-		Random: n.random, Logger: n.logger, ScanEntry: config.ScanEntry,
-	})
-	n.self = n.peers.GetSelf()
+	var peerConfigs []peers.Config
+	for index, s := range config.Shards {
+		peerConfigs = append(peerConfigs, peers.Config{
+			NodeID: n.id, Host: peerHost{n, index}, Loop: s.Loop, Transport: n.transport, Marks: n.marks, Metadata: n.metadata,
+			Random: s.Random, Logger: n.logger, ScanEntry: s.Indexes.ScanEntry,
+		})
+	}
+	n.peerSets = peers.NewSets(peerConfigs...)
+	n.peers, n.self = n.peerSets[0], n.peerSets[0].GetSelf()
 	n.self.Status.MaxTenantCount = uint64(config.MaxTenantCount)
-	n.metadataCache = metasync.NewCache(n.id, n.loop, n.metadata, n.peers)
+	n.metadataCache = metasync.NewCache(n.id, loop.Loop, n.metadata, n.peers)
 	n.clearance = rollback.NewClearance(rollback.ClearanceConfig{
 		NodeID: n.id, Host: clearanceHost{n}, Witnesses: n.marks, Mark: config.Continuity, Metadata: n.metadata,
 		Logger: n.logger, AssumeNoRollback: config.AssumeNoRollback, MarkLocation: config.MarkLocation,
@@ -111,7 +124,6 @@ func New(config Config) *Node {
 }
 
 // Start recovers the groups from the store into shards, and starts the node. It blocks while it replays the WAL.
-// The first shard must run on the control loop.
 func (n *Node) Start(shards []*shard.Shard) error {
 	n.shards = shards
 	if err := n.recoverState(); err != nil {
@@ -121,6 +133,14 @@ func (n *Node) Start(shards []*shard.Shard) error {
 	n.startedAt = n.loop.Now()
 	n.store.Start(n)
 	n.loop.SetBatchHook(n.finishBatch)
+	for _, s := range shards[1:] {
+		s.GetLoop().SetBatchHook(func() {
+			if !s.IsStopped() {
+				s.RunBatch(s.GetLoop().Now())
+				s.SendFrames()
+			}
+		})
+	}
 	n.openGate()
 	n.transport.SetHandler(n.peers)
 	n.loop.Post(n.runTick)
@@ -130,13 +150,18 @@ func (n *Node) Start(shards []*shard.Shard) error {
 // stop ends all activity, so that nothing is acknowledged or answered after err.
 func (n *Node) stop(err error) {
 	if !n.failed {
+		n.loop.PauseSiblings()
 		n.failed = true
-		n.peers.Stop()
-		for _, s := range n.shards {
-			s.Stop()
+		for index := range n.shards {
+			n.stopShard(index)
 		}
 		n.onFatal(err)
 	}
+}
+
+func (n *Node) stopShard(index int) {
+	n.peerSets[index].Stop()
+	n.shards[index].Stop()
 }
 
 // finishBatch ends a batch of the control loop, and so of the metadata group's shard.
@@ -146,6 +171,7 @@ func (n *Node) finishBatch() {
 	}
 	s, now := n.getMetadataShard(), n.loop.Now()
 	s.RunBatch(now)
+	n.publishDivergence()
 	n.announceChanges(now)
 	s.SendFrames()
 }
@@ -158,14 +184,15 @@ func (n *Node) runTick() {
 	now := n.loop.Now()
 	n.tickCount++
 	n.tickClock()
-	n.peers.ExpireCalls(now)
+	n.publishLeaders()
+	for _, set := range n.peerSets {
+		set.ExpireCalls(now)
+	}
 	n.metadataCache.Tick(now)
 	n.tickIdentity()
 	n.tickMembership(now)
 	n.clearance.Tick(now)
-	for _, s := range n.shards {
-		s.Tick(now)
-	}
+	n.tickShards(now)
 	n.peers.DetectSilence(n.handleSilence)
 	for _, s := range n.shards {
 		n.tickRetainedLogs(s.Indexes)
@@ -175,6 +202,22 @@ func (n *Node) runTick() {
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()
+	n.loop.SetSerial(n.serialWorkCount > 0)
+}
+
+// tickShards keeps the ticks of several shards out of the pause, since their work grows with the number of tenants.
+func (n *Node) tickShards(now time.Duration) {
+	if len(n.shards) == 1 {
+		n.shards[0].Tick(now)
+		return
+	}
+	for _, s := range n.shards {
+		s.GetLoop().Post(func() {
+			if !s.IsStopped() {
+				s.Tick(s.GetLoop().Now())
+			}
+		})
+	}
 }
 
 // isTickDue reports true once in periodTicks. phase spreads the work of many callers over the period.

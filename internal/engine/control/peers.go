@@ -7,13 +7,21 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 )
 
-// peerHost implements peers.Host.
-type peerHost struct{ *Node }
+// peerHost implements peers.Host for one shard.
+type peerHost struct {
+	*Node
+	shardIndex int
+}
 
-func (h peerHost) HandleMessages(messages []replica.Message) {
-	for index := range messages {
-		h.findShard(messages[index].GroupID).HandleMessage(&messages[index])
+func (h peerHost) HandleMessage(message *replica.Message) {
+	h.shards[h.shardIndex].HandleMessage(message)
+}
+
+func (h peerHost) GetLeader(groupID uint32) uint32 {
+	if h.GetShardIndex(groupID) == h.shardIndex || groupID > metadata.MaxGroupCount {
+		return h.shards[h.shardIndex].GetLeader(groupID)
 	}
+	return h.published.leaderNodeIDs[groupID]
 }
 
 func (h peerHost) HandleDisconnect(nodeID uint32) {
@@ -44,4 +52,4 @@ func (h peerHost) HandleFatalError(err error) { h.stop(err) }
 func (n *Node) getPeer(nodeID uint32) *peers.Peer { return n.peers.GetPeer(nodeID) }
 
 // GetMaxPageBytes implements peers.Host. A page of a copy is at least one whole append, and its size is unknown before it is read.
-func (h peerHost) GetMaxPageBytes() int { return h.store.Logs.GetCacheBytes() }
+func (h peerHost) GetMaxPageBytes() int { return h.shards[h.shardIndex].Indexes.Logs.GetCacheBytes() }

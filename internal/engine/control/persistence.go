@@ -42,6 +42,7 @@ func (n *Node) GetPinnedPosition() uint64 {
 
 // findPinnedPositions returns the lowest results of shard.Shard.FindPinnedPositions.
 func (n *Node) findPinnedPositions() (diskPosition, cachePosition uint64) {
+	n.loop.PauseSiblings()
 	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
 	for _, s := range n.shards {
 		shardDiskPosition, shardCachePosition := s.FindPinnedPositions()

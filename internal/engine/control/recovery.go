@@ -26,6 +26,7 @@ const (
 // RecoverGroups implements nodeapi.Engine. A checkpoint first saves the records that the command lists as committed.
 // Otherwise a restart could apply uncommitted entries at their offsets.
 func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
+	n.loop.PauseSiblings()
 	state, rebuiltGroupIDs := n.selectRecoveryMetadata(request), map[uint32]bool{}
 	for _, lost := range request.Groups {
 		rebuiltGroupIDs[lost.Id] = true
@@ -154,6 +155,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		return
 	}
 	n.logger.Warn("rebuilding a group from its last replica", "group", g.ID, "last_index", g.Replica.GetLastIndex())
+	n.startSerialWork()
 	g.EndLeadership()
 	n.membership.requiredVersion = metadataVersion
 	n.clearance.DissolveReplica(g.ID)
@@ -447,6 +449,7 @@ func (g *group) becomeSoleVoter(replicaID, metadataVersion uint64, last replica.
 	g.State.ForgetDrops()
 	n.membership.requiredVersion = max(n.membership.requiredVersion, metadataVersion)
 	n.store.RequestCheckpoint(func() {
+		n.finishSerialWork()
 		n.clearance.AddReplica(g.ID, g.Replica)
 		g.awaitAdoptions(g.finishRecovery)
 	})

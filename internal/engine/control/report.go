@@ -6,6 +6,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/shard"
 )
 
@@ -18,6 +19,7 @@ func convertToMilliseconds(duration time.Duration) float64 {
 
 // GetReport implements nodeapi.Engine.
 func (n *Node) GetReport() *fairlogv1.NodeReport {
+	n.loop.PauseSiblings()
 	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
 	report := &fairlogv1.NodeReport{
 		NodeId: n.id, Ready: n.isReadyWithin(electionGracePeriod) && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
@@ -37,7 +39,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	unerasedCount, unerasedAge := n.store.DescribeErasure()
 	report.Disk.UnerasedLogCount, report.Disk.OldestUnerasedAgeSeconds = uint64(unerasedCount), unerasedAge.Seconds()
 	report.Problems = n.clearance.ListProblems()
-	n.getOnlyShard().FillReport(report)
+	shard.FillRequestReport(report, n.shards)
 	report.BalancePlan = n.getBalancePlan()
 	n.getOnlyShard().Archiver.FillReport(report, slices.ContainsFunc(n.groups, func(g *group) bool { return n.getCatalogArchiver().HasLogAtEarlierLocation(g.State) }))
 	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems())
@@ -65,12 +67,19 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 			report.RunningPeerIds = append(report.RunningPeerIds, p.ID)
 		}
 		if outstandingBytes, isFed := outstandingByNode[p.ID]; isFed {
-			delay, baseline := p.Window.GetDelays()
-			report.Windows = append(report.Windows, &fairlogv1.WindowReport{
-				NodeId: p.ID, WindowBytes: uint64(p.Window.GetSize()), OutstandingBytes: outstandingBytes,
-				DelayMs: convertToMilliseconds(delay), BaselineMs: convertToMilliseconds(baseline), Slow: p.Window.Slow,
-			})
+			report.Windows = append(report.Windows, describeWindows(p, outstandingBytes))
 		}
+	}
+	return report
+}
+
+// describeWindows returns the sum of the shards' windows for p, with the highest of their delays.
+func describeWindows(p *peers.Peer, outstandingBytes uint64) *fairlogv1.WindowReport {
+	report := &fairlogv1.WindowReport{NodeId: p.ID, OutstandingBytes: outstandingBytes, Slow: p.Window.Slow}
+	for _, shardPeer := range p.ListShardPeers() {
+		delay, baseline := shardPeer.Window.GetDelays()
+		report.WindowBytes += uint64(shardPeer.Window.GetSize())
+		report.DelayMs, report.BaselineMs = max(report.DelayMs, convertToMilliseconds(delay)), max(report.BaselineMs, convertToMilliseconds(baseline))
 	}
 	return report
 }

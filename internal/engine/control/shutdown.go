@@ -19,6 +19,7 @@ func (n *Node) Shutdown(done func()) {
 		done()
 		return
 	}
+	n.loop.PauseSiblings()
 	n.self.Status.Stopping = true
 	n.balance.shutdownDeadline = n.loop.Now() + shutdownTimeout
 	n.balance.shutdownDone = append(n.balance.shutdownDone, done)

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -26,10 +27,11 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.
 	n.handleWitnessChange(p.ID, change)
 }
 
-// applyStatus passes the condition of a node's disk to its window.
+// applyStatus passes the condition of a node's disk to its windows.
 func (n *Node) applyStatus(p *peers.Peer) {
-	p.Window.IsCatchUpStarved = p.Status.CatchUpStarved
-	p.Window.Slow = p.Status.Slow
+	for _, shardPeer := range p.ListShardPeers() {
+		shardPeer.Window.IsCatchUpStarved, shardPeer.Window.Slow = p.Status.CatchUpStarved, p.Status.Slow
+	}
 }
 
 // announceChanges sends a status at once if the disk has turned slow or fast, or the metadata has changed or been saved.
@@ -39,6 +41,7 @@ func (n *Node) announceChanges(now time.Duration) {
 	if isSlow == status.Slow && version == status.MetadataVersion && n.persistence.savedNextID == status.SavedNextId {
 		return
 	}
+	n.loop.PauseSiblings()
 	isVersionNew := version != status.MetadataVersion
 	status.Slow, status.MetadataVersion, status.SavedNextId = isSlow, version, n.persistence.savedNextID
 	n.applyStatus(n.self)
@@ -64,21 +67,30 @@ func (n *Node) tickPeers(now time.Duration) {
 	}
 	status.SendWindowBytes = n.receiveWindowBytes / uint64(max(feederCount, 1))
 	n.applyStatus(n.self)
+	n.peers.CountSenders()
 	n.peers.ContactGroupPeers(n.isTickDue(replica.HeartbeatTicks, 0))
 	if n.isTickDue(shard.TicksPerSecond, n.id) || n.tickCount == 1 {
 		n.peers.ContactOtherNodes(now)
-		n.peers.MeasureLinks(now)
+		for _, set := range n.peerSets {
+			set.MeasureLinks(now)
+		}
 		n.announceShares(now)
 	}
 }
 
 // announceShares sends the established shares of this node's tenants to the nodes that may lead them next.
 func (n *Node) announceShares(now time.Duration) {
-	shares, status := n.getOnlyShard().Scheduler.TakeEstablishedShares(now), n.self.Status
+	var shares []admission.EstablishedShare
+	for _, s := range n.shards {
+		shares = append(shares, s.Scheduler.TakeEstablishedShares(now)...)
+	}
 	if len(shares) == 0 {
 		return
 	}
-	n.getOnlyShard().Scheduler.RecordEstablishedShares(now, shares)
+	for _, s := range n.shards {
+		s.Scheduler.RecordEstablishedShares(now, shares)
+	}
+	status := n.self.Status
 	for _, share := range shares {
 		status.ShareTenantIds = append(status.ShareTenantIds, share.TenantID)
 		status.ShareRates = append(status.ShareRates, share.Rate)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -69,11 +70,7 @@ func (s *Set) continueScan() {
 		s.loop.Post(s.continueScan)
 		return
 	}
-	s.statistics.scan, s.statistics.rankedTenants = nil, scan.describeHighest(now)
-	s.statistics.tenantCounts = &fairlogv1.TenantCounts{
-		Total: scan.tenantCount, MissedTarget: scan.missingTarget.tenantCount,
-		OverQuota: scan.overQuota.tenantCount, Throttled: scan.throttled.tenantCount,
-	}
+	s.statistics.scan, s.statistics.lastScan = nil, scan.getResult(now)
 	for _, done := range scan.waiters {
 		done()
 	}
@@ -97,15 +94,59 @@ func (scan *tenantScan) addTenant(t *tenant, now time.Duration) {
 	}
 }
 
-// describeHighest lists each tenant of the rankings once, unless it has left this leader during the scan.
-func (scan *tenantScan) describeHighest(now time.Duration) (usages []*fairlogv1.TenantUsage) {
-	isListed := map[*tenant]bool{}
-	all := slices.Concat(scan.busy.highest, scan.throttled.highest, scan.overQuota.highest, scan.missingTarget.highest)
-	for _, ranked := range all {
-		if t := ranked.tenant; t.closed == nil && !isListed[t] {
-			isListed[t] = true
-			usages = append(usages, t.describeUsage(now))
+// scanResult is a finished tenantScan. Reports share it, so it is never modified.
+type scanResult struct {
+	totalCount, missedTargetCount, overQuotaCount, throttledCount uint32
+
+	rankings [4][]rankedUsage
+}
+
+type rankedUsage struct {
+	usage *fairlogv1.TenantUsage
+	score float64
+}
+
+// getResult omits the tenants that have left this leader during the scan.
+func (scan *tenantScan) getResult(now time.Duration) *scanResult {
+	result := &scanResult{
+		totalCount: scan.tenantCount, missedTargetCount: scan.missingTarget.tenantCount,
+		overQuotaCount: scan.overQuota.tenantCount, throttledCount: scan.throttled.tenantCount,
+	}
+	for index, r := range [len(result.rankings)]ranking{scan.busy, scan.throttled, scan.overQuota, scan.missingTarget} {
+		for _, ranked := range r.highest {
+			if ranked.tenant.closed == nil {
+				result.rankings[index] = append(result.rankings[index], rankedUsage{ranked.tenant.describeUsage(now), ranked.score})
+			}
 		}
 	}
-	return usages
+	return result
+}
+
+// mergeScans lists once each tenant that is among the reportedTenantCount highest of a ranking in all results.
+func mergeScans(results []*scanResult) (usages []*fairlogv1.TenantUsage, counts *fairlogv1.TenantCounts) {
+	if len(results) == 0 {
+		return nil, nil
+	}
+	var merged scanResult
+	counts = &fairlogv1.TenantCounts{}
+	for _, result := range results {
+		counts.Total += result.totalCount
+		counts.MissedTarget += result.missedTargetCount
+		counts.OverQuota += result.overQuotaCount
+		counts.Throttled += result.throttledCount
+		for index, highest := range result.rankings {
+			merged.rankings[index] = append(merged.rankings[index], highest...)
+		}
+	}
+	isListed := map[string]bool{}
+	for _, highest := range merged.rankings {
+		slices.SortStableFunc(highest, func(a, b rankedUsage) int { return cmp.Compare(b.score, a.score) })
+		for _, ranked := range highest[:min(len(highest), reportedTenantCount)] {
+			if !isListed[ranked.usage.Tenant] {
+				isListed[ranked.usage.Tenant] = true
+				usages = append(usages, ranked.usage)
+			}
+		}
+	}
+	return usages, counts
 }

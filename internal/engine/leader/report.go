@@ -5,15 +5,24 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
-// FillReport sets the fields of report that describe requests and tenants.
-func (s *Set) FillReport(report *fairlogv1.NodeReport) {
-	s.clock.FillReport(report)
-	s.statistics.recorder.FillReport(report)
-	report.Tenants, report.TenantCounts = s.statistics.rankedTenants, s.statistics.tenantCounts
-	report.QueuedBytes = uint64(s.countQueuedBytes())
-	report.ElectionCount = s.statistics.electionCount
+// FillReport sets the fields of report that describe the requests and tenants of a node's sets.
+func FillReport(report *fairlogv1.NodeReport, sets ...*Set) {
+	sets[0].clock.FillReport(report)
+	var recorders []*usage.Recorder
+	var results []*scanResult
+	for _, s := range sets {
+		recorders = append(recorders, &s.statistics.recorder)
+		if s.statistics.lastScan != nil {
+			results = append(results, s.statistics.lastScan)
+		}
+		report.QueuedBytes += uint64(s.countQueuedBytes())
+		report.ElectionCount += s.statistics.electionCount
+	}
+	usage.FillReport(report, recorders...)
+	report.Tenants, report.TenantCounts = mergeScans(results)
 }
 
 // countQueuedBytes returns the size of the requests and chunks that wait for admission.

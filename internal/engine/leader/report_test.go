@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -37,7 +39,7 @@ func buildReport(f *leadertest.Fixture) *fairlogv1.NodeReport {
 	f.Set.RankTenants(func() {})
 	f.Loop.RunUntilIdle()
 	report := &fairlogv1.NodeReport{}
-	f.Set.FillReport(report)
+	leader.FillReport(report, f.Set)
 	return report
 }
 
@@ -109,5 +111,21 @@ func TestTenantThatWaitsForItsLimitRateDoesNotMissTheTarget(t *testing.T) {
 	}
 	if row := flushUsageRow(f); row.LateCount == 0 || len(row.RefusalCounts) > 0 || row.WithinShare || row.MissedTarget {
 		t.Errorf("row = %v, expected late appends over the share, without a refusal or a miss", row)
+	}
+}
+
+func TestReportOfSeveralSetsAddsTheirCountsAndRanksAllTenants(t *testing.T) {
+	small, large := startLateTenants(t, 12), startLateTenants(t, 30)
+	buildReport(small)
+	expected, actual := buildReport(large), &fairlogv1.NodeReport{}
+	leader.FillReport(actual, small.Set, large.Set)
+	if actual.StoredAppendCount != 3*42 || actual.InShareLatency.Count != 3*42 || actual.TenantCounts.MissedTarget != 42 {
+		t.Errorf("report = %v, expected 126 appends of 42 late tenants", actual)
+	}
+	for _, tenant := range expected.Tenants {
+		isListed := slices.ContainsFunc(actual.Tenants, func(other *fairlogv1.TenantUsage) bool { return other.Tenant == tenant.Tenant })
+		if !isListed || len(actual.Tenants) > 20 {
+			t.Fatalf("tenants = %v, expected the 10 busiest and the 10 latest, with %s", actual.Tenants, tenant.Tenant)
+		}
 	}
 }

@@ -13,10 +13,8 @@ type statistics struct {
 	recorder      usage.Recorder
 	electionCount uint64
 
-	scan *tenantScan // Nil unless one is running.
-	// The result of the last scan. Reports share it, so it is never modified.
-	rankedTenants []*fairlogv1.TenantUsage
-	tenantCounts  *fairlogv1.TenantCounts
+	scan     *tenantScan // Nil unless one is running.
+	lastScan *scanResult // Nil before the end of the first.
 }
 
 // tenantUsage holds a leader's measurements of one tenant.

@@ -31,7 +31,8 @@ type Caller interface {
 	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
 }
 
-// Cache is the only writer of a node's metadata.State. Its methods run on the event loop.
+// Cache is the only writer of a node's metadata.State. Its methods run on the control loop, and it pauses the
+// other loops for each change, so that the metadata never changes inside one of their events.
 type Cache struct {
 	nodeID    uint32
 	loop      eventloop.Loop
@@ -49,8 +50,6 @@ type Cache struct {
 	syncing      bool
 	syncWaiters  []func(*fairlogv1.Failure) // For the round after the running one.
 	laterWaiters []func(*fairlogv1.Failure) // See SyncMetadataLater.
-
-	confirmingGroups map[uint32]bool // See ConfirmDeletions.
 }
 
 // offer is a version that another node has.
@@ -61,7 +60,7 @@ type offer struct {
 
 // NewCache returns the Cache of node nodeID.
 func NewCache(nodeID uint32, loop eventloop.Loop, state *metadata.State, caller Caller) *Cache {
-	return &Cache{nodeID: nodeID, loop: loop, state: state, caller: caller, confirmingGroups: map[uint32]bool{}}
+	return &Cache{nodeID: nodeID, loop: loop, state: state, caller: caller}
 }
 
 type versionWaiter struct {
@@ -77,6 +76,7 @@ func (c *Cache) ApplyCommand(version, term uint64, encoded []byte) {
 		c.lastResult = fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the metadata leader changed")
 		return
 	}
+	c.loop.PauseSiblings()
 	c.lastResult = c.state.Apply(version, DecodeCommand(version, encoded))
 	c.history = append(c.history, &peerpb.MetadataChange{
 		PreviousVersion: previousVersion, PreviousTerm: c.state.GetTerm(), Version: version, Term: term, Command: slices.Clone(encoded),
@@ -98,6 +98,7 @@ func DecodeCommand(version uint64, encoded []byte) *metadatapb.Command {
 
 // ReplaceMetadata installs cluster, which has a higher version. Other nodes then fetch it whole.
 func (c *Cache) ReplaceMetadata(cluster *metadatapb.Cluster) {
+	c.loop.PauseSiblings()
 	c.state.Restore(cluster)
 	c.history, c.historyBytes = nil, 0
 }

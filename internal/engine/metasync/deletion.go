@@ -18,8 +18,8 @@ type GroupLeader interface {
 }
 
 // ConfirmDeletions removes the tombstones of a group that l leads. Call it regularly: it does not retry.
-func (c *Cache) ConfirmDeletions(groupID uint32, l GroupLeader) {
-	tenantIDs := c.state.ListUnconfirmedDeletions(groupID)
+func (c *Client) ConfirmDeletions(groupID uint32, l GroupLeader) {
+	tenantIDs := c.cache.state.ListUnconfirmedDeletions(groupID)
 	if len(tenantIDs) == 0 || c.confirmingGroups[groupID] || !l.HasOutlastedEarlierTails() {
 		return
 	}
@@ -36,8 +36,8 @@ func (c *Cache) ConfirmDeletions(groupID uint32, l GroupLeader) {
 		}
 		completion := &metadatapb.Command_CompleteDeletions{CompleteDeletions: request}
 		// The deletion waits for metadataChangeTimeout, so a call to a stopped leader must end in time for a retry.
-		c.loop.Post(func() {
-			c.proposeUntil(&metadatapb.Command{Operation: completion}, c.loop.Now()+metadataSyncTimeout, finish)
+		c.cache.loop.Post(func() {
+			c.cache.proposeUntil(&metadatapb.Command{Operation: completion}, c.loop.Now()+metadataSyncTimeout, c.bindToLoop(finish))
 		})
 	})
 }

@@ -34,10 +34,10 @@ func (c *Cache) waitForSettings(name string, deadline time.Duration, done func(*
 }
 
 // ServeCommit answers COMMIT_METADATA from the node callerID.
-func (c *Cache) ServeCommit(l GroupLeader, callerID uint32, request *peerpb.Request, respond func(*peerpb.Response, *fairlogv1.Failure)) {
-	if c.state.GetVersion() < request.Version {
-		c.FetchIfNewer(callerID, request.Version)
-		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d lacks metadata version %d", c.nodeID, request.Version))
+func (c *Client) ServeCommit(l GroupLeader, callerID uint32, request *peerpb.Request, respond func(*peerpb.Response, *fairlogv1.Failure)) {
+	if c.cache.state.GetVersion() < request.Version {
+		runOnLoop(c.loop, c.cache.loop, func() { c.cache.FetchIfNewer(callerID, request.Version) })
+		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d lacks metadata version %d", c.cache.nodeID, request.Version))
 		return
 	}
 	l.CommitMetadata(func(failure *fairlogv1.Failure) { respond(nil, failure) })

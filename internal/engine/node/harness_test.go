@@ -45,6 +45,7 @@ func (nullTransport) SetGate(transport.Gate)                                    
 func (nullTransport) GetPeerState(uint32) transport.PeerState                       { return transport.PeerState{} }
 func (nullTransport) SetHandler(transport.Handler)                                  {}
 func (nullTransport) SetAddress(uint32, string)                                     {}
+func (t nullTransport) GetSender(int) transport.Sender                              { return t }
 func (nullTransport) Send(uint32, transport.Class, [][]byte, ...*bufferpool.Buffer) {}
 
 func requireNoError(t *testing.T, err error) {
@@ -70,7 +71,7 @@ func openStore(t *testing.T, directory string, startTime time.Duration) (*harnes
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = h.store.Close() })
 	return h, node.Config{
-		NodeID: 1, Loop: h.loop, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
+		NodeID: 1, Loops: []eventloop.Loop{h.loop}, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
 		Continuity:       rollback.ResumeContinuityMark(make([]uint64, rollback.MarkFileWordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
 		AssumeNoRollback: true, // No continuity mark outlives a harness.

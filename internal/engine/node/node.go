@@ -28,7 +28,7 @@ const defaultReplicationBytes = 64 << 20
 // Config holds what a node is built from. Every field but Archive and Observer is required.
 type Config struct {
 	NodeID       uint32
-	Loop         eventloop.Loop
+	Loops        []eventloop.Loop // One for each shard. The first is the control loop.
 	Store        *storage.Store
 	Transport    transport.Transport
 	Metadata     *metadata.State // Empty; the node is its only writer.
@@ -52,7 +52,7 @@ type Config struct {
 	Observer shard.Observer
 }
 
-// Node is the engine: a control plane, and one shard on the same event loop.
+// Node is the engine: a control plane, and its shards.
 type Node struct {
 	*control.Node
 	shards []*shard.Shard
@@ -61,41 +61,50 @@ type Node struct {
 // New recovers a node from its store, and starts it. It blocks while it replays the WAL. An error
 // that wraps vfs.ErrCorrupt means that the data directory must be quarantined.
 func New(config Config) (*Node, error) {
-	indexes := &groupstate.Indexes{
-		Logs: config.Store.Logs, Keys: config.Store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), Retained: groupstate.RetainedLogs{},
+	var shardConfigs []control.ShardConfig
+	for index, loop := range config.Loops {
+		random := config.Random
+		if index > 0 {
+			random = rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64()))
+		}
+		shardConfigs = append(shardConfigs, control.ShardConfig{Loop: loop, Random: random, Indexes: &groupstate.Indexes{
+			Logs: config.Store.Logs, Keys: config.Store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), Retained: groupstate.RetainedLogs{},
+		}})
 	}
 	n := &Node{Node: control.New(control.Config{
-		NodeID: config.NodeID, Loop: config.Loop, Store: config.Store, Transport: config.Transport, Metadata: config.Metadata,
-		Random: config.Random, Logger: config.Logger, Continuity: config.Continuity, MarkLocation: config.MarkLocation,
+		NodeID: config.NodeID, Store: config.Store, Transport: config.Transport, Metadata: config.Metadata,
+		Logger: config.Logger, Continuity: config.Continuity, MarkLocation: config.MarkLocation,
 		AssumeNoRollback: config.AssumeNoRollback, MaxTenantCount: config.MaxTenantCount, OnFatal: config.OnFatal,
-		ScanEntry: indexes.ScanEntry,
+		Shards: shardConfigs,
 		// Unsynced entries also displace the WAL's cache.
 		MaxReceiveWindowBytes: uint64(cmp.Or(config.ReplicationBytes, defaultReplicationBytes)) * 3 / 2,
 	})}
-	n.shards = []*shard.Shard{n.newShard(config, indexes)}
+	for index, own := range shardConfigs {
+		n.shards = append(n.shards, n.newShard(config, index, own))
+	}
 	if err := n.Start(n.shards); err != nil {
 		return nil, err
 	}
 	return n, nil
 }
 
-func (n *Node) newShard(config Config, indexes *groupstate.Indexes) *shard.Shard {
-	host, peers := n.GetShardHost(), n.GetPeers()
+func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shard.Shard {
+	host, peers := n.GetShardHost(index, own.Loop), n.GetPeers(index)
 	return shard.New(shard.Config{
-		NodeID: config.NodeID, Loop: config.Loop, Host: host, WAL: config.Store.WAL, Disk: config.Store, Peers: peers,
+		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: config.Store.WAL, Disk: config.Store, Peers: peers,
 		Metadata: config.Metadata, Clock: n.GetClock(), Logger: config.Logger, Observer: config.Observer,
-		Indexes: indexes, Random: config.Random, Admission: config.Admission,
-		MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt),
+		Indexes: own.Indexes, Random: own.Random, Admission: config.Admission,
+		MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {
 			return logcopy.NewService(logcopy.Config{
-				NodeID: config.NodeID, Loop: config.Loop, Store: config.Store, Metadata: config.Metadata, Random: config.Random,
+				NodeID: config.NodeID, Loop: own.Loop, Store: config.Store, Metadata: config.Metadata, Random: own.Random,
 				Logger: config.Logger, Caller: peers, Host: copyHost, BootID: host.GetOwnBootID(),
 			})
 		},
 		NewArchiver: func(archiverHost archiver.Host) *archiver.Service {
 			return archiver.NewService(archiver.Config{
-				Options: config.Archive, NodeID: config.NodeID, Host: archiverHost, Loop: config.Loop, Store: config.Store,
-				Metadata: config.Metadata, HashSecret: config.HashSecret, Random: config.Random, Logger: config.Logger,
+				Options: config.Archive, NodeID: config.NodeID, Host: archiverHost, Loop: own.Loop, Store: config.Store,
+				Metadata: config.Metadata, HashSecret: config.HashSecret, Random: own.Random, Logger: config.Logger,
 			})
 		},
 	})

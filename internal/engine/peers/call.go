@@ -157,7 +157,7 @@ func (s *Set) handleResponse(response *peerpb.Response) {
 	}
 }
 
-// ExpireCalls ends the calls that have reached their deadline or are lost.
+// ExpireCalls ends the calls that have reached their deadline or are lost. The loops must be paused.
 func (s *Set) ExpireCalls(now time.Duration) {
 	for _, id := range slices.Sorted(maps.Keys(s.calls.pending)) {
 		pending := s.calls.pending[id]
@@ -165,7 +165,8 @@ func (s *Set) ExpireCalls(now time.Duration) {
 			p.callLostAt = now
 		} else if pending.isRepeatable && !p.SharesGroup && pending.isCalleeSilent(now, calleeProbePeriod) && now-p.probedAt >= calleeProbePeriod {
 			p.probedAt = now
-			s.SendStatus(p, true)
+			first := s.node.sets[0]
+			first.SendStatus(first.GetPeer(p.ID), true)
 		}
 		if now >= pending.deadline || pending.isLost(now) {
 			s.handleResponse(&peerpb.Response{Id: id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the node that was called did not answer in time")})

@@ -90,7 +90,7 @@ func (box *outbox) closePart() {
 func (s *Set) flushOutbox(p *Peer, class transport.Class) {
 	if box := &p.outboxes[class]; box.sizeBytes > 0 {
 		box.closePart()
-		s.config.Transport.Send(p.ID, class, box.parts, box.references...)
+		s.sender.Send(p.ID, class, box.parts, box.references...)
 		bufferpool.ReleaseAll(box.references)
 		box.references = box.references[:0]
 		clear(box.parts)
@@ -112,14 +112,16 @@ func (s *Set) SendEnvelope(nodeID uint32, class transport.Class, envelope *peerp
 	switch {
 	case s.isStopped:
 	case nodeID == s.config.NodeID:
-		s.config.Loop.Post(func() { s.handleEnvelope(s.self, envelope) })
+		first := s.node.sets[0]
+		first.config.Loop.Post(func() { first.handleEnvelope(first.self, envelope) })
 	default:
-		s.config.Transport.Send(nodeID, class, encodeEnvelopeFrame(envelope))
+		s.sender.Send(nodeID, class, encodeEnvelopeFrame(envelope))
 	}
 }
 
 // HandleFrame implements transport.Handler.
-func (s *Set) HandleFrame(nodeID uint32, frame *bufferpool.Buffer) {
+func (s *Set) HandleFrame(loopIndex int, nodeID uint32, frame *bufferpool.Buffer) {
+	s = s.node.sets[loopIndex]
 	if s.isStopped || nodeID == s.config.NodeID {
 		return
 	}
@@ -129,7 +131,7 @@ func (s *Set) HandleFrame(nodeID uint32, frame *bufferpool.Buffer) {
 }
 
 func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
-	p.arrivals.recordFrame()
+	p.hasSentFrame = true
 	reader := codec.NewReader(frame.Data)
 	switch kind := reader.ReadUvarint(); kind {
 	case frameEnvelope:
@@ -141,8 +143,8 @@ func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
 		s.handleEnvelope(p, envelope)
 	case frameRaft:
 		decoded := frame.Attachment.(*raftFrame)
-		if s.config.Marks.AcceptFrame(p.ID, decoded.mark) {
-			s.config.Host.HandleMessages(decoded.messages)
+		if isAccepted := s.deliverMessages(p.ID, decoded); !isAccepted && s.shardIndex > 0 {
+			s.retryAfterStatuses(p.ID, frame)
 		}
 		return decoded.err
 	default:
@@ -154,12 +156,17 @@ func (s *Set) decodeFrame(p *Peer, frame *bufferpool.Buffer) error {
 func (s *Set) handleEnvelope(p *Peer, envelope *peerpb.Envelope) {
 	switch {
 	case envelope.Status != nil:
+		s.config.Loop.PauseSiblings()
+		p.addedLeaderCount.Store(0)
 		s.handleStatus(p, envelope.Status)
 	case envelope.Request != nil:
-		s.handleRequest(p.ID, envelope.Request)
+		callee := s.node.sets[s.config.Host.FindRequestShard(envelope.Request)]
+		callee.runFromControlLoop(func() { callee.handleRequest(p.ID, envelope.Request) })
 	case envelope.Response != nil:
-		s.handleResponse(envelope.Response)
+		caller := s.node.findCaller(envelope.Response.Id)
+		caller.runFromControlLoop(func() { caller.handleResponse(envelope.Response) })
 	default:
+		s.config.Loop.PauseSiblings()
 		s.config.Host.HandleEnvelope(p.ID, envelope)
 	}
 }
@@ -167,6 +174,7 @@ func (s *Set) handleEnvelope(p *Peer, envelope *peerpb.Envelope) {
 // HandleConnect implements transport.Handler.
 func (s *Set) HandleConnect(nodeID uint32) {
 	if p := s.GetPeer(nodeID); p != s.self {
+		s.config.Loop.PauseSiblings()
 		s.SendStatus(p, true)
 	}
 }
@@ -174,6 +182,7 @@ func (s *Set) HandleConnect(nodeID uint32) {
 // HandleDisconnect implements transport.Handler.
 func (s *Set) HandleDisconnect(nodeID uint32) {
 	if nodeID != s.config.NodeID {
+		s.config.Loop.PauseSiblings()
 		s.config.Host.HandleDisconnect(nodeID)
 	}
 }

@@ -35,7 +35,8 @@ type testNode struct {
 	transport.Transport
 	network *testNetwork
 	id      uint32
-	set     *Set
+	sets    []*Set
+	set     *Set // The first of sets.
 
 	sentFrames [][]byte
 	payloads   []string
@@ -52,12 +53,21 @@ func startNetwork(t *testing.T) *testNetwork {
 }
 
 func (network *testNetwork) startNode(nodeID uint32, boots ...storage.Boot) {
+	network.startShardedNode(nodeID, 1, boots...)
+}
+
+func (network *testNetwork) startShardedNode(nodeID uint32, shardCount int, boots ...storage.Boot) {
 	n, state := &testNode{network: network, id: nodeID}, metadata.NewState()
 	state.Restore(&metadatapb.Cluster{Groups: []*metadatapb.Group{{}, {Id: 1, MemberReplicas: []uint64{2}}}})
-	n.set = NewSet(Config{
+	configs := slices.Repeat([]Config{{
 		NodeID: nodeID, Host: n, Loop: network.loop, Transport: n, Marks: rollback.NewWitnessExchange(1, boots), Metadata: state,
 		Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler), ScanEntry: func(*groupstate.Scan, []byte) {},
-	})
+	}}, shardCount)
+	for index := 1; index < shardCount; index++ {
+		configs[index].Host = shardHost{n, index}
+	}
+	n.sets = NewSets(configs...)
+	n.set = n.sets[0]
 	network.nodes[nodeID] = n
 }
 
@@ -74,14 +84,16 @@ func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte, _ ...*
 
 func (n *testNode) receiveFrame(nodeID uint32, data []byte) {
 	frame := bufferpool.Wrap(data)
-	n.set.PrepareFrame(frame)
-	n.set.HandleFrame(nodeID, frame)
+	loopMask := n.set.PrepareFrame(frame)
+	for index := range n.sets {
+		if loopMask&(1<<index) != 0 {
+			n.set.HandleFrame(index, nodeID, frame)
+		}
+	}
 }
 
-func (n *testNode) HandleMessages(messages []replica.Message) {
-	for _, message := range messages {
-		n.payloads = append(n.payloads, string(message.Entries[0].Data))
-	}
+func (n *testNode) HandleMessage(message *replica.Message) {
+	n.payloads = append(n.payloads, string(message.Entries[0].Data))
 }
 
 func (n *testNode) HandleRequest(_ uint32, _ *peerpb.Request, respond Responder) {
@@ -90,6 +102,11 @@ func (n *testNode) HandleRequest(_ uint32, _ *peerpb.Request, respond Responder)
 	}
 }
 
+func (n *testNode) GetSender(int) transport.Sender { return n }
+func (n *testNode) FindRequestShard(request *peerpb.Request) int {
+	return n.GetShardIndex(request.GroupId)
+}
+func (n *testNode) GetShardIndex(groupID uint32) int                           { return int(groupID) % len(n.sets) }
 func (n *testNode) HandleStatus(*Peer, *peerpb.Status, rollback.WitnessChange) {}
 func (n *testNode) HandleEnvelope(uint32, *peerpb.Envelope)                    {}
 func (n *testNode) HandleDisconnect(uint32)                                    {}

@@ -31,6 +31,12 @@ func (h *arrivalHistory) finishTick() (isSilent bool) {
 // DetectSilence is called in each tick. It calls handleSilence for each peer that has recently become silent.
 func (s *Set) DetectSilence(handleSilence func(nodeID uint32)) {
 	for _, p := range s.peers {
+		for _, shardPeer := range p.shardPeers {
+			if shardPeer.hasSentFrame {
+				p.arrivals.recordFrame()
+			}
+			shardPeer.hasSentFrame = false
+		}
 		if p.arrivals.finishTick() {
 			handleSilence(p.ID)
 		}

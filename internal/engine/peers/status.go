@@ -68,12 +68,20 @@ func (s *Set) ContactGroupPeers(isHeartbeatDue bool) {
 		if !p.isSelf && p.SharesGroup && (isHeartbeatDue || !s.hasReturnedMark(p)) {
 			s.SendStatus(p, false)
 		}
-		if isHeartbeatDue {
-			for index := range p.heartbeatResponses {
-				s.queueMessage(p, &p.heartbeatResponses[index])
-			}
-			p.heartbeatResponses = p.heartbeatResponses[:0]
+	}
+	if isHeartbeatDue {
+		for _, set := range s.node.sets {
+			set.queueHeartbeatResponses()
 		}
+	}
+}
+
+func (s *Set) queueHeartbeatResponses() {
+	for _, p := range s.peers {
+		for index := range p.heartbeatResponses {
+			s.queueMessage(p, &p.heartbeatResponses[index])
+		}
+		p.heartbeatResponses = p.heartbeatResponses[:0]
 	}
 }
 

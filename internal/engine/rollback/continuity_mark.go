@@ -58,7 +58,7 @@ const (
 // IsOld reports whether there is evidence that the disk has lost writes.
 func (v DiskState) IsOld() bool { return v == RolledBack || v == Disputed }
 
-// ContinuityMark is a node's continuity mark. It is not safe for concurrent use.
+// ContinuityMark is a node's continuity mark. Only Advance is safe for concurrent use.
 type ContinuityMark struct{ words []uint64 }
 
 // ResumeContinuityMark compares the mark in words, which has MarkFileWordCount elements, with a disk that has just been opened, and
@@ -121,8 +121,8 @@ func (m *ContinuityMark) replaceCurrentDiskStates(diskState DiskState) {
 	}
 }
 
-// Advance records a durable WAL position. It must precede every message and commit that relies on that position.
-func (m *ContinuityMark) Advance(position uint64) { m.words[positionIndex] = position }
+// Advance raises the durable WAL position. It must precede every message and commit that relies on that position.
+func (m *ContinuityMark) Advance(position uint64) { raiseAtomically(&m.words[positionIndex], position) }
 
 // GetDiskState returns what is known about a replica.
 func (m *ContinuityMark) GetDiskState(groupID uint32, replicaID uint64) DiskState {

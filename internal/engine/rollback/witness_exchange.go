@@ -3,6 +3,8 @@ package rollback
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
@@ -44,10 +46,14 @@ type WitnessChange struct {
 }
 
 // WitnessExchange is a node's side of the protocol: it witnesses its peers, and compares its own disk with their marks.
+//
+// GetOwnMark, AdvanceOwnMark, GetObservation, GetAdmittedBootID and AcceptFrame may run concurrently with each other.
 type WitnessExchange struct {
 	*WitnessRegistry
 	boots        []storage.Boot
-	own          WitnessMark
+	own          WitnessMark // Without its Position.
+	ownPosition  uint64      // Accessed atomically.
+	frameMutex   sync.Mutex  // Protects the registry from concurrent calls of AcceptFrame.
 	observations map[uint32]PeerObservation
 	// clearedBootNumber is that of the last earlier boot that called DismissEarlierBoots.
 	clearedBootNumber uint64
@@ -67,7 +73,7 @@ func (e *WitnessExchange) Merge(reader *codec.Reader) {
 // DismissEarlierBoots records that this boot has caught up without trusting its disk. Later boots then ignore the
 // marks from before it, which a peer that is rolled back itself can return again.
 func (e *WitnessExchange) DismissEarlierBoots() {
-	e.putMark(clearedMarkNodeID, heldMark{WitnessMark: e.own})
+	e.putMark(clearedMarkNodeID, heldMark{WitnessMark: e.GetOwnMark()})
 }
 
 // raiseBootNumberAbove keeps the marks in the order of time, although a rollback repeats the disk's boot numbers.
@@ -91,10 +97,21 @@ func NewWitnessExchange(diskID uint64, boots []storage.Boot) *WitnessExchange {
 }
 
 // GetOwnMark returns this node's mark.
-func (e *WitnessExchange) GetOwnMark() WitnessMark { return e.own }
+func (e *WitnessExchange) GetOwnMark() WitnessMark {
+	mark := e.own
+	mark.Position = atomic.LoadUint64(&e.ownPosition)
+	return mark
+}
 
-// AdvanceOwnMark sets the durable position of this node's mark.
-func (e *WitnessExchange) AdvanceOwnMark(position uint64) { e.own.Position = position }
+// AdvanceOwnMark raises the durable position of this node's mark.
+func (e *WitnessExchange) AdvanceOwnMark(position uint64) { raiseAtomically(&e.ownPosition, position) }
+
+// raiseAtomically sets word to the maximum of itself and value. Each shard passes the position of its own records.
+func raiseAtomically(word *uint64, value uint64) {
+	for current := atomic.LoadUint64(word); current < value && !atomic.CompareAndSwapUint64(word, current, value); {
+		current = atomic.LoadUint64(word)
+	}
+}
 
 // GetObservation returns what a peer has said so far.
 func (e *WitnessExchange) GetObservation(nodeID uint32) PeerObservation {
@@ -103,6 +120,8 @@ func (e *WitnessExchange) GetObservation(nodeID uint32) PeerObservation {
 
 // GetAdmittedBootID returns the boot of the peer's present disk whose Raft frames AcceptFrame accepts.
 func (e *WitnessExchange) GetAdmittedBootID(nodeID uint32) uint64 {
+	e.frameMutex.Lock()
+	defer e.frameMutex.Unlock()
 	return e.GetMark(nodeID, e.observations[nodeID].DiskID).BootID
 }
 
@@ -111,7 +130,7 @@ func (e *WitnessExchange) FillStatus(status *peerpb.Status, nodeID uint32, recei
 	status.DiskId, status.BootId = e.own.DiskID, e.own.BootID
 	status.WitnessedBootId, status.WitnessedMark = received.BootId, e.GetMark(nodeID, received.DiskId).Encode(nil)
 	if observation := e.observations[nodeID]; observation.DiskID != 0 {
-		status.Mark, status.VerifiedMark = e.own.Encode(nil), observation.verifiedMark.Encode(nil)
+		status.Mark, status.VerifiedMark = e.GetOwnMark().Encode(nil), observation.verifiedMark.Encode(nil)
 	} else {
 		status.NeedsReply = true
 	}
@@ -159,6 +178,8 @@ func (e *WitnessExchange) admitBoot(nodeID uint32, mark, verified WitnessMark) b
 
 // AcceptFrame records the mark of a Raft frame, and reports whether the frame's messages may be used.
 func (e *WitnessExchange) AcceptFrame(nodeID uint32, mark WitnessMark) bool {
+	e.frameMutex.Lock()
+	defer e.frameMutex.Unlock()
 	if !e.IsAdmitted(nodeID, mark.BootID) {
 		return false
 	}

@@ -18,3 +18,15 @@ func TestMarkOfAForgottenBootIsComparedByPosition(t *testing.T) {
 		}
 	}
 }
+
+// Each shard passes the position of its own last record.
+func TestLowerPositionLeavesBothMarks(t *testing.T) {
+	n, continuity := startNode(1, 10), &ContinuityMark{words: make([]uint64, markWordCount)}
+	for _, position := range []uint64{200, 100} {
+		n.AdvanceOwnMark(position)
+		continuity.Advance(position)
+	}
+	if own, kept := n.GetOwnMark().Position, continuity.words[positionIndex]; own != 200 || kept != 200 {
+		t.Errorf("positions = %d and %d, expected 200", own, kept)
+	}
+}

@@ -48,7 +48,7 @@ func (s *Shard) AddToView(now time.Duration, view *balance.View, nodeID uint32) 
 func (s *Shard) describeNode(now time.Duration, nodeID uint32) *balance.Node {
 	node := &balance.Node{NodeLoad: placement.NodeLoad{NodeID: nodeID}}
 	if p := s.peers.GetPeer(nodeID); p.IsHeard(now, MaxStatusAge) {
-		node.Load, node.LeaderCount = p.Status.Load, int(p.Status.LeaderCount)
+		node.Load, node.LeaderCount = p.Status.Load, p.GetLeaderCount()
 		node.DiskDelay = time.Duration(p.Status.DiskDelayMicroseconds) * time.Microsecond
 		node.CommitDelay = time.Duration(p.Status.CommitDelayMicroseconds) * time.Microsecond
 		node.PathDelay = s.getPathDelay(now, nodeID)

@@ -68,11 +68,11 @@ func (s *Shard) sendEntries() {
 	batchBudgetBytes := batchCatchUpBytes + int(endPosition-cmp.Or(s.lastBatchPosition, endPosition))
 	s.lastBatchPosition = endPosition
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
-		budgetBytes := int(max(p.Status.SendWindowBytes, minCatchUpBytes)) - p.InFlightBytes
+		budgetBytes := p.DivideBudget(int(max(p.Status.SendWindowBytes, minCatchUpBytes))) - p.InFlightBytes
 		isCatchUp := !follower.IsLive()
 		isUrgent := isCatchUp && g.NeedsCatchUpForQuorum()
 		if isCatchUp && !p.Status.Slow && !isUrgent {
-			budgetBytes = min(budgetBytes, max(minCatchUpBytes, 2*p.Window.GetSize())-p.CatchUpBytes)
+			budgetBytes = min(budgetBytes, max(p.DivideBudget(minCatchUpBytes), 2*p.Window.GetSize())-p.CatchUpBytes)
 		}
 		if isCatchUp && !isUrgent {
 			budgetBytes = min(budgetBytes, batchBudgetBytes)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/move"
@@ -12,6 +13,15 @@ import (
 // maxCurrentLag is the age of its oldest unacknowledged entry at which a follower is reported as lagging.
 // It is below the 1 s for which admission remembers an entry.
 const maxCurrentLag = 750 * time.Millisecond
+
+// FillRequestReport is leader.FillReport for all shards of a node.
+func FillRequestReport(report *fairlogv1.NodeReport, shards []*Shard) {
+	var sets []*leader.Set
+	for _, s := range shards {
+		sets = append(sets, s.leaders)
+	}
+	leader.FillReport(report, sets...)
+}
 
 // DescribeReplica does not set RolledBack and OutstandingBytes.
 func (g *Group) DescribeReplica() *fairlogv1.ReplicaReport {

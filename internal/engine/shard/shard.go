@@ -128,6 +128,9 @@ func (s *Shard) Stop() {
 	s.RefuseRequests()
 }
 
+// IsStopped reports whether Stop has been called.
+func (s *Shard) IsStopped() bool { return s.isStopped }
+
 // RunBatch does the work that a batch of events has queued. SendFrames must follow it.
 func (s *Shard) RunBatch(now time.Duration) {
 	s.loop.AssertOwner()

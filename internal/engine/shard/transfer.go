@@ -93,7 +93,7 @@ func (l *Leadership) StartTransfer(nodeID uint32, done func(*fairlogv1.Failure))
 	l.transfer = &transfer{
 		targetID: target.ID, startedAt: now, allowance: allowance, deadline: now + drainTimeout + allowance, done: done,
 	}
-	s.peers.GetPeer(successor.NodeID).Status.LeaderCount++ // Until its next status says so.
+	s.peers.GetPeer(successor.NodeID).AddLeader()
 	return true
 }
 

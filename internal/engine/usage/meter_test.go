@@ -124,7 +124,7 @@ func TestBusyTenantDoesNotHideQuietTenantsMiss(t *testing.T) {
 	countPoints(&busy, 100_000, time.Millisecond, true)
 	countPoints(&quiet, 10, 89*time.Millisecond, true)
 	var report fairlogv1.NodeReport
-	if recorder.FillReport(&report); report.InShareP99Ms != 1 || busy.FindConditions().MissedTarget {
+	if FillReport(&report, recorder); report.InShareP99Ms != 1 || busy.FindConditions().MissedTarget {
 		t.Errorf("node p99 = %v ms, busy tenant missing = %t, expected 1 ms and false",
 			report.InShareP99Ms, busy.FindConditions().MissedTarget)
 	}
@@ -135,7 +135,7 @@ func TestBusyTenantDoesNotHideQuietTenantsMiss(t *testing.T) {
 				periodCount, actual, quiet.FindConditions().MissedTarget, expected)
 		}
 	}
-	if recorder.FillReport(&report); report.InShareP99Ms != 0 {
+	if FillReport(&report, recorder); report.InShareP99Ms != 0 {
 		t.Errorf("node p99 after two idle periods = %v ms, expected 0", report.InShareP99Ms)
 	}
 	if len(*periods) != 1 || len((*periods)[0].Tenants) != 2 || (*periods)[0].StartUnixNano != int64(time.Hour) {
@@ -152,7 +152,7 @@ func TestHistogramHasAnExactEdgeAtAnyTarget(t *testing.T) {
 	countPoints(&meter, 3, 17*time.Millisecond+1, true)
 	countPoints(&meter, 4, time.Minute, false)
 	var report fairlogv1.NodeReport
-	recorder.FillReport(&report)
+	FillReport(&report, recorder)
 	index := slices.Index(report.InShareLatency.UpperBoundsSeconds, 0.017)
 	if actual, expected := report.InShareLatency.CumulativeCounts[index-1:index+2], []uint64{0, 2, 5}; !slices.Equal(actual, expected) {
 		t.Errorf("counts up to 15, 17 and 20 ms = %v, expected %v", actual, expected)

@@ -140,9 +140,41 @@ func (r *Recorder) addCounts(tenantID uint64) *Counts {
 // CountRefusal counts a failed append for the node only.
 func (r *Recorder) CountRefusal(reason fairlogv1.Reason) { r.refusals.add(reason, 1) }
 
-// FillReport sets the fields of report that describe all appends of the node.
-func (r *Recorder) FillReport(report *fairlogv1.NodeReport) {
-	r.applySamples()
+// FillReport sets the fields of report that describe all appends of the node, which recorders have measured.
+func FillReport(report *fairlogv1.NodeReport, recorders ...*Recorder) {
+	sum := &Recorder{}
+	for _, r := range recorders {
+		r.applySamples()
+		sum.addTotals(r)
+	}
+	sum.fillReport(report)
+}
+
+// addTotals adds what fillReport reads.
+func (r *Recorder) addTotals(other *Recorder) {
+	r.latencyTarget = cmp.Or(r.latencyTarget, other.latencyTarget)
+	r.storedCount += other.storedCount
+	r.pointBytes += other.pointBytes
+	r.bulkBytes += other.bulkBytes
+	for reason, count := range other.refusals {
+		r.refusals.add(reason, count)
+	}
+	r.inShare.addBand(&other.inShare)
+	r.overShare.addBand(&other.overShare)
+	for bucket, count := range other.inShareAtPreviousStart {
+		r.inShareAtPreviousStart[bucket] += count
+	}
+}
+
+func (b *bandLatency) addBand(other *bandLatency) {
+	b.lateCount += other.lateCount
+	b.sumSeconds += other.sumSeconds
+	for bucket, count := range other.buckets {
+		b.buckets[bucket] += count
+	}
+}
+
+func (r *Recorder) fillReport(report *fairlogv1.NodeReport) {
 	report.StoredAppendCount, report.PointBytes, report.BulkBytes = r.storedCount, r.pointBytes, r.bulkBytes
 	report.RefusalCounts = r.refusals.GetByName()
 	report.InShareLatency, report.OverShareLatency = r.describeLatency(&r.inShare), r.describeLatency(&r.overShare)

@@ -73,7 +73,9 @@ func newInbox(index int, shard nodeapi.Shard) *Inbox {
 // It overwrites the elements of requests.
 func (l *Limiter) SubmitAppends(requests ...*Append) {
 	for _, request := range requests {
-		request.inbox = request.account.FindInbox()
+		if request.Pipeline == nil {
+			request.inbox = request.account.FindInbox()
+		}
 		request.inbox.Shard.PrepareAppend(&request.Append)
 	}
 	// A shard may reuse its requests as soon as it has them, so those of the others are set aside first.

@@ -1,6 +1,9 @@
 package tenantlimit
 
-import "github.com/hollowmere/fairlog/internal/engine/metadata"
+import (
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+)
 
 // A route can be stale when its work runs, because tenants move. The shard then answers NOT_LEADER.
 
@@ -35,4 +38,21 @@ func (a *Account) FindInbox() *Inbox {
 		a.route.Store(cached)
 	}
 	return l.FindGroupInbox(cached.groupID)
+}
+
+// StreamPipeline holds the nodeapi.Pipeline of one tenant on one stream.
+type StreamPipeline struct {
+	HasOneClient bool // See nodeapi.Pipeline.
+
+	inbox   *Inbox
+	current *nodeapi.Pipeline
+}
+
+// SelectPipeline chooses the shard of an admitted append, and sets its Pipeline. A change of the shard starts a new one,
+// because the previous shard can still be using the old one on its own loop.
+func (r *Append) SelectPipeline(p *StreamPipeline) {
+	if r.inbox = r.account.FindInbox(); r.inbox != p.inbox {
+		p.inbox, p.current = r.inbox, &nodeapi.Pipeline{HasOneClient: p.HasOneClient}
+	}
+	r.Pipeline = p.current
 }

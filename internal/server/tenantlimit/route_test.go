@@ -52,3 +52,33 @@ func TestAppendsReachTheShardOfTheirTenantsCurrentGroupInOrder(t *testing.T) {
 		}
 	}
 }
+
+// The tenant returns to its first shard, whose earlier Pipeline knows nothing of the append that went to the second.
+func TestEachChangeOfTheShardStartsAPipeline(t *testing.T) {
+	state, stream := metadata.NewState(), &StreamPipeline{HasOneClient: true}
+	l := New(Options{
+		Shards:        []nodeapi.Shard{&recordingEngine{loop: eventloop.NewManual()}, &recordingEngine{loop: eventloop.NewManual()}},
+		GetShardIndex: func(groupID uint32) int { return int(groupID % 2) },
+		Metadata:      state, CoreCount: 4, ConnectionCount: 1, CallCount: 1, RequestBytes: 1 << 30,
+	})
+	var pipelines []*nodeapi.Pipeline
+	var firstUses []int
+	for index, groupID := range []uint32{1, 1, 2, 1} {
+		state.Restore(&metadatapb.Cluster{
+			Version: uint64(index + 1), Groups: []*metadatapb.Group{{Id: 0}, {Id: 1}, {Id: 2}},
+			Tenants: []*metadatapb.Tenant{{Id: 1, Name: "a", LogId: 1, GroupId: groupID, Weight: 1}},
+		})
+		request := &Append{Append: nodeapi.Append{TenantID: 1}}
+		if failure := l.GetAccount(1).AdmitAppend(request, 1000, ReadClock()); failure != nil {
+			t.Fatal(failure)
+		}
+		if request.SelectPipeline(stream); !request.Pipeline.HasOneClient {
+			t.Errorf("append %d: HasOneClient = false, expected true", index)
+		}
+		pipelines = append(pipelines, request.Pipeline)
+		firstUses = append(firstUses, slices.Index(pipelines, request.Pipeline))
+	}
+	if expected := []int{0, 0, 2, 3}; !slices.Equal(firstUses, expected) {
+		t.Errorf("indexes of the first appends with the same Pipeline = %v, expected %v", firstUses, expected)
+	}
+}

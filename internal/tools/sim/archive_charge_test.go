@@ -17,7 +17,7 @@ func TestSearchOfTheArchiveIsChargedToItsTenant(t *testing.T) {
 		s.archiveSegments(4)
 		clear(chargedBytes)
 		var response *fairlogv1.CheckDeletionResponse
-		s.getTenantLeader().process.getShard().CheckDeletion(s.tenant.id, &fairlogv1.CheckDeletionRequest{TrimOffset: 2},
+		s.getTenantLeader().process.getShard().findShard(s.tenant.id).CheckDeletion(s.tenant.id, &fairlogv1.CheckDeletionRequest{TrimOffset: 2},
 			func(answer *fairlogv1.CheckDeletionResponse, _ *fairlogv1.Failure) { response = answer })
 		s.waitFor("the response", func() bool { return response != nil })
 		s.assertTrue(chargedBytes[s.tenant.id] >= objectBytes, "charged bytes = %v, expected at least %d", chargedBytes, objectBytes)

@@ -68,13 +68,13 @@ func TestEveryLoopPausesAndResumesWithItsProcess(t *testing.T) {
 func TestUseOfAnotherLoopsStateIsAViolation(t *testing.T) {
 	for name, start := range map[string]func(p *process){
 		"timer": func(p *process) { p.loops[1].Post(func() { p.loops[2].After(0, func() {}) }) },
-		"shard": func(p *process) { p.loops[1].Post(func() { p.getShard().SubmitAppends() }) },
+		"shard": func(p *process) { p.loops[1].Post(func() { p.engine.FindShard(0).SubmitAppends() }) },
 		"pause": func(p *process) { p.loops[1].Post(p.PauseSiblings) },
 		"after a pause": func(p *process) {
 			p.Post(p.PauseSiblings)
 			p.Post(p.loops[1].AssertOwner)
 		},
-		"job": func(p *process) { p.Go(func() { p.getShard().SubmitAppends() }, func() {}) },
+		"job": func(p *process) { p.Go(func() { p.engine.FindShard(0).SubmitAppends() }, func() {}) },
 	} {
 		err := runWithFirstProcess(1, func(s *simulation, p *process) {
 			start(p)

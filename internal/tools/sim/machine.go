@@ -9,7 +9,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/control"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -79,7 +81,7 @@ func (m *machine) startProcess() {
 	}
 	s := m.simulation
 	s.recordEvent("boot", m.id)
-	p := &process{simulation: s, machine: m, startedAt: s.now, metadata: metadata.NewState()}
+	p := &process{simulation: s, machine: m, startedAt: s.now, metadata: metadata.NewState(), uploadShards: map[*nodeapi.Append]nodeapi.Shard{}}
 	p.loop = p.addLoop()
 	m.process, p.mayLackSpace = p, m.disk.isFull && (m.isDamaged || !m.disk.hasReserve())
 	options := s.settings.storage
@@ -95,7 +97,7 @@ func (m *machine) startProcess() {
 			ReplicationBytes: s.settings.replicationBytes,
 			Continuity:       rollback.ResumeContinuityMark(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			MarkLocation:     m.findMarkLocation(p.store.GetMarkLocation()),
-			NodeID:           m.id, Loop: p.loop, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
+			NodeID:           m.id, Loops: []eventloop.Loop{p.loop}, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})
 	}

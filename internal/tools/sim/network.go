@@ -94,6 +94,8 @@ func (p *process) closeConnections() {
 	}
 }
 
+func (p *process) GetSender(int) transport.Sender { return p }
+
 func (p *process) Send(nodeID uint32, class transport.Class, parts [][]byte, buffers ...*bufferpool.Buffer) {
 	bufferpool.FillAll(buffers)
 	s, frame := p.simulation, bytes.Join(parts, nil)
@@ -123,7 +125,7 @@ func (p *process) deliverFrame(nodeID uint32, frame []byte, delay time.Duration)
 	s := p.simulation
 	s.after(delay, func() {
 		if receiver := s.getMachine(nodeID).process; receiver != nil && receiver.handler != nil && p.exchangeIntroductions(receiver) {
-			receiver.Post(func() { receiver.receiveFrame(p.machine.id, frame) })
+			receiver.receiveFrame(p.machine.id, frame)
 		}
 	})
 }
@@ -132,7 +134,15 @@ func (p *process) deliverFrame(nodeID uint32, frame []byte, delay time.Duration)
 func (p *process) receiveFrame(senderID uint32, frame []byte) {
 	buffer := bufferpool.Allocate(len(frame))
 	copy(buffer.Data, frame)
-	p.handler.PrepareFrame(buffer)
-	p.handler.HandleFrame(senderID, buffer)
+	loopMask := p.handler.PrepareFrame(buffer)
+	for index, l := range p.loops {
+		if loopMask&(1<<index) != 0 {
+			buffer.Retain()
+			l.Post(func() {
+				p.handler.HandleFrame(index, senderID, buffer)
+				buffer.Release()
+			})
+		}
+	}
 	buffer.Release()
 }

@@ -207,6 +207,6 @@ func (s *simulation) findLeader(groupID uint32) (leader *machine) {
 // transferLeader asks leader to hand a group to nodeID, or to its best follower if nodeID is 0.
 func (s *simulation) transferLeader(leader *machine, groupID, nodeID uint32) {
 	s.callEngine(route{machine: leader}, call{name: "transfer", maxLatency: time.Second}, func(p *process, finish func(*fairlogv1.Failure)) {
-		p.engine.FindShard(groupID).TransferLeader(groupID, nodeID, finish)
+		p.runOnShard(p.engine.FindShard(groupID), func(s nodeapi.Shard) { s.TransferLeader(groupID, nodeID, finish) })
 	}, nil)
 }

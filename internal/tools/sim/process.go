@@ -42,6 +42,7 @@ type process struct {
 	connections   []*process
 	calls         []*call // Unanswered, and some answered ones.
 	subscriptions []*subscription
+	uploadShards  map[*nodeapi.Append]nodeapi.Shard
 }
 
 // isServing reports whether the process, which may be nil, has booted and is not about to end.
@@ -49,8 +50,10 @@ func (p *process) isServing() bool {
 	return p != nil && p.engine != nil && !p.isDead && !p.isExiting && !p.isPowerFailing
 }
 
-// getShard returns the shard that serves every tenant.
-func (p *process) getShard() nodeapi.Shard { return p.engine.FindShard(metadata.GroupID) }
+// After runs event on the control loop. Unlike the engine, the simulator may call it on any loop.
+func (p *process) After(delay time.Duration, event func()) {
+	p.simulation.after(delay, func() { p.Post(event) })
+}
 
 // resumeLoop ends a pause.
 func (p *process) resumeLoop() {

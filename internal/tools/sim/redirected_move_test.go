@@ -252,7 +252,7 @@ func TestMetadataRecoveryStartsNoEpochBelowTheAppendsOfATarget(t *testing.T) {
 					}
 					p := s.findLeader(moveTargetID).process
 					p.Post(func() {
-						p.engine.GetPeers().CallLeader(request, p.Now()+time.Second, func(nodeID uint32, _ *peerpb.Response) {
+						p.engine.GetPeers(0).CallLeader(request, p.Now()+time.Second, func(nodeID uint32, _ *peerpb.Response) {
 							s.assertTrue(nodeID == source.id, "node %d has answered, expected %d", nodeID, source.id)
 						})
 					})

@@ -13,7 +13,7 @@ func TestFollowerKnowsTheShareOfASteadyPayer(t *testing.T) {
 		s.startPayments(5 * time.Millisecond)
 		s.advance(3 * time.Second)
 		const paymentRate = 200 * 1000
-		actual := s.b.process.getShard().GetAnnouncedShareRate(s.tenant.id)
+		actual := s.b.process.getShard().findShard(s.tenant.id).GetAnnouncedShareRate(s.tenant.id)
 		s.assertTrue(actual > 2*paymentRate, "announced share = %d, expected over %d", actual, 2*paymentRate)
 	})
 }

@@ -15,16 +15,18 @@ type subscription struct {
 	// remainingCount is the number of deliveries that it accepts, like a queue that becomes full.
 	remainingCount int
 	onEnd          func() // Runs outside of the loop.
+	shard          nodeapi.Shard
 	cancel         func()
 	isEnded        bool // Ended or canceled.
 }
 
-// startSubscription must run on the loop of p.
+// startSubscription must run on a loop of p.
 func (p *process) startSubscription(t *tenant, request nodeapi.SubscribeRequest, acceptedCount int, onEnd func()) *subscription {
 	request.TenantID = t.id
 	started := &subscription{process: p, tenant: t, request: request, offset: request.Offset, remainingCount: acceptedCount, onEnd: onEnd}
 	p.subscriptions = append(p.subscriptions, started)
-	started.cancel = p.getShard().Subscribe(request, started)
+	started.shard = p.getShard().findShard(t.id)
+	p.runOnShard(started.shard, func(s nodeapi.Shard) { started.cancel = s.Subscribe(request, started) })
 	return started
 }
 
@@ -65,6 +67,8 @@ func (u *subscription) checkOpen() {
 }
 
 func (u *subscription) cancelSubscription() {
-	u.cancel()
-	u.isEnded = true
+	u.process.runOnShard(u.shard, func(nodeapi.Shard) {
+		u.cancel()
+		u.isEnded = true
+	})
 }

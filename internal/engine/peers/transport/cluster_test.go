@@ -28,6 +28,8 @@ type testNode struct {
 	onFrame func(nodeID uint32, frame []byte) // Replaces the recording of frames. Set on the loop.
 	// isForeign makes every other test node refuse this one.
 	isForeign, hasRaisedVersion atomic.Bool
+	// usesLoopMasks makes the first byte of a frame its loop mask, and records that byte with the loop index.
+	usesLoopMasks atomic.Bool
 
 	mutex       sync.Mutex
 	frames      [][]byte
@@ -49,7 +51,7 @@ func listenOnLoopback(t testing.TB, address string) net.Listener {
 func startNode(t testing.TB, id uint32, modifiers ...func(*Options)) *testNode {
 	t.Helper()
 	n := &testNode{id: id, loop: eventloop.NewRunner()}
-	options := Options{Loop: n.loop, NodeID: id, ClusterID: [16]byte{1}, Secret: []byte("secret"), Logger: slog.New(slog.NewTextHandler(n, nil))}
+	options := Options{Loops: []eventloop.Loop{n.loop}, NodeID: id, ClusterID: [16]byte{1}, Secret: []byte("secret"), Logger: slog.New(slog.NewTextHandler(n, nil))}
 	options.OnDuplicate = func(err error) { options.Logger.Error("OnDuplicate", "error", err) }
 	for _, modify := range modifiers {
 		modify(&options)
@@ -99,8 +101,11 @@ func (n *testNode) CheckFormatVersion(nodeID uint32, _ []byte) error {
 	return nil
 }
 
-func (n *testNode) HandleFrame(nodeID uint32, buffer *bufferpool.Buffer) {
+func (n *testNode) HandleFrame(loopIndex int, nodeID uint32, buffer *bufferpool.Buffer) {
 	frame := buffer.Retain().Data
+	if n.usesLoopMasks.Load() {
+		frame = []byte{frame[0], byte(loopIndex)}
+	}
 	if n.onFrame != nil {
 		n.onFrame(nodeID, frame)
 		return
@@ -171,4 +176,13 @@ func (n *testNode) getConnectionCount() int {
 	return len(n.connections)
 }
 
-func (n *testNode) PrepareFrame(*bufferpool.Buffer) {}
+func (n *testNode) PrepareFrame(frame *bufferpool.Buffer) uint64 {
+	if n.usesLoopMasks.Load() {
+		return uint64(frame.Data[0])
+	}
+	return 1
+}
+
+func (n *testNode) Send(nodeID uint32, class Class, parts [][]byte) {
+	n.GetSender(0).Send(nodeID, class, parts)
+}

@@ -169,6 +169,7 @@ func (l *link) waitForConnection() *connection {
 		t.goroutines.Go(func() {
 			defer close(done)
 			if target := t.chooseTarget(l.nodeID, l.class); target.address != "" {
+				target.link = l
 				_, _ = t.dialConnection(target)
 			}
 		})

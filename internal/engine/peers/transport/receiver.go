@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"io"
+	"math/bits"
 	"sync"
 	"syscall"
 
@@ -15,21 +16,32 @@ const receiveQueueBytes = 4 << 20
 // readBufferBytes is about the size whose copy costs as much as another read.
 const readBufferBytes = 32 << 10
 
-// receiver passes one connection's frames to the loop, with at most one event in the loop's queue.
+// receiver passes one connection's frames to the loops.
 type receiver struct {
 	connection *connection
 	transport  *TCP
 	nodeID     uint32
-	delivered  chan struct{}        // Signals that the loop has emptied frames.
-	delivering []*bufferpool.Buffer // Accessed on the loop only.
+	delivered  chan struct{} // Signals that a loop has emptied its queue.
 
 	mutex       sync.Mutex
-	frames      []*bufferpool.Buffer
+	queues      []frameQueue // By loop index.
 	queuedBytes int
 }
 
+// frameQueue has the frames for one loop, and at most one event in that loop's queue.
+type frameQueue struct {
+	frames     []*bufferpool.Buffer
+	sizeBytes  int
+	delivering []*bufferpool.Buffer // Accessed on the loop only.
+	deliver    func()
+}
+
 func newReceiver(c *connection) *receiver {
-	return &receiver{connection: c, transport: c.link.transport, nodeID: c.link.nodeID, delivered: make(chan struct{}, 1)}
+	r := &receiver{connection: c, transport: c.link.transport, nodeID: c.link.nodeID, delivered: make(chan struct{}, 1)}
+	for loopIndex := range r.transport.options.Loops {
+		r.queues = append(r.queues, frameQueue{deliver: func() { r.deliverFrames(loopIndex) }})
+	}
+	return r
 }
 
 // receiveFrames reads until the connection ends, and posts all of its events.
@@ -52,7 +64,7 @@ func isClosedByPeer(err error) bool {
 }
 
 func (r *receiver) postEvent(event func(Handler, uint32)) {
-	r.transport.options.Loop.Post(func() {
+	r.transport.options.Loops[0].Post(func() {
 		if r.transport.canDeliver(r.nodeID) {
 			event(r.transport.handler, r.nodeID)
 		}
@@ -62,19 +74,18 @@ func (r *receiver) postEvent(event func(Handler, uint32)) {
 func (r *receiver) readUntilError() error {
 	c := r.connection
 	reader := frameReader{stream: c, buffer: make([]byte, readBufferBytes), isPooled: c.link.class == Live, handleSignal: r.handleSignal}
-	deliverFrames := r.deliverFrames
+	var loopMasks []uint64
 	var frames []*bufferpool.Buffer
 	for {
 		var err error
 		frames, err = reader.readFrames(frames[:0])
+		loopMasks = loopMasks[:0]
 		for _, frame := range frames {
-			r.transport.handler.PrepareFrame(frame)
+			loopMasks = append(loopMasks, r.transport.handler.PrepareFrame(frame))
 		}
 		if len(frames) > 0 {
 			c.wasUsed.Store(true)
-			if wasEmpty := r.queueFrames(frames); wasEmpty {
-				r.transport.options.Loop.PostAndRun(deliverFrames)
-			}
+			r.postDeliveries(r.queueFrames(frames, loopMasks))
 			clear(frames)
 		}
 		if err != nil {
@@ -90,15 +101,38 @@ func (r *receiver) readUntilError() error {
 	}
 }
 
-func (r *receiver) queueFrames(frames []*bufferpool.Buffer) (wasEmpty bool) {
+// queueFrames takes the caller's references, and returns the mask of the loops whose queues were empty.
+func (r *receiver) queueFrames(frames []*bufferpool.Buffer, loopMasks []uint64) (emptyMask uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	wasEmpty = len(r.frames) == 0
-	r.frames = append(r.frames, frames...)
-	for _, frame := range frames {
-		r.queuedBytes += cap(frame.Data) + sliceOverheadBytes
+	for index, frame := range frames {
+		sizeBytes := (cap(frame.Data) + sliceOverheadBytes) / bits.OnesCount64(loopMasks[index])
+		for mask := loopMasks[index]; mask != 0; mask &= mask - 1 {
+			loopIndex := bits.TrailingZeros64(mask)
+			queue := &r.queues[loopIndex]
+			if len(queue.frames) == 0 {
+				emptyMask |= 1 << loopIndex
+			}
+			if mask != loopMasks[index] {
+				frame.Retain()
+			}
+			queue.frames, queue.sizeBytes, r.queuedBytes = append(queue.frames, frame), queue.sizeBytes+sizeBytes, r.queuedBytes+sizeBytes
+		}
 	}
-	return wasEmpty
+	return emptyMask
+}
+
+// postDeliveries lends the calling goroutine only to the last loop of loopMask, so that the loops run in parallel.
+func (r *receiver) postDeliveries(loopMask uint64) {
+	for loopMask != 0 {
+		loopIndex := bits.TrailingZeros64(loopMask)
+		loop, deliver := r.transport.options.Loops[loopIndex], r.queues[loopIndex].deliver
+		if loopMask &= loopMask - 1; loopMask == 0 {
+			loop.PostAndRun(deliver)
+		} else {
+			loop.Post(deliver)
+		}
+	}
 }
 
 func (r *receiver) isFull() bool {
@@ -107,16 +141,18 @@ func (r *receiver) isFull() bool {
 	return r.queuedBytes >= receiveQueueBytes
 }
 
-// deliverFrames runs on the loop.
-func (r *receiver) deliverFrames() {
+// deliverFrames runs on the loop with loopIndex.
+func (r *receiver) deliverFrames(loopIndex int) {
+	queue := &r.queues[loopIndex]
 	r.mutex.Lock()
-	r.delivering, r.frames, r.queuedBytes = r.frames, r.delivering[:0], 0
+	r.queuedBytes -= queue.sizeBytes
+	queue.delivering, queue.frames, queue.sizeBytes = queue.frames, queue.delivering[:0], 0
 	r.mutex.Unlock()
 	notifyChannel(r.delivered)
 	if r.transport.canDeliver(r.nodeID) && !r.transport.closeIfOutdated(r.connection) {
-		for _, frame := range r.delivering {
-			r.transport.handler.HandleFrame(r.nodeID, frame)
+		for _, frame := range queue.delivering {
+			r.transport.handler.HandleFrame(loopIndex, r.nodeID, frame)
 		}
 	}
-	bufferpool.ReleaseAll(r.delivering)
+	bufferpool.ReleaseAll(queue.delivering)
 }

@@ -23,7 +23,9 @@ type Options struct {
 	// MaxQueueBytes, unless 0, lowers the limit of each send queue.
 	MaxQueueBytes int
 
-	Loop      eventloop.Loop
+	// Loops has the node's event loops, the control loop first.
+	Loops []eventloop.Loop
+
 	NodeID    uint32
 	ClusterID [16]byte
 	Secret    []byte // Shared by all nodes. Both ends of a connection prove that they know it.
@@ -37,8 +39,8 @@ type Options struct {
 	// ServerTLS and ClientTLS enable mutual TLS. ServerTLS must request and verify client certificates.
 	ServerTLS, ClientTLS *tls.Config
 	Logger               *slog.Logger // Default: slog.Default().
-	// GetDelay returns a modelled one-way delay for the frames sent to a node. It is called on the
-	// loop, and may be nil.
+	// GetDelay returns a modelled one-way delay for the frames sent to a node. It is called on
+	// any loop, and may be nil.
 	GetDelay func(nodeID uint32) time.Duration
 	// OnDuplicate is called, on any goroutine, when a peer has found another process with NodeID at that
 	// node's address. It is required.
@@ -52,7 +54,8 @@ type Options struct {
 // defaultIdleTimeout is the time without frames after which a connection may be closed.
 const defaultIdleTimeout = time.Minute
 
-// TCP is the Transport of a real process. It has one connection for each peer and class in use.
+// TCP is the Transport of a real process. It has one connection for each peer and class in use, and a further
+// Live connection for each further loop that sends to the peer.
 type TCP struct {
 	options    Options
 	ctx        context.Context // Ends at Close.
@@ -127,7 +130,7 @@ func (t *TCP) SetHandler(handler Handler) {
 	t.handler = handler
 	close(t.hasHandler)
 	// The event runs after the node's setup, which sets the addresses if it has any.
-	t.options.Loop.Post(func() {
+	t.options.Loops[0].Post(func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.startGoroutine(t.dialSeeds)
@@ -144,8 +147,17 @@ func (t *TCP) SetAddress(nodeID uint32, address string) {
 	t.hasAddress.Store(true)
 }
 
-// Send implements Transport.
-func (t *TCP) Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer) {
+// sender is the Sender of one loop.
+type sender struct {
+	transport *TCP
+	loopIndex int
+}
+
+// GetSender implements Transport.
+func (t *TCP) GetSender(loopIndex int) Sender { return sender{t, loopIndex} }
+
+func (s sender) Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer) {
+	t := s.transport
 	if t.isPartitioned(nodeID) {
 		return
 	}
@@ -162,7 +174,7 @@ func (t *TCP) Send(nodeID uint32, class Class, parts [][]byte, buffers ...*buffe
 		delay = t.options.GetDelay(nodeID)
 	}
 	t.mutex.Lock()
-	link := t.getLink(nodeID, class)
+	link := t.chooseLink(nodeID, class, s.loopIndex)
 	t.mutex.Unlock()
 	link.sendFrame(parts, buffers, size, delay)
 }
@@ -194,13 +206,33 @@ func (t *TCP) getPeer(nodeID uint32) *peer {
 func (t *TCP) getLink(nodeID uint32, class Class) *link {
 	p := t.getPeer(nodeID)
 	if p.links[class] == nil {
-		p.links[class] = &link{
-			transport: t, nodeID: nodeID, class: class,
-			wakeup: make(chan struct{}, 1), attached: make(chan struct{}, 1),
-		}
-		t.startGoroutine(p.links[class].runWriter)
+		p.links[class] = t.startLink(nodeID, class)
 	}
 	return p.links[class]
+}
+
+// chooseLink requires t.mutex. A further loop has its own Live link, so that its frames are encoded, written and read
+// in parallel with the others. That link uses only a connection that it has dialed, which a peer takes for one more of
+// its class. So the loop shares the first link with a peer that does not answer at its address.
+func (t *TCP) chooseLink(nodeID uint32, class Class, loopIndex int) *link {
+	p := t.getPeer(nodeID)
+	if class != Live || loopIndex == 0 || p.process.verifiedAddress == "" {
+		return t.getLink(nodeID, class)
+	}
+	if p.loopLinks == nil {
+		p.loopLinks = make([]*link, len(t.options.Loops))
+	}
+	if p.loopLinks[loopIndex] == nil {
+		p.loopLinks[loopIndex] = t.startLink(nodeID, class)
+	}
+	return p.loopLinks[loopIndex]
+}
+
+// startLink requires t.mutex.
+func (t *TCP) startLink(nodeID uint32, class Class) *link {
+	l := &link{transport: t, nodeID: nodeID, class: class, wakeup: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
+	t.startGoroutine(l.runWriter)
+	return l
 }
 
 func (t *TCP) getAddress(nodeID uint32) string {

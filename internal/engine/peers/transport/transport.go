@@ -32,7 +32,18 @@ const (
 // MaxFrameBytes is the size limit of a frame.
 const MaxFrameBytes = 32 << 20
 
-// Transport sends frames. Its methods are called on the event loop and never block.
+// MaxLoopCount is the limit of a node's event loops.
+const MaxLoopCount = 64
+
+// Sender sends the frames of one event loop, in order within each class. It never blocks.
+type Sender interface {
+	// Send queues the concatenation of parts as one frame. The caller may reuse the outer slice, but
+	// must never modify the bytes. The frame is dropped if the peer is unreachable or its queue is full.
+	// Send retains buffers, which hold some of the parts, for as long as it needs them, and fills them before it reads.
+	Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer)
+}
+
+// Transport connects a node to its peers. Its methods are called on the control loop and never block.
 type Transport interface {
 	// SetGate sets what decides on new connections. It precedes SetHandler.
 	SetGate(gate Gate)
@@ -40,11 +51,9 @@ type Transport interface {
 	SetHandler(handler Handler)
 	// SetAddress records where a node listens. A connection opens at the first Send, and closes when long unused.
 	SetAddress(nodeID uint32, address string)
-	// Send queues the concatenation of parts as one frame. The caller may reuse the outer slice, but
-	// must never modify the bytes. The frame is dropped if the peer is unreachable or its queue is full.
-	// Send retains buffers, which hold some of the parts, for as long as it needs them, and fills them before it reads.
-	Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer)
-	// GetPeerState describes the connections to a node.
+	// GetSender returns the Sender of one of the node's loops.
+	GetSender(loopIndex int) Sender
+	// GetPeerState describes the connections to a node. It is safe for concurrent use.
 	GetPeerState(nodeID uint32) PeerState
 }
 
@@ -71,13 +80,14 @@ type Gate interface {
 	CheckFormatVersion(nodeID uint32, introduction []byte) error
 }
 
-// Handler receives events on the event loop. It must tolerate lost, repeated and reordered frames.
+// Handler receives events on the control loop, and frames on the loops that it chooses. It must tolerate lost, repeated and reordered frames.
 type Handler interface {
 	// PrepareFrame precedes HandleFrame, on the goroutine that has received frame. It must be safe for concurrent use.
-	PrepareFrame(frame *bufferpool.Buffer)
+	// loopMask has the bit 1<<loopIndex of each loop that gets the frame. The control loop has index 0.
+	PrepareFrame(frame *bufferpool.Buffer) (loopMask uint64)
 	// HandleFrame passes a frame with a verified checksum from an authenticated node.
 	// The handler retains frame if it needs its bytes after the call.
-	HandleFrame(nodeID uint32, frame *bufferpool.Buffer)
+	HandleFrame(loopIndex int, nodeID uint32, frame *bufferpool.Buffer)
 	// HandleConnect reports a new connection to a node, including one that was known only as a seed address.
 	HandleConnect(nodeID uint32)
 	// HandleDisconnect reports that a node closed or reset a connection that was in use, as when its process ends.
