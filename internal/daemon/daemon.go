@@ -259,7 +259,7 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 		}
 	}
 	if len(keyCounts) > 0 {
-		d.loop.Post(func() { d.store.Keys.AddSyntheticKeys(keyCounts) })
+		d.loop.Post(func() { d.store.Shards[0].Keys.AddSyntheticKeys(keyCounts) })
 	}
 }
 

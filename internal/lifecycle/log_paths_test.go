@@ -297,10 +297,10 @@ func salvageLog(t *testing.T, state *groupstate.State, tenant *metadatapb.Tenant
 		Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { t.Fatal(err) }, SegmentBytes: 1 << 20,
 	}))
 	if log := state.Logs[logID]; log != nil {
-		store.Logs.SkipTo(logID, log.Start)
+		store.Shards[0].Logs.SkipTo(logID, log.Start)
 	}
 	salvage := recovery.Salvage{
-		Indexes: &groupstate.Indexes{Logs: store.Logs, Keys: store.Keys}, State: state, Archive: stored,
+		Indexes: &groupstate.Indexes{Logs: store.Shards[0].Logs, Keys: store.Shards[0].Keys}, State: state, Archive: stored,
 		Tenants: []*metadatapb.Tenant{tenant}, GetTenant: func(uint64) *metadatapb.Tenant { return tenant },
 		CommittedOffsets: map[uint64]uint64{}, GetKeyExpiryTime: func(uint64) int64 { return 0 },
 	}

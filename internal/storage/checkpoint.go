@@ -72,11 +72,11 @@ func (s *Store) RequestCheckpoint(done func()) {
 	}
 }
 
-// IsCheckpointBehind reports whether a memtable exceeds twice its budget, and both together exceed
-// Options.IndexBacklogBytes. The engine then applies no entries.
-func (s *Store) IsCheckpointBehind() bool {
+// IsCheckpointBehind reports whether a memtable exceeds twice its budget. The engine then applies
+// no entries.
+func (s *Shard) IsCheckpointBehind() bool {
 	return (s.Logs.IsFlushBehind() || s.Keys.IsFlushBehind()) &&
-		s.Logs.GetUnflushedBytes()+int(s.Keys.GetStats().MemtableKeyCount)*unflushedKeyBytes > s.options.IndexBacklogBytes
+		s.Logs.GetUnflushedBytes()+int(s.Keys.GetStats().MemtableKeyCount)*unflushedKeyBytes > s.store.options.IndexBacklogBytes/len(s.store.Shards)
 }
 
 // GetCheckpointCount returns the number of checkpoints since Open.
@@ -93,13 +93,13 @@ func (s *Store) startCheckpointIfDue() {
 	if s.isStopped || state.source == nil || state.isRunning || now < state.retryTime {
 		return
 	}
+	s.loop.PauseSiblings()
 	tailBytes := s.WAL.GetEndPosition() - s.durable.endPosition
 	switch {
-	case len(state.requests) > 0 || s.Logs.NeedsFlush() || s.Keys.NeedsFlush(),
-		tailBytes > maxTailSegments*s.history.segmentBytes && now >= state.tailTime:
+	case len(state.requests) > 0 || s.containsShard((*Shard).needsFlush) || tailBytes > maxTailSegments*s.history.segmentBytes && now >= state.tailTime:
 		s.startCheckpoint()
 	case now < state.dueTime:
-	case tailBytes > 0 || state.isUnsettled || s.Logs.HasChanges() || s.Keys.GetStats().MemtableKeyCount > 0:
+	case tailBytes > 0 || state.isUnsettled || s.containsShard((*Shard).hasChanges):
 		s.startCheckpoint()
 	default:
 		s.scheduleNextCheckpoint()
@@ -107,12 +107,18 @@ func (s *Store) startCheckpointIfDue() {
 	}
 }
 
-// startCheckpoint captures the engine and both indexes in one event.
+func (s *Shard) needsFlush() bool { return s.Logs.NeedsFlush() || s.Keys.NeedsFlush() }
+
+func (s *Shard) hasChanges() bool {
+	return s.Logs.HasChanges() || s.Keys.GetStats().MemtableKeyCount > 0
+}
+
+// startCheckpoint captures the engine and all indexes in one event.
 func (s *Store) startCheckpoint() {
 	state := &s.checkpoints
 	state.isRunning = true
 	s.scheduleNextCheckpoint()
-	task := &checkpointTask{requests: state.requests, metadata: s.metadata, pendingCount: 3}
+	task := &checkpointTask{requests: state.requests, metadata: s.metadata, pendingCount: 1 + 2*len(s.Shards)}
 	state.requests = nil
 	capture := state.source.CaptureState()
 	if capture.Metadata != nil {
@@ -126,10 +132,10 @@ func (s *Store) startCheckpoint() {
 	}
 	task.manifest = manifest{
 		retainPosition: max(capture.RetainPosition, first), replayPosition: max(capture.ReplayPosition, first), endPosition: end,
-		metadataNumber: s.durable.metadataNumber, engineState: capture.State,
+		metadataNumber: s.durable.metadataNumber, engineState: capture.State, shards: make([]shardManifests, len(s.Shards)),
 	}
 	finishPart := func(err error) {
-		// A fatal error must not be hidden by the other index's ENOSPC.
+		// A fatal error must not be hidden by another index's ENOSPC.
 		if err != nil && (task.err == nil || vfs.IsNoSpace(task.err)) {
 			task.err = err
 		}
@@ -137,8 +143,15 @@ func (s *Store) startCheckpoint() {
 			s.writeCheckpoint(task)
 		}
 	}
-	s.Logs.Flush(func(manifest []byte, err error) { task.manifest.logsManifest = manifest; finishPart(err) })
-	s.Keys.Flush(func(manifest []byte, err error) { task.manifest.keysManifest = manifest; finishPart(err) })
+	for index, shard := range s.Shards {
+		storeManifest := func(destination *[]byte) func([]byte, error) {
+			return func(manifest []byte, err error) {
+				shard.runOnControlLoop(func() { *destination = manifest; finishPart(err) })
+			}
+		}
+		shard.Logs.Flush(storeManifest(&task.manifest.shards[index].logs))
+		shard.Keys.Flush(storeManifest(&task.manifest.shards[index].keys))
+	}
 	s.WAL.FlushAndNotify(func() { finishPart(nil) })
 }
 
@@ -169,6 +182,7 @@ func (s *Store) writeCheckpoint(task *checkpointTask) {
 }
 
 func (s *Store) finishCheckpoint(task *checkpointTask) {
+	s.loop.PauseSiblings()
 	state := &s.checkpoints
 	state.isRunning = false
 	switch {
@@ -191,8 +205,10 @@ func (s *Store) commitCheckpoint(task *checkpointTask) {
 	state.unsavedMetadata = nil
 	state.count++
 	s.durable, s.metadata = current, task.metadata
-	s.Logs.CommitManifest()
-	s.Keys.CommitManifest()
+	for _, shard := range s.Shards {
+		shard.Logs.CommitManifest()
+		shard.Keys.CommitManifest()
+	}
 	s.reclaimSegments()
 	for _, done := range task.requests {
 		if done != nil {
@@ -212,5 +228,7 @@ func (s *Store) reclaimSegments() {
 		}
 		retainPosition = min(retainPosition, pinnedPosition)
 	}
-	s.WAL.Reclaim(retainPosition, s.Logs.IsRangeLive)
+	s.WAL.Reclaim(retainPosition, func(start, end uint64) bool {
+		return s.containsShard(func(shard *Shard) bool { return shard.Logs.IsRangeLive(start, end) })
+	})
 }

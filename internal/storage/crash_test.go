@@ -69,8 +69,12 @@ func (f *fixture) recoverAndVerify() {
 		recovered.ID != last.ID || recovered.EndPosition < last.EndPosition || actual[len(actual)-1].Number != uint64(len(actual)) {
 		f.t.Fatalf("boots = %v, expected an extension of %v", actual, boots)
 	}
+	f.verifyRecoveredLog(last.EndPosition)
+}
+
+func (f *fixture) verifyRecoveredLog(durablePosition uint64) {
 	count := f.Logs.GetEndOffset(testLogID)
-	if count < uint64(len(f.appends)) && f.endPositions[count] <= last.EndPosition {
+	if count < uint64(len(f.appends)) && f.endPositions[count] <= durablePosition {
 		f.t.Fatalf("durable append at offset %d is lost", count)
 	}
 	for _, lost := range f.appends[count:] {

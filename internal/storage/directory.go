@@ -55,8 +55,9 @@ func isContentName(name string) bool {
 		_, err := strconv.ParseUint(digits, 10, 64)
 		return err == nil
 	}
-	return slices.Contains([]string{
-		identityName, lineageName, markLocationName, bootsName, checkpointName, walName, logsName, keysName, UsageDirectoryName, sentinelDirectoryName,
+	_, isIndex := parseIndexName(name)
+	return isIndex || slices.Contains([]string{
+		identityName, lineageName, markLocationName, bootsName, checkpointName, walName, UsageDirectoryName, sentinelDirectoryName,
 	}, name)
 }
 
@@ -132,7 +133,7 @@ func (d dataDirectory) createContent(identity Identity, metadata []byte) error {
 	if err := d.writeFile(identityName, identityMagic, identity.encodeBody()); err != nil {
 		return err
 	}
-	var first manifest
+	first := manifest{shards: make([]shardManifests, 1)}
 	if len(metadata) > 0 {
 		first.metadataNumber = 1
 		if err := d.writeFile(formatMetadataName(first.metadataNumber), metadataMagic, metadata); err != nil {

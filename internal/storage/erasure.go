@@ -40,7 +40,7 @@ const (
 // start. The list of those is in the checkpoint, so a restart begins the erasure again.
 type erasureState struct {
 	stage       erasureStage
-	logCount    int    // The covered prefix of logstore.Store.ListDroppedLogs.
+	logCount    int    // Of all shards.
 	walPosition uint64 // End of the retired segments.
 	startTime   time.Duration
 	nextTime    time.Duration // No erasure starts earlier.
@@ -49,9 +49,11 @@ type erasureState struct {
 // DescribeErasure returns the number of dropped logs that may remain in files, and the time since the first
 // was dropped. Quarantined content, which can hold any log, counts as one.
 func (s *Store) DescribeErasure() (logCount int, oldestAge time.Duration) {
-	dropped := s.Logs.ListDroppedLogs()
-	if logCount = len(dropped); logCount > 0 {
-		oldestAge = dropped[0].GetAge(s.loop)
+	s.loop.PauseSiblings()
+	for _, shard := range s.Shards {
+		if dropped := shard.Logs.ListDroppedLogs(); len(dropped) > 0 {
+			logCount, oldestAge = logCount+len(dropped), max(oldestAge, dropped[0].GetAge(s.loop))
+		}
 	}
 	if s.hasQuarantined {
 		logCount++
@@ -60,8 +62,8 @@ func (s *Store) DescribeErasure() (logCount int, oldestAge time.Duration) {
 }
 
 // RequestErasure erases the WAL records that no log has indexed and that the engine no longer retains. The result
-// stays in logstore.Store.ListDroppedLogs until they, and all logs that were dropped earlier, are erased.
-func (s *Store) RequestErasure() logstore.DroppedLog {
+// stays in logstore.Store.ListDroppedLogs until they, and all logs that any shard dropped earlier, are erased.
+func (s *Shard) RequestErasure() logstore.DroppedLog {
 	s.Logs.Drop(unindexedLogID)
 	dropped := s.Logs.ListDroppedLogs()
 	return dropped[len(dropped)-1]
@@ -89,31 +91,35 @@ func (s *Store) advanceErasure() {
 	state := &s.erasure
 	if !s.hasRoomForErasure() {
 		if state.stage != erasureIdle && state.stage != syncingRemovals {
-			s.endErasure(0)
+			s.endErasure(false)
 		}
 		return
 	}
 	if s.isErasureOverdue() {
-		s.Logs.ForceErasure()
+		for _, shard := range s.Shards {
+			shard.Logs.ForceErasure()
+		}
 	}
 	switch state.stage {
 	case erasureIdle:
-		if len(s.Logs.ListDroppedLogs()) == 0 {
+		if !s.containsShard(func(shard *Shard) bool { return len(shard.Logs.ListDroppedLogs()) > 0 }) {
 			s.delayErasure()
 		} else if s.loop.Now() >= state.nextTime {
 			s.startErasure()
 		}
 	case leavingSegments:
 		if s.WAL.LeaveRetiredSegment() {
-			s.Logs.StartErasure(state.walPosition)
+			for _, shard := range s.Shards {
+				shard.Logs.StartErasure(state.walPosition)
+			}
 			state.stage = erasingRecords
 		}
 	case erasingRecords:
-		if s.Logs.IsErased() {
+		if !s.containsShard(func(shard *Shard) bool { return !shard.Logs.IsErased() }) {
 			state.stage = erasingKeys
 		}
 	case erasingKeys:
-		if !s.Keys.HasErasedKeys() {
+		if !s.containsShard(func(shard *Shard) bool { return shard.Keys.HasErasedKeys() }) {
 			state.stage = removingSegments
 		}
 	case removingSegments:
@@ -129,26 +135,30 @@ func (s *Store) delayErasure() {
 }
 
 func (s *Store) startErasure() {
-	dropped, isDropped := s.Logs.ListDroppedLogs(), map[uint64]bool{}
-	for _, log := range dropped {
-		isDropped[log.ID] = true
+	s.erasure = erasureState{stage: leavingSegments, walPosition: s.WAL.RetireSegments(), startTime: s.loop.Now()}
+	for _, shard := range s.Shards {
+		dropped, isDropped := shard.Logs.ListDroppedLogs(), map[uint64]bool{}
+		for _, log := range dropped {
+			isDropped[log.ID] = true
+		}
+		shard.erasedLogCount, s.erasure.logCount = len(dropped), s.erasure.logCount+len(dropped)
+		shard.Keys.SetErasedLogs(func(logID uint64) bool { return isDropped[logID] || isDropped[logstore.UnknownLogID] })
 	}
-	s.erasure = erasureState{stage: leavingSegments, logCount: len(dropped), walPosition: s.WAL.RetireSegments(), startTime: s.loop.Now()}
-	s.Keys.SetErasedLogs(func(logID uint64) bool { return isDropped[logID] || isDropped[logstore.UnknownLogID] })
 }
 
 func (s *Store) syncRemovals() {
 	s.erasure.stage = syncingRemovals
 	var err error
 	s.loop.Go(func() {
-		for _, name := range []string{walName, logsName, keysName} {
-			err = errors.Join(err, s.directory.fs.SyncDirectory(s.directory.getPath(name)))
+		err = s.directory.fs.SyncDirectory(s.directory.getPath(walName))
+		for _, shard := range s.Shards {
+			err = errors.Join(err, s.directory.fs.SyncDirectory(shard.getIndexPath(logsName)), s.directory.fs.SyncDirectory(shard.getIndexPath(keysName)))
 		}
 	}, func() {
 		switch {
 		case err == nil:
 			s.options.Logger.Info("erased dropped logs", "log_count", s.erasure.logCount, "duration", s.loop.Now()-s.erasure.startTime)
-			s.endErasure(s.erasure.logCount)
+			s.endErasure(true)
 		case vfs.IsNoSpace(err):
 			s.erasure.stage = removingSegments
 		default:
@@ -157,10 +167,15 @@ func (s *Store) syncRemovals() {
 	})
 }
 
-func (s *Store) endErasure(erasedCount int) {
+func (s *Store) endErasure(isComplete bool) {
 	s.WAL.CancelRetirement()
-	s.Keys.SetErasedLogs(nil)
-	s.Logs.EndErasure(erasedCount)
+	for _, shard := range s.Shards {
+		if !isComplete {
+			shard.erasedLogCount = 0
+		}
+		shard.Keys.SetErasedLogs(nil)
+		shard.Logs.EndErasure(shard.erasedLogCount)
+	}
 	now := s.loop.Now()
 	duration := now - s.erasure.startTime
 	s.erasure = erasureState{nextTime: now + min(erasurePauseFactor*duration, (ErasureDeadline-2*duration)/2)}

@@ -23,7 +23,7 @@ func (f *fixture) writeBothLogs(count uint64) {
 	digest, bodyBytes := record.DigestRecords(erasedRecords)
 	header := record.Append{Digest: digest, RecordCount: 1, BodyBytes: uint32(bodyBytes), Headers: []byte{0}}
 	for offset := range count {
-		header.CommitTime, header.FirstOffset, header.Key = int64(offset+1), offset, encodeOffset(offset)
+		header.CommitTime, header.FirstOffset, header.Key = f.makeCommitTime(offset), offset, encodeOffset(offset)
 		payload := record.EncodeBody(header.EncodeEnvelope(nil), erasedRecords)
 		disktest.Check(f.applyAppend(payload, f.WAL.Append(payload)))
 		header.FirstByte += uint64(len(payload))

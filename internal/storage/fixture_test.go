@@ -33,6 +33,11 @@ var (
 // and metadata are the log's end offset.
 type fixture struct {
 	*Store
+	// Logs and Keys are those of the shard shardIndex.
+	Logs       *logstore.Store
+	Keys       *keyindex.Index
+	shardIndex int
+
 	t            *testing.T
 	random       *rand.Rand
 	disk         *vfs.Memory
@@ -77,6 +82,7 @@ func (f *fixture) openStore(operationCount int) (err error) {
 	if f.Store, err = Open(f.makeOptions()); err != nil {
 		return err
 	}
+	f.Logs, f.Keys = f.Shards[0].Logs, f.Shards[0].Keys
 	if state, metadata := f.GetCheckpoint(); state != nil {
 		if expected := encodeOffset(f.Logs.GetEndOffset(testLogID)); !bytes.Equal(state, expected) || !bytes.Equal(metadata, expected) {
 			f.t.Fatalf("checkpoint has state %x and metadata %x, expected %x", state, metadata, expected)
@@ -113,6 +119,11 @@ func (f *fixture) applyAppend(payload []byte, location wal.Location) error {
 	return err
 }
 
+// makeCommitTime has the shard's index in its high bits, by which a replay finds the shard.
+func (f *fixture) makeCommitTime(offset uint64) int64 {
+	return int64(f.shardIndex)<<32 + int64(offset+1)
+}
+
 // writeAppends writes one append of up to 3,000 bytes each millisecond.
 func (f *fixture) writeAppends(count int) {
 	for ; count > 0 && f.fatalErr == nil; count-- {
@@ -120,7 +131,7 @@ func (f *fixture) writeAppends(count int) {
 		records := [][]byte{bytes.Repeat([]byte{byte(f.random.Uint32())}, f.random.IntN(3000))}
 		digest, bodyBytes := record.DigestRecords(records)
 		header := record.Append{
-			CommitTime: int64(offset + 1), Digest: digest, FirstOffset: offset, FirstByte: f.nextByte,
+			CommitTime: f.makeCommitTime(offset), Digest: digest, FirstOffset: offset, FirstByte: f.nextByte,
 			RecordCount: 1, BodyBytes: uint32(bodyBytes), Key: encodeOffset(offset),
 		}
 		payload := record.EncodeBody(header.EncodeEnvelope(nil), records)

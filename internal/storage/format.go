@@ -111,20 +111,31 @@ type manifest struct {
 	// Invariant: retainPosition <= replayPosition <= endPosition, which is durable in the WAL.
 	retainPosition, replayPosition, endPosition uint64
 	metadataNumber                              uint64 // Names the metadata file; zero for none.
-	engineState, logsManifest, keysManifest     []byte
+	engineState                                 []byte
+	shards                                      []shardManifests // The file has at least one.
 }
 
+// shardManifests describes the indexes of one Shard. The manifest of a new index is nil.
+type shardManifests struct{ logs, keys []byte }
+
 func (m *manifest) encodeBody() []byte {
-	body := codec.AppendUvarints(nil, m.retainPosition, m.replayPosition, m.endPosition, m.metadataNumber)
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(body, m.engineState), m.logsManifest), m.keysManifest)
+	body := codec.AppendBytes(codec.AppendUvarints(nil, m.retainPosition, m.replayPosition, m.endPosition, m.metadataNumber), m.engineState)
+	for _, shard := range m.shards {
+		body = codec.AppendBytes(codec.AppendBytes(body, shard.logs), shard.keys)
+	}
+	return body
 }
 
 func (m *manifest) decodeBody(reader *codec.Reader) {
-	m.retainPosition, m.replayPosition, m.endPosition = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	m.metadataNumber = reader.ReadUvarint()
-	for _, field := range []*[]byte{&m.engineState, &m.logsManifest, &m.keysManifest} {
+	readField := func() []byte {
 		if data := reader.ReadBytes(); len(data) > 0 {
-			*field = data
+			return data
 		}
+		return nil
+	}
+	m.retainPosition, m.replayPosition, m.endPosition = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	m.metadataNumber, m.engineState = reader.ReadUvarint(), readField()
+	for len(m.shards) == 0 || reader.Len() > 0 && reader.Err() == nil {
+		m.shards = append(m.shards, shardManifests{logs: readField(), keys: readField()})
 	}
 }

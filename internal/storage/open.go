@@ -9,9 +9,8 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
-	"github.com/hollowmere/fairlog/internal/storage/keyindex"
-	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -29,6 +28,9 @@ const (
 func Open(options Options) (*Store, error) {
 	if options.Loop == nil || options.FS == nil || options.Directory == "" || options.Random == nil || options.OnFatal == nil {
 		return nil, errors.New("open data directory: the options Loop, FS, Directory, Random and OnFatal are required")
+	}
+	if len(options.ShardLoops) == 0 {
+		options.ShardLoops = []eventloop.Loop{options.Loop}
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, wal.DefaultSegmentBytes)
@@ -82,14 +84,14 @@ func openContent(options Options, names []string) (*Store, error) {
 	store := &Store{
 		options:        options,
 		readTimer:      timer,
-		loop:           options.Loop,
+		loop:           eventloop.Exclusive{Loop: options.Loop},
 		ioScheduler:    ioscheduler.New(options.Loop),
 		directory:      dataDirectory{timer, options.Directory},
 		hasQuarantined: slices.Contains(names, quarantinedName),
 	}
 	store.ioScheduler.SetLimits(options.DiskLimits)
 	err := store.loadIdentity(names)
-	for _, step := range []func() error{store.loadFiles, store.loadOptionalFiles, store.openWAL, store.openIndexes, store.recordBoot, store.initializeSpace} {
+	for _, step := range []func() error{store.loadFiles, store.loadOptionalFiles, store.openWAL, store.openShards, store.recordBoot, store.initializeSpace} {
 		if err == nil {
 			err = step()
 		}
@@ -149,7 +151,7 @@ func (s *Store) openWAL() (err error) {
 		epochs[index] = boot.epoch
 	}
 	s.WAL, err = wal.Open(wal.Options{
-		Loop: s.loop, IOScheduler: s.ioScheduler, FS: s.directory.fs, Directory: s.directory.getPath(walName),
+		Loop: s.options.Loop, IOScheduler: s.ioScheduler, FS: s.directory.fs, Directory: s.directory.getPath(walName),
 		SegmentBytes:   s.history.segmentBytes,
 		Salt:           s.drawRandomID(),
 		Epochs:         epochs,
@@ -158,25 +160,6 @@ func (s *Store) openWAL() (err error) {
 		OnFatal:        s.stopWithError,
 		OnNoSpace:      s.recordNoSpace,
 	})
-	return err
-}
-
-func (s *Store) openIndexes() (err error) {
-	logs, keys := s.options.Logs, s.options.Keys
-	logs.WAL, logs.Random, logs.Logger = s.WAL, s.options.Random, s.options.Logger
-	logs.OnNoSpace = s.releaseGeneralReserve
-	keys.IsSpaceReserved = s.isSpaceReserved
-	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
-	s.indexReads.FS = s.directory.fs
-	if s.Logs, err = logstore.Open(s.loop, s.ioScheduler, &s.indexReads, s.directory.getPath(logsName), s.durable.logsManifest, logs); err != nil {
-		return err
-	}
-	for start, end := range s.WAL.IterateMissingRanges() {
-		if s.Logs.IsRangeLive(start, end) {
-			return fmt.Errorf("%w: the offset index refers to WAL positions between %d and %d, whose segments are missing", vfs.ErrCorrupt, start, end)
-		}
-	}
-	s.Keys, err = keyindex.Open(s.loop, s.ioScheduler, &s.indexReads, s.directory.getPath(keysName), s.durable.keysManifest, keys)
 	return err
 }
 

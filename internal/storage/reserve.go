@@ -94,7 +94,7 @@ func (s *Store) restoreReserve() {
 	sizes, targets := s.space.reserves.sizes, s.getReserveTargets()
 	// The last block stays free for the file's own metadata.
 	fittingBytes := vfs.AlignDown(s.space.FreeBytes - min(s.space.FreeBytes, vfs.BlockBytes))
-	if sizes[trimReserve] == 0 && fittingBytes > 0 && !s.Logs.CanFreeSpace() {
+	if sizes[trimReserve] == 0 && fittingBytes > 0 && !s.canFreeSpace() {
 		s.resizeReserve(trimReserve, min(targets[trimReserve], fittingBytes))
 		return
 	}
@@ -107,14 +107,21 @@ func (s *Store) restoreReserve() {
 }
 
 // isSpaceReserved reports whether the free space is for the checkpoint that ends a full disk.
-func (s *Store) isSpaceReserved() bool { return s.space.Level == SpaceFull && s.Logs.CanFreeSpace() }
+func (s *Shard) isSpaceReserved() bool {
+	space := &s.store.space
+	return space.Level == SpaceFull && (space.canFreeSpace || s.Logs.CanFreeSpace())
+}
+
+func (s *Store) canFreeSpace() bool {
+	return s.containsShard(func(shard *Shard) bool { return shard.Logs.CanFreeSpace() })
+}
 
 // releaseReserve frees space for a WAL flush or a checkpoint that cannot proceed.
 func (s *Store) releaseReserve() {
 	switch sizes := s.space.reserves.sizes; {
 	case sizes[generalReserve] > 0:
 		s.resizeReserve(generalReserve, 0)
-	case sizes[trimReserve] > 0 && s.Logs.CanFreeSpace():
+	case sizes[trimReserve] > 0 && s.canFreeSpace():
 		s.resizeReserve(trimReserve, 0)
 	}
 }

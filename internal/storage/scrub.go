@@ -19,7 +19,7 @@ const (
 
 // scrubber paces the verification of one index, so that a pass over its disk space takes ScrubPeriod.
 type scrubber struct {
-	store        *Store
+	shard        *Shard
 	getDiskBytes func() uint64
 	scrubNext    func(done func(sizeBytes int, err error))
 
@@ -27,34 +27,41 @@ type scrubber struct {
 	lastTick    time.Duration
 }
 
-func (s *Store) startScrubbers() {
+// startScrubbers counts the whole WAL for each shard, since any part of it can be that shard's.
+func (s *Shard) startScrubbers() {
 	for _, started := range []*scrubber{
 		{getDiskBytes: func() uint64 { return s.WAL.GetDiskBytes() + s.Logs.GetStats().CompactedBytes }, scrubNext: s.Logs.ScrubNext},
-		{getDiskBytes: func() uint64 { return s.Keys.GetStats().DiskBytes }, scrubNext: func(done func(int, error)) { s.Keys.ScrubNext(s.options.Random, done) }},
+		{getDiskBytes: func() uint64 { return s.Keys.GetStats().DiskBytes }, scrubNext: func(done func(int, error)) { s.Keys.ScrubNext(s.random, done) }},
 	} {
-		started.store, started.lastTick = s, s.loop.Now()
+		started.shard, started.lastTick = s, s.loop.Now()
 		started.scheduleTick()
 	}
 }
 
 // GetScrubbedBytes returns the bytes that the scrub has verified since Open.
-func (s *Store) GetScrubbedBytes() uint64 { return s.scrubbedBytes }
+func (s *Store) GetScrubbedBytes() (sum uint64) {
+	s.loop.PauseSiblings()
+	for _, shard := range s.Shards {
+		sum += shard.scrubbedBytes
+	}
+	return sum
+}
 
 func (c *scrubber) scheduleTick() {
-	s := c.store
-	interval := max(s.options.ScrubPeriod/scrubTicksPerPeriod, minScrubInterval)
+	s := c.shard
+	interval := max(s.store.options.ScrubPeriod/scrubTicksPerPeriod, minScrubInterval)
 	s.loop.After(interval, func() {
 		// The limit keeps a pause or a slow disk from being followed by a burst.
 		elapsed := min(s.loop.Now()-c.lastTick, 4*interval)
-		c.budgetBytes += float64(c.getDiskBytes()) * float64(elapsed) / float64(s.options.ScrubPeriod)
+		c.budgetBytes += float64(c.getDiskBytes()) * float64(elapsed) / float64(s.store.options.ScrubPeriod)
 		c.lastTick = s.loop.Now()
 		c.spendBudget()
 	})
 }
 
 func (c *scrubber) spendBudget() {
-	s := c.store
-	if s.isStopped {
+	s := c.shard
+	if s.store.isStopped {
 		return
 	}
 	if c.budgetBytes < minScrubCostBytes {
@@ -69,7 +76,7 @@ func (c *scrubber) spendBudget() {
 		case errors.Is(err, vfs.ErrCorrupt):
 			s.stopWithError(err)
 		default:
-			s.options.Logger.Warn("the scrub skips a range that it cannot read", "error", err)
+			s.store.options.Logger.Warn("the scrub skips a range that it cannot read", "error", err)
 		}
 		c.spendBudget()
 	})

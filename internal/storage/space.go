@@ -44,6 +44,7 @@ type spaceState struct {
 	Space
 	fullUntil    time.Duration
 	isRefreshing bool
+	canFreeSpace bool // The result of Store.canFreeSpace at the last update.
 	reserves     reserveSet
 }
 
@@ -87,9 +88,11 @@ func (s *Store) refreshSpace() {
 }
 
 func (s *Store) updateSpace(freeBytes, totalBytes uint64) {
-	space, logs := &s.space, s.Logs.GetStats()
+	space := &s.space
+	logs, keys := s.GetIndexStats()
+	space.canFreeSpace = s.canFreeSpace()
 	space.FreeBytes, space.TotalBytes = freeBytes, totalBytes
-	space.UsedBytes = s.WAL.GetDiskBytes() + logs.IndexBytes + logs.CompactedBytes + s.Keys.GetStats().DiskBytes
+	space.UsedBytes = s.WAL.GetDiskBytes() + logs.IndexBytes + logs.CompactedBytes + keys.DiskBytes
 	for _, sizeBytes := range space.reserves.sizes {
 		space.UsedBytes += sizeBytes
 	}
@@ -108,7 +111,9 @@ func (s *Store) updateSpace(freeBytes, totalBytes uint64) {
 		s.options.Logger.Warn("disk space level changed", "space", level.String(), "free_bytes", freeBytes)
 		space.Level = level
 		s.WAL.SetSpaceLow(level != SpaceAvailable)
-		s.Logs.SetSpaceLow(level != SpaceAvailable)
+		for _, shard := range s.Shards {
+			shard.Logs.SetSpaceLow(level != SpaceAvailable)
+		}
 	}
 	s.WAL.SetSpaceFull(level == SpaceFull && (s.erasure.stage == erasureIdle || !s.hasRoomForErasure()))
 }

@@ -1,5 +1,5 @@
 // Package storage owns one data directory: its identity, boot history, checkpoints, quarantine and
-// free space, and the WAL, offset index and key index in it.
+// free space, the WAL, and each shard's offset index and key index.
 //
 // Its own files (identity, boots, checkpoint, metadata-N) are replaced atomically, so any mismatch
 // in them is corruption. Each is, little-endian:
@@ -9,7 +9,8 @@
 //	body      see docs/formats/data-directory.md
 //	checksum  4 bytes  CRC-32C of all before it
 //
-// All methods of Store run on the event loop.
+// All methods of Store run on the control loop. It changes what a Shard reads, and uses the indexes of a Shard, only
+// while the other loops are paused.
 package storage
 
 import (
@@ -30,11 +31,13 @@ import (
 // Options configures Open. Loop, FS, Directory, Random and OnFatal are required. Zero sizes and
 // durations select the defaults.
 type Options struct {
-	Loop      eventloop.Loop
-	FS        vfs.FS
-	Directory string
-	ClusterID [16]byte
-	NodeID    uint32
+	Loop eventloop.Loop
+	// ShardLoops has the loop of each Shard. The first is Loop, which is also the default.
+	ShardLoops []eventloop.Loop
+	FS         vfs.FS
+	Directory  string
+	ClusterID  [16]byte
+	NodeID     uint32
 	// Random supplies disk IDs, boot IDs and WAL salts, so it must differ between boots.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -56,7 +59,7 @@ type Options struct {
 	ScrubPeriod time.Duration
 	// DiskLimits are those of the volume, if they are known.
 	DiskLimits ioscheduler.Limits
-	// Logs and Keys hold the sizes of the indexes. Open sets their other fields.
+	// Logs and Keys hold the sizes of the indexes of all shards together. Open sets their other fields.
 	Logs logstore.Options
 	Keys keyindex.Options
 }
@@ -74,12 +77,11 @@ type Boot struct {
 
 // Store is an open data directory.
 type Store struct {
-	WAL  *wal.WAL
-	Logs *logstore.Store
-	Keys *keyindex.Index
+	WAL    *wal.WAL
+	Shards []*Shard
 
 	options     Options
-	loop        eventloop.Loop
+	loop        eventloop.Loop // Its events pause the other loops.
 	ioScheduler *ioscheduler.Scheduler
 	directory   dataDirectory
 	lock        io.Closer
@@ -98,9 +100,8 @@ type Store struct {
 	space       spaceState
 	erasure     erasureState
 
-	scrubbedBytes uint64
-	indexReads    indexReadMonitor
-	readTimer     *readTimer
+	indexReads indexReadMonitor
+	readTimer  *readTimer
 }
 
 // GetIOScheduler returns the budget for background I/O on this disk.
@@ -145,8 +146,10 @@ func (s *Store) Start(source Source) {
 		s.reclaimSegments()
 	}
 	s.WAL.Start()
-	s.Logs.Start()
-	s.startScrubbers()
+	for _, shard := range s.Shards {
+		shard.Logs.Start()
+		shard.startScrubbers()
+	}
 	s.delayErasure()
 	s.runTick()
 }
@@ -164,7 +167,7 @@ func (s *Store) runTick() {
 }
 
 func (s *Store) stopWithError(err error) {
-	if !s.isStopped {
+	if s.loop.PauseSiblings(); !s.isStopped {
 		s.isStopped = true
 		s.options.OnFatal(err)
 	}
@@ -182,11 +185,8 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeContent() (err error) {
-	if s.Logs != nil {
-		s.Logs.Close()
-	}
-	if s.Keys != nil {
-		err = s.Keys.Close()
+	for _, shard := range s.Shards {
+		err = errors.Join(err, shard.closeIndexes())
 	}
 	if s.WAL != nil {
 		err = errors.Join(err, s.WAL.Close())

@@ -140,7 +140,7 @@ func TestCheckpointIsBehindOnlyBeyondTheIndexBacklog(t *testing.T) {
 	f.options.IndexBacklogBytes = 1000 * unflushedKeyBytes
 	for keyCount := 1; keyCount <= 1001; keyCount++ {
 		f.Keys.Put(testLogID, testHasher.MakeKey(1, encodeOffset(uint64(keyCount))), keyindex.Value{CommitTime: 1})
-		if actual, expected := f.IsCheckpointBehind(), keyCount > 1000; actual != expected {
+		if actual, expected := f.Shards[0].IsCheckpointBehind(), keyCount > 1000; actual != expected {
 			t.Fatalf("IsCheckpointBehind with %d unflushed keys = %t, expected %t", keyCount, actual, expected)
 		}
 	}
@@ -191,7 +191,7 @@ func FuzzDecodeFiles(f *testing.F) {
 		decodeBody(*codec.Reader)
 	}
 	f.Add(testIdentity.encodeBody())
-	f.Add((&manifest{endPosition: 5, engineState: []byte("state")}).encodeBody())
+	f.Add((&manifest{endPosition: 5, engineState: []byte("state"), shards: make([]shardManifests, 2)}).encodeBody())
 	f.Add((&bootHistory{boots: make([]bootRecord, 2)}).encodeBody())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = decodeEnvelope(bootsMagic, body, new(bootHistory).decodeBody) // Must not panic.

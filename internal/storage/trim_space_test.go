@@ -76,6 +76,7 @@ func TestCheckpointOfATrimFollowsTheReleaseOfItsReserveAtOnce(t *testing.T) {
 	options := f.makeOptions()
 	options.CheckpointInterval = defaultCheckpointInterval
 	f.Store = disktest.Must(Open(options))
+	f.Logs, f.Keys = f.Shards[0].Logs, f.Shards[0].Keys
 	f.Start(f)
 	f.writeAppends(100)
 	f.loop.Advance(10 * time.Second)

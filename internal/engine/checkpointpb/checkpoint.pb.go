@@ -38,7 +38,9 @@ type Checkpoint struct {
 	// The group table, by ascending ID.
 	Groups []*Group `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	// By shard index.
-	Shards        []*Shard `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*Shard `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The groups that have left the node, and whose shard may still retain their logs.
+	RemovedGroups []*Group `protobuf:"bytes,8,rep,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Checkpoint) GetGroups() []*Group {
 func (x *Checkpoint) GetShards() []*Shard {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetRemovedGroups() []*Group {
+	if x != nil {
+		return x.RemovedGroups
 	}
 	return nil
 }
@@ -354,7 +363,7 @@ var File_internal_engine_checkpointpb_checkpoint_proto protoreflect.FileDescript
 
 const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"-internal/engine/checkpointpb/checkpoint.proto\x12\x12fairlog.checkpoint\"\xc8\x02\n" +
+	"-internal/engine/checkpointpb/checkpoint.proto\x12\x12fairlog.checkpoint\"\x8a\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12:\n" +
@@ -363,7 +372,8 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x16max_deleted_replica_id\x18\x04 \x01(\x04R\x13maxDeletedReplicaId\x121\n" +
 	"\x15single_voter_id_limit\x18\x05 \x01(\x04R\x12singleVoterIdLimit\x121\n" +
 	"\x06groups\x18\x06 \x03(\v2\x19.fairlog.checkpoint.GroupR\x06groups\x121\n" +
-	"\x06shards\x18\a \x03(\v2\x19.fairlog.checkpoint.ShardR\x06shards\"\x8f\x01\n" +
+	"\x06shards\x18\a \x03(\v2\x19.fairlog.checkpoint.ShardR\x06shards\x12@\n" +
+	"\x0eremoved_groups\x18\b \x03(\v2\x19.fairlog.checkpoint.GroupR\rremovedGroups\"\x8f\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -407,12 +417,13 @@ var file_internal_engine_checkpointpb_checkpoint_proto_goTypes = []any{
 var file_internal_engine_checkpointpb_checkpoint_proto_depIdxs = []int32{
 	1, // 0: fairlog.checkpoint.Checkpoint.groups:type_name -> fairlog.checkpoint.Group
 	2, // 1: fairlog.checkpoint.Checkpoint.shards:type_name -> fairlog.checkpoint.Shard
-	3, // 2: fairlog.checkpoint.Shard.replicas:type_name -> fairlog.checkpoint.Replica
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 2: fairlog.checkpoint.Checkpoint.removed_groups:type_name -> fairlog.checkpoint.Group
+	3, // 3: fairlog.checkpoint.Shard.replicas:type_name -> fairlog.checkpoint.Replica
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_checkpointpb_checkpoint_proto_init() }

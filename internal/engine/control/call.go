@@ -47,7 +47,7 @@ func (h peerHost) HandleRequest(callerID uint32, request *peerpb.Request, respon
 func (n *Node) serveOnControlLoop(_ uint32, request *peerpb.Request, respond peers.Responder) {
 	switch request.Method {
 	case peerpb.Request_PING:
-		respond(&peerpb.Response{Version: n.getOnlyShard().Archiver.GetSettledVersion()}, nil)
+		respond(&peerpb.Response{Version: n.getCatalogArchiver().GetSettledVersion()}, nil)
 	case peerpb.Request_FIND_CHALLENGE:
 		n.getCatalogArchiver().ServeChallenge(request, respond)
 	case peerpb.Request_GET_METADATA:

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/checkpointpb"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -26,6 +28,9 @@ func (n *Node) CaptureState() storage.Capture {
 		checkpoint.Groups = append(checkpoint.Groups, &checkpointpb.Group{
 			Id: g.ID, ShardIndex: uint32(n.GetShardIndex(g.ID)), MayBeRecreated: g.mayBeRecreated, RecoveryProgress: g.findRecoveryProgress().Encode(nil),
 		})
+	}
+	for _, groupID := range slices.Sorted(maps.Keys(n.retainingShards)) {
+		checkpoint.RemovedGroups = append(checkpoint.RemovedGroups, &checkpointpb.Group{Id: groupID, ShardIndex: uint32(n.retainingShards[groupID])})
 	}
 	for _, s := range n.shards {
 		section, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
@@ -84,6 +89,12 @@ func (n *Node) restoreSections(checkpoint *checkpointpb.Checkpoint) error {
 		if err := n.shards[index].RestoreSection(section); err != nil {
 			return fmt.Errorf("shard %d: %w", index, err)
 		}
+	}
+	for _, row := range checkpoint.RemovedGroups {
+		if int(row.ShardIndex) >= len(checkpoint.Shards) {
+			return fmt.Errorf("the removed group %d is in shard %d of %d", row.Id, row.ShardIndex, len(checkpoint.Shards))
+		}
+		n.recordRetainingShard(row.Id, int(row.ShardIndex))
 	}
 	for _, g := range n.groups {
 		n.clearance.AddReplica(g.ID, g.Replica)

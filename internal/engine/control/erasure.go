@@ -55,13 +55,11 @@ func (n *Node) tickErasure() {
 	w := &n.erasure
 	if w.version == 0 && !w.isConfirming {
 		if w.version = n.findDroppedVersion(); w.version != 0 {
-			w.request = n.store.RequestErasure()
+			w.request = n.store.Shards[0].RequestErasure()
 		}
 	}
-	dropped := n.store.Logs.ListDroppedLogs()
-	unerasedCount, _ := n.store.DescribeErasure()
-	hasQuarantinedFiles := unerasedCount > len(dropped)
-	isWaiting := hasQuarantinedFiles || slices.Contains(dropped, w.request) || n.getOnlyShard().Archiver.GetSettledVersion() < w.version
+	isErasing := slices.Contains(n.store.Shards[0].Logs.ListDroppedLogs(), w.request)
+	isWaiting := isErasing || n.store.HasQuarantined() || n.getCatalogArchiver().GetSettledVersion() < w.version
 	if w.isConfirming || isWaiting || w.version == 0 && !n.metadata.HasUnrecordedErasure() {
 		return
 	}

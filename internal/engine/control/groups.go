@@ -20,6 +20,18 @@ type groupTable struct {
 	groupsByID map[uint32]*group
 	// shardIndexes has the index in shards by group ID, or 0 for a group that the node lacks.
 	shardIndexes [metadata.MaxGroupCount + 1]atomic.Int32
+	// retainingShards has the last shard of each group that has left the node, until that shard retains no log.
+	retainingShards map[uint32]int
+}
+
+func (t *groupTable) recordRetainingShard(groupID uint32, shardIndex int) {
+	if len(t.shards[shardIndex].Indexes.Retained) == 0 {
+		return
+	}
+	if t.retainingShards == nil {
+		t.retainingShards = map[uint32]int{}
+	}
+	t.retainingShards[groupID] = shardIndex
 }
 
 // group is a shard's group, with what only the control plane knows of it.
@@ -70,12 +82,44 @@ func (n *Node) getOnlyShard() *shard.Shard {
 func (n *Node) getCatalogArchiver() *archiver.Service { return n.getMetadataShard().Archiver }
 
 // addGroup adds a group without a replica to the shard that new groups get.
-func (n *Node) addGroup(groupID uint32) *group { return n.addGroupToShard(groupID, 0) }
+func (n *Node) addGroup(groupID uint32) *group {
+	return n.addGroupToShard(groupID, n.chooseShard(groupID))
+}
+
+// chooseShard returns the shard that may retain logs of the group, or else that with the fewest data groups. Ties go to
+// groupID modulo the shard count, so that nodes agree. A replay may choose another shard, because the choice becomes
+// durable in the first checkpoint that has any of the group's logs.
+func (n *Node) chooseShard(groupID uint32) int {
+	if groupID == metadata.GroupID {
+		return 0
+	}
+	if shardIndex, isRetaining := n.retainingShards[groupID]; isRetaining {
+		return shardIndex
+	}
+	counts := n.countDataGroups()
+	for step, fewest := int(groupID), slices.Min(counts); ; step++ {
+		if counts[step%len(counts)] == fewest {
+			return step % len(counts)
+		}
+	}
+}
+
+// countDataGroups returns the number of groups by shard index.
+func (n *Node) countDataGroups() []int {
+	counts := make([]int, len(n.shards))
+	for _, g := range n.groups {
+		if g.ID != metadata.GroupID {
+			counts[n.GetShardIndex(g.ID)]++
+		}
+	}
+	return counts
+}
 
 func (n *Node) addGroupToShard(groupID uint32, shardIndex int) *group {
 	g := &group{Group: n.shards[shardIndex].AddGroup(groupID), node: n}
 	n.groups, n.groupsByID[groupID] = slices.Insert(n.groups, n.searchGroups(groupID), g), g
 	n.shardIndexes[groupID].Store(int32(shardIndex))
+	delete(n.retainingShards, groupID)
 	return g
 }
 
@@ -103,5 +147,6 @@ func (n *Node) removeGroup(groupID uint32, keptState *groupstate.State) {
 	n.clearance.RemoveReplica(groupID)
 	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
 	g.Remove(keptState)
+	n.recordRetainingShard(groupID, n.GetShardIndex(groupID))
 	n.shardIndexes[groupID].Store(0)
 }

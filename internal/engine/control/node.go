@@ -197,6 +197,7 @@ func (n *Node) runTick() {
 	for _, s := range n.shards {
 		n.tickRetainedLogs(s.Indexes)
 	}
+	n.getCatalogArchiver().SyncShards()
 	n.tickErasure()
 	n.store.WAL.SetLatencyTarget(n.metadata.GetLatencyTarget())
 	n.tickBalance(now)

@@ -52,4 +52,4 @@ func (h peerHost) HandleFatalError(err error) { h.stop(err) }
 func (n *Node) getPeer(nodeID uint32) *peers.Peer { return n.peers.GetPeer(nodeID) }
 
 // GetMaxPageBytes implements peers.Host. A page of a copy is at least one whole append, and its size is unknown before it is read.
-func (h peerHost) GetMaxPageBytes() int { return h.shards[h.shardIndex].Indexes.Logs.GetCacheBytes() }
+func (h peerHost) GetMaxPageBytes() int { return h.store.Shards[0].Logs.GetCacheBytes() }

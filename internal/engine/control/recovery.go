@@ -15,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/shard"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 const (
@@ -143,7 +144,7 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 		return
 	}
 	if g == nil {
-		g = n.addPlaceholderGroup(record.Id)
+		g = n.addPlaceholderGroup(record.Id, n.chooseShard(record.Id))
 	}
 	isNew := g.recoveryProgress == nil || g.recoveryProgress.ReplicaID != replicaID
 	if isNew {
@@ -269,7 +270,8 @@ func (n *Node) adoptLogs(groupID uint32, done func()) {
 func (n *Node) checkAdoptions() {
 	waiters := n.adoptionWaiters
 	n.adoptionWaiters = nil
-	survivor := recovery.Survivor{Metadata: n.metadata, States: map[uint32]*groupstate.State{}, Logs: n.getOnlyShard().Indexes.Logs}
+	getLogs := func(groupID uint32) *logstore.Store { return n.findShard(groupID).Indexes.Logs }
+	survivor := recovery.Survivor{Metadata: n.metadata, States: map[uint32]*groupstate.State{}, GetLogs: getLogs}
 	for _, g := range n.groups {
 		if record := n.metadata.GetGroup(g.ID); isRecoveredHere(n.metadata.GetNode(n.id), record) {
 			survivor.States[g.ID] = g.State
@@ -344,7 +346,7 @@ func (g *group) awaitRedirections(done func()) {
 		}
 		pendingCount++
 		redirection := recovery.Redirection{
-			Metadata: n.metadata, Copies: g.Copies, Archive: n.getRecoveryArchive(), Tenant: record, Target: g.State.Logs[record.TargetLogId],
+			Metadata: n.metadata, Copies: g.Copies, Archive: g.getRecoveryArchive(), Tenant: record, Target: g.State.Logs[record.TargetLogId],
 		}
 		redirection.ChooseCommand(func(command *metadatapb.Command, err error) {
 			if choiceError = cmp.Or(choiceError, err); err == nil {
@@ -357,11 +359,11 @@ func (g *group) awaitRedirections(done func()) {
 }
 
 // getRecoveryArchive returns nil if the cluster has no archive.
-func (n *Node) getRecoveryArchive() recovery.Archive {
-	if n.metadata.GetArchiveID() == "" {
+func (g *group) getRecoveryArchive() recovery.Archive {
+	if g.node.metadata.GetArchiveID() == "" {
 		return nil
 	}
-	return n.getCatalogArchiver()
+	return g.Shard.Archiver
 }
 
 // copyMoveTargets calls done once the group's logs have all that the targets of their moves have.
@@ -423,7 +425,7 @@ func (g *group) runSalvage(replicaID, metadataVersion uint64, lostTenants map[ui
 	}
 	salvage := recovery.Salvage{
 		Indexes: g.Shard.Indexes, State: g.State, Tenants: tenants, GetTenant: getTenant, CopiedLogIDs: g.Copies.ListCopiedLogs(),
-		Archive: n.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets,
+		Archive: g.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
 			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(getTenant(tenantID))
 		},

@@ -20,7 +20,8 @@ func convertToMilliseconds(duration time.Duration) float64 {
 // GetReport implements nodeapi.Engine.
 func (n *Node) GetReport() *fairlogv1.NodeReport {
 	n.loop.PauseSiblings()
-	health, space, keys, logs := n.store.WAL.GetHealth(), n.store.GetSpace(), n.store.Keys.GetStats(), n.store.Logs.GetStats()
+	health, space := n.store.WAL.GetHealth(), n.store.GetSpace()
+	logs, keys := n.store.GetIndexStats()
 	report := &fairlogv1.NodeReport{
 		NodeId: n.id, Ready: n.isReadyWithin(electionGracePeriod) && !n.failed && !n.self.Status.Stopping, MetadataVersion: n.metadata.GetVersion(),
 		DiskId: n.store.GetDiskID(), MaxFormatVersion: metadata.MaxFormatVersion,
@@ -41,7 +42,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	report.Problems = n.clearance.ListProblems()
 	shard.FillRequestReport(report, n.shards)
 	report.BalancePlan = n.getBalancePlan()
-	n.getOnlyShard().Archiver.FillReport(report, slices.ContainsFunc(n.groups, func(g *group) bool { return n.getCatalogArchiver().HasLogAtEarlierLocation(g.State) }))
+	n.getCatalogArchiver().FillReport(report, slices.ContainsFunc(n.groups, func(g *group) bool { return n.getCatalogArchiver().HasLogAtEarlierLocation(g.State) }))
 	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems())
 	for _, s := range n.shards {
 		report.Problems = append(report.Problems, s.ListMoveProblems()...)

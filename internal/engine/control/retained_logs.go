@@ -14,6 +14,7 @@ import (
 // tickRetainedLogs frees the retained logs that no recovery can need. It must precede tickErasure.
 func (n *Node) tickRetainedLogs(indexes *groupstate.Indexes) {
 	if len(indexes.Retained) == 0 {
+		maps.DeleteFunc(n.retainingShards, func(_ uint32, shardIndex int) bool { return n.shards[shardIndex].Indexes == indexes })
 		return
 	}
 	// Every drop requires its metadata.
@@ -39,7 +40,7 @@ func (n *Node) keepsRetainedLog(indexes *groupstate.Indexes, logID uint64, isMet
 		return false
 	}
 	if indexes.Retained[logID].Phase == groupstate.Importing {
-		return recovery.MayNeedTarget(tenant, indexes.Logs, logID)
+		return recovery.MayNeedTarget(tenant, func(id uint64) uint64 { return n.findLogShard(id).Indexes.Logs.GetEndOffset(id) }, logID)
 	}
 	g := n.groupsByID[tenant.GroupId]
 	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.State, logID) ||
@@ -48,9 +49,9 @@ func (n *Node) keepsRetainedLog(indexes *groupstate.Indexes, logID uint64, isMet
 
 // newSourceCopy takes the groups that the node rebuilds, from which a recovery adopts logs instead of copying them.
 func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(groupID uint32) bool) *recovery.SourceCopy {
-	n, indexes := g.node, g.node.getOnlyShard().Indexes
+	n := g.node
 	listSources := func() groupstate.RetainedLogs {
-		sources := maps.Clone(indexes.Retained)
+		sources := n.GetRetainedLogs()
 		for _, other := range n.groups {
 			if isRebuilt(other.ID) || n.metadata.GetGroup(other.ID) == nil { // An unlisted group has discarded records.
 				continue
@@ -64,7 +65,13 @@ func (g *group) newSourceCopy(tenants []*metadatapb.Tenant, isRebuilt func(group
 		}
 		return sources
 	}
-	return &recovery.SourceCopy{Indexes: indexes, State: g.State, Copies: g.Copies, Tenants: tenants, ListSources: listSources}
+	findSource := func(logID uint64) (*storage.Shard, bool) {
+		s := n.findLogShard(logID)
+		return n.store.Shards[slices.Index(n.shards, s)], s.Indexes.Retained[logID] != nil
+	}
+	return &recovery.SourceCopy{
+		Indexes: g.Shard.Indexes, State: g.State, Copies: g.Copies, Tenants: tenants, ListSources: listSources, FindSource: findSource,
+	}
 }
 
 func (n *Node) rebuildsGroup(groupID uint32) bool {

@@ -44,16 +44,17 @@ func (g *group) detachLogs(metadataVersion uint64) {
 			state.Logs[logID] = log
 		}
 	}
+	shardIndex := n.GetShardIndex(g.ID)
 	n.removeGroup(g.ID, state)
-	n.addPlaceholderGroup(g.ID).State = state
+	n.addPlaceholderGroup(g.ID, shardIndex).State = state
 }
 
 // getPlaceholderReplicaID returns an ID that the metadata never allocates.
 func (n *Node) getPlaceholderReplicaID() uint64 { return uint64(n.id) }
 
 // addPlaceholderGroup adds an empty replica that is no member of the group groupID.
-func (n *Node) addPlaceholderGroup(groupID uint32) *group {
-	g := n.addGroup(groupID)
+func (n *Node) addPlaceholderGroup(groupID uint32, shardIndex int) *group {
+	g := n.addGroupToShard(groupID, shardIndex)
 	g.Replica = replica.New(g.GetReplicaOptions(), n.getPlaceholderReplicaID(), nil)
 	return g
 }

@@ -22,7 +22,7 @@ func TestSetDescriptorGivesTheResultOfTheEarlierCommands(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	indexes := &Indexes{Logs: store.Logs, Keys: store.Keys}
+	indexes := &Indexes{Logs: store.Shards[0].Logs, Keys: store.Shards[0].Keys}
 	drawBoundary := func() logstore.Boundary {
 		offset := random.Uint64N(4)
 		return logstore.Boundary{Offset: offset, Byte: 10 * offset, PreviousCommitTime: int64(offset)}
@@ -47,7 +47,7 @@ func TestSetDescriptorGivesTheResultOfTheEarlierCommands(t *testing.T) {
 			state.Apply(indexes, 1, 1, batch, nil, wal.Location{Length: uint32(len(batch))})
 			state.Logs = map[uint64]*Log{1: state.Logs[logID]}
 			state.appliedLogs = New().appliedLogs
-			return state, store.Logs.GetStartOffset(logID)
+			return state, store.Shards[0].Logs.GetStartOffset(logID)
 		}
 		expected, expectedStart := importLog(3)
 		if actual, actualStart := importLog(4); !reflect.DeepEqual(actual, expected) || actualStart != expectedStart {

@@ -103,7 +103,7 @@ func verifyFixture(t *testing.T, source string) {
 	directory := t.TempDir()
 	requireNoError(t, os.CopyFS(directory, os.DirFS(source)))
 	h := openHarness(t, directory, 12*time.Minute)
-	if logs, keys := h.store.Logs.GetStats(), h.store.Keys.GetStats(); logs.CompactedBytes == 0 || keys.RunCount < 2 {
+	if logs, keys := h.store.Shards[0].Logs.GetStats(), h.store.Shards[0].Keys.GetStats(); logs.CompactedBytes == 0 || keys.RunCount < 2 {
 		t.Fatalf("compactedBytes = %d and runCount = %d, expected above 0 and at least 2", logs.CompactedBytes, keys.RunCount)
 	}
 	if actual := h.metadata.GetTenant(h.getTenantID("payments")).Weight; actual != 3 {

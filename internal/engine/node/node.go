@@ -63,12 +63,12 @@ type Node struct {
 func New(config Config) (*Node, error) {
 	var shardConfigs []control.ShardConfig
 	for index, loop := range config.Loops {
-		random := config.Random
+		random, store := config.Random, config.Store.Shards[index]
 		if index > 0 {
 			random = rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64()))
 		}
 		shardConfigs = append(shardConfigs, control.ShardConfig{Loop: loop, Random: random, Indexes: &groupstate.Indexes{
-			Logs: config.Store.Logs, Keys: config.Store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), Retained: groupstate.RetainedLogs{},
+			Logs: store.Logs, Keys: store.Keys, Hasher: keyindex.NewHasher(config.HashSecret), Retained: groupstate.RetainedLogs{},
 		}})
 	}
 	n := &Node{Node: control.New(control.Config{
@@ -89,22 +89,27 @@ func New(config Config) (*Node, error) {
 }
 
 func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shard.Shard {
-	host, peers := n.GetShardHost(index, own.Loop), n.GetPeers(index)
+	host, peers, store := n.GetShardHost(index, own.Loop), n.GetPeers(index), config.Store.Shards[index]
+	var firstArchiver *archiver.Service
+	if index > 0 {
+		firstArchiver = n.shards[0].Archiver
+	}
 	return shard.New(shard.Config{
-		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: config.Store.WAL, Disk: config.Store, Peers: peers,
+		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: store.WAL, Disk: store, Peers: peers,
 		Metadata: config.Metadata, Clock: n.GetClock(), Logger: config.Logger, Observer: config.Observer,
 		Indexes: own.Indexes, Random: own.Random, Admission: config.Admission,
 		MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {
 			return logcopy.NewService(logcopy.Config{
-				NodeID: config.NodeID, Loop: own.Loop, Store: config.Store, Metadata: config.Metadata, Random: own.Random,
+				NodeID: config.NodeID, Loop: own.Loop, Store: store, Metadata: config.Metadata, Random: own.Random,
 				Logger: config.Logger, Caller: peers, Host: copyHost, BootID: host.GetOwnBootID(),
 			})
 		},
 		NewArchiver: func(archiverHost archiver.Host) *archiver.Service {
 			return archiver.NewService(archiver.Config{
-				Options: config.Archive, NodeID: config.NodeID, Host: archiverHost, Loop: own.Loop, Store: config.Store,
+				Options: config.Archive, NodeID: config.NodeID, Host: archiverHost, Loop: own.Loop, Store: store,
 				Metadata: config.Metadata, HashSecret: config.HashSecret, Random: own.Random, Logger: config.Logger,
+				First: firstArchiver, ShardCount: len(config.Loops),
 			})
 		},
 	})

@@ -33,7 +33,7 @@ type WAL interface {
 	GetDelay() time.Duration
 }
 
-// Disk is the rest of the data directory that all shards share. *storage.Store documents the methods.
+// Disk is the rest of the data directory that all shards share. *storage.Shard documents the methods.
 type Disk interface {
 	RequestCheckpoint(done func())
 	IsCheckpointBehind() bool

@@ -14,12 +14,17 @@ import (
 // See journal/bugs/upload-arrives-after-erase-time.md.
 
 // GetSettledVersion returns a metadata version such that no running or later job stores records of a tenant that was
-// deleted up to it. A node returns it in each response to PING, and confirms no later deletion.
+// deleted up to it. A node returns it in each response to PING, and confirms no later deletion. The first
+// shard's Service covers all shards.
 func (s *Service) GetSettledVersion() uint64 {
+	version := s.config.Metadata.GetVersion()
 	if len(s.jobVersions) > 0 {
-		return slices.Min(s.jobVersions)
+		version = slices.Min(s.jobVersions)
 	}
-	return s.config.Metadata.GetVersion()
+	if len(s.others) > 0 {
+		return min(version, s.othersSettledVersion)
+	}
+	return version
 }
 
 // runVersionedJob runs work that stores no records of a tenant that was deleted up to the metadata version.

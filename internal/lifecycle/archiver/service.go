@@ -5,7 +5,7 @@
 // otherwise in its group's next pack, which bounds the lag at a fixed cost. A replica drops an append only after
 // a committed entry names a verified segment with it. See journal/archive.md.
 //
-// The package runs on the node's event loop, and accesses the bucket in jobs.
+// The package runs on a shard's event loop, and accesses the bucket in jobs.
 package archiver
 
 import (
@@ -83,15 +83,20 @@ type Config struct {
 	NodeID     uint32
 	Host       Host
 	Loop       eventloop.Loop
-	Store      *storage.Store
+	Store      *storage.Shard
 	Metadata   *metadata.State
 	HashSecret [16]byte
 	Random     *rand.Rand
 	Logger     *slog.Logger
+	// First is the Service of the node's first shard, or nil for that one.
+	First *Service
+	// ShardCount divides the node's memory and minimum upload rate. Default 1.
+	ShardCount int
 }
 
-// Service is the archiving of one node.
+// Service is the archiving of one shard.
 type Service struct {
+	shardLink
 	config  Config
 	archive *archive.Archive // Nil until the metadata names it.
 	groups  []*Group
@@ -131,7 +136,13 @@ type Service struct {
 // NewService returns a Service without groups.
 func NewService(config Config) *Service {
 	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
-	return &Service{config: config}
+	config.ShardCount = cmp.Or(config.ShardCount, 1)
+	s := &Service{config: config}
+	s.uploads.rate.otherShardCount = config.ShardCount - 1
+	if config.First != nil {
+		config.First.others = append(config.First.others, s)
+	}
+	return s
 }
 
 // GetLocalAge returns Options.LocalAge.
@@ -164,6 +175,9 @@ func (s *Service) Tick(now time.Duration) {
 	s.flushExports(now)
 	s.cancelLateUploads(now)
 	s.uploads.rate.updateRate(now, s.config.Interval)
+	if s.config.First != nil {
+		return
+	}
 	s.catalog.recordVersions(0, s.config.Metadata.GetVersion(), now)
 	s.advanceHandover(now)
 	switch {
@@ -188,11 +202,17 @@ func (s *Service) runJob(work func() error, done func(error)) {
 		if err != nil {
 			s.recordError(err)
 		}
-		if isBucketFailure(err) && s.isAvailable { // Further failures do not postpone the probe.
-			s.isAvailable, s.nextProbeAt = false, s.failedAt+s.config.Interval/scansPerInterval
+		if isBucketFailure(err) {
+			s.pauseUploads()
 		}
 		done(err)
 	})
+}
+
+func (s *Service) pauseUploads() {
+	if s.isAvailable { // Further failures do not postpone the probe.
+		s.isAvailable, s.hasBucketFailure, s.nextProbeAt = false, true, s.failedAt+s.config.Interval/scansPerInterval
+	}
 }
 
 func isBucketFailure(err error) bool {
@@ -200,7 +220,7 @@ func isBucketFailure(err error) bool {
 }
 
 func (s *Service) recordError(err error) {
-	if s.getError() == nil {
+	if s.getError() == nil && s.config.First == nil {
 		s.config.Logger.Warn("an operation of the archive has failed", "error", err)
 	}
 	s.errorCount, s.lastError, s.failedAt = s.errorCount+1, err, s.config.Loop.Now()
@@ -227,7 +247,7 @@ func (s *Service) ReportLeaderlessGroup(report *fairlogv1.NodeReport, groupID ui
 	report.Archive.LagSeconds = max(report.Archive.LagSeconds, lag.Seconds())
 }
 
-// FillReport sets report.Archive, and adds the archive's problems. hasUnverifiedLog is whether HasLogAtEarlierLocation
+// FillReport sets report.Archive, and adds the archive's problems, for all shards. hasUnverifiedLog is whether HasLogAtEarlierLocation
 // holds for any of the node's replicas, so that the problem does not end during a change of the leader.
 func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool) {
 	if s.config.Bucket == nil && s.config.Metadata.GetArchiveID() == "" {
@@ -239,7 +259,7 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 	}
 	var lag time.Duration
 	var abandonmentErr error
-	for _, g := range s.groups {
+	for _, g := range s.listNodeGroups() {
 		groupLag, sizeBytes := g.measureLag()
 		lag, report.Archive.UnarchivedBytes = max(lag, groupLag), report.Archive.UnarchivedBytes+sizeBytes
 		if g.coordinator != nil {

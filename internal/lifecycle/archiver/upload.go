@@ -74,7 +74,8 @@ func (q *uploadQueue) removeGroup(g *Group) {
 
 func (s *Service) canStartUpload() bool {
 	q := &s.uploads
-	return q.runningCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2 && s.acceptsLogs()
+	hasRoom := q.runningCount*s.config.ShardCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.getMemoryBytes()/2
+	return (hasRoom || q.runningCount == 0) && s.acceptsLogs()
 }
 
 func (s *Service) startUploads() {

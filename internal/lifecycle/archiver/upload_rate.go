@@ -12,7 +12,7 @@ const (
 	minUploadRate = 16e6
 )
 
-// uploadRate spreads a node's uploads evenly, at a small multiple of the rate at which its groups grow. Without it,
+// uploadRate spreads a shard's uploads evenly, at a small multiple of the rate at which its groups grow. Without it,
 // logs that are due together, and the backlog of an outage, would take all of the disk and the network.
 type uploadRate struct {
 	appendedBytes uint64 // Since measuredAt.
@@ -21,6 +21,8 @@ type uploadRate struct {
 	// upload of a burst.
 	peakRate  float64
 	paidUntil time.Duration
+	// otherShardCount other shards divide minUploadRate with this one.
+	otherShardCount int
 }
 
 // updateRate ends a measurement once it covers several scans of each group.
@@ -36,7 +38,7 @@ func (r *uploadRate) updateRate(now, interval time.Duration) {
 // reserveBytes returns the delay after which sizeBytes may be added to an upload.
 func (r *uploadRate) reserveBytes(now time.Duration, sizeBytes int) time.Duration {
 	start := max(r.paidUntil, now)
-	seconds := float64(sizeBytes) / max(uploadRateFactor*r.peakRate, minUploadRate)
+	seconds := float64(sizeBytes) / max(uploadRateFactor*r.peakRate, minUploadRate/float64(1+r.otherShardCount))
 	r.paidUntil = start + time.Duration(seconds*float64(time.Second))
 	return start - now
 }

@@ -6,13 +6,15 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
-// ExtendLogLocally is ExtendLog from what this node stores of the log sourceLogID. If an append of that is damaged,
+// ExtendLogLocally is ExtendLog from what source, which can be another shard, stores of the log sourceLogID.
+// The loops must run serially. If an append of that is damaged,
 // the copy has those before it, and the error is logstore.ErrDamaged.
-func (g *Group) ExtendLogLocally(logID, sourceLogID uint64, done func(error)) {
-	logs := g.Store.Logs
+func (g *Group) ExtendLogLocally(logID uint64, source *storage.Shard, sourceLogID uint64, done func(error)) {
+	logs := source.Logs
 	g.Store.RequestCheckpoint(func() { // Only flushed keys are exported.
 		logs.FindBoundary(sourceLogID, logstore.BoundaryLimit{Offset: logs.GetStartOffset(sourceLogID)}, func(start logstore.Boundary, err error) {
 			if err != nil {
@@ -20,8 +22,8 @@ func (g *Group) ExtendLogLocally(logID, sourceLogID uint64, done func(error)) {
 				return
 			}
 			stored := &groupstate.Log{Start: start, EndOffset: logs.GetEndOffset(sourceLogID), EndByte: logs.GetEndByte(sourceLogID)}
-			caller, config := &localCaller{Config: g.Config, log: stored}, *g.Config
-			config.Caller = caller
+			caller, config := &localCaller{Config: *g.Config, log: stored}, *g.Config
+			caller.Store, config.Caller = source, caller
 			g.extendLog(&config, logID, Copy{LogID: sourceLogID, Target: stored}, func(err error) { done(cmp.Or(caller.err, err)) })
 		})
 	})
@@ -29,7 +31,7 @@ func (g *Group) ExtendLogLocally(logID, sourceLogID uint64, done func(error)) {
 
 // localCaller answers the fetches of a logCopy from this node's store.
 type localCaller struct {
-	*Config
+	Config
 	log *groupstate.Log
 	err error // Of the last read.
 }

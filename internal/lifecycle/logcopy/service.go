@@ -67,7 +67,7 @@ type Config struct {
 	NodeID   uint32
 	BootID   uint64
 	Loop     eventloop.Loop
-	Store    *storage.Store
+	Store    *storage.Shard
 	Metadata *metadata.State
 	Random   *rand.Rand
 	Logger   *slog.Logger
@@ -78,7 +78,7 @@ type Config struct {
 // Responder answers a request, with either a response or a failure.
 type Responder = func(*peerpb.Response, *fairlogv1.Failure)
 
-// Service runs and serves the copies of one node.
+// Service runs and serves the copies of one shard.
 type Service struct {
 	config      Config
 	groups      []*Group // Sorted by ID.

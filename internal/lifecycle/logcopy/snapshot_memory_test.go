@@ -20,7 +20,7 @@ func TestCopiesThatCanHaveLargePagesShareAMemoryBudget(t *testing.T) {
 	config.Store = disktest.Must(storage.Open(storage.Options{
 		Loop: f.loop, FS: vfs.NewMemory(config.Random), Directory: "/small", Random: config.Random, OnFatal: disktest.Check,
 		SegmentBytes: 1 << 20, Logs: logstore.Options{CacheBytes: memorylimit.NewPlan(limitBytes).CacheBytes},
-	}))
+	})).Shards[0]
 	service, pageBytes := NewService(config), 0
 	for id := range uint64(12) {
 		state := groupstate.New()

@@ -64,7 +64,7 @@ func newFixture(t *testing.T, logCount uint64, roundCount int) *fixture {
 			Loop: f.loop, FS: disk, Directory: directory, Random: random, OnFatal: disktest.Check, SegmentBytes: 1 << 20,
 		}))
 		n.Config = &Config{
-			Loop: f.loop, Store: store, Metadata: metadata.NewState(), Random: random, Logger: slog.New(slog.DiscardHandler),
+			Loop: f.loop, Store: store.Shards[0], Metadata: metadata.NewState(), Random: random, Logger: slog.New(slog.DiscardHandler),
 			Caller: n, Host: n,
 		}
 		n.group = NewService(*n.Config).AddGroup(testGroupID, n)

@@ -14,7 +14,8 @@ import (
 type Survivor struct {
 	Metadata *metadata.State
 	States   map[uint32]*groupstate.State // By group ID.
-	Logs     *logstore.Store
+	// GetLogs returns the offset index that has the logs of a group.
+	GetLogs func(groupID uint32) *logstore.Store
 	// CopyingGroupIDs are the groups whose logs a SourceCopy or a TargetCopy can still extend.
 	CopyingGroupIDs []uint32
 	// SalvagingGroupIDs are the groups whose Salvage runs. It empties a log before it replaces it by the archive's.
@@ -63,7 +64,7 @@ func (s *Survivor) listBetterLogs() (adoptions []*metadatapb.AdoptLogs_Adoption)
 			if !isListed {
 				best = &metadatapb.AdoptLogs_Adoption{CurrentLogId: tenant.LogId, GroupId: tenant.GroupId, LogId: tenant.LogId}
 			}
-			endOffset, bestOffset := s.Logs.GetEndOffset(logID), s.Logs.GetEndOffset(best.LogId)
+			endOffset, bestOffset := s.GetLogs(groupID).GetEndOffset(logID), s.GetLogs(best.GroupId).GetEndOffset(best.LogId)
 			if endOffset < bestOffset || endOffset == bestOffset && (s.isComplete(best.GroupId, best.LogId) || !s.isComplete(groupID, logID)) {
 				continue
 			}
@@ -88,7 +89,7 @@ func (s *Survivor) hasRecords(groupID uint32, logID uint64) bool {
 		return false
 	}
 	// In format version 2, the offer of a snapshot without the log freed all its records, and left no other trace.
-	startOffset, endOffset := s.Logs.GetStartOffset(logID), s.Logs.GetEndOffset(logID)
+	startOffset, endOffset := s.GetLogs(groupID).GetStartOffset(logID), s.GetLogs(groupID).GetEndOffset(logID)
 	isFreed := startOffset == endOffset && startOffset > log.GetLocalStart().Offset
 	return !isFreed && endOffset >= log.EndOffset
 }

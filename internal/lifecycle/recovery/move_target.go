@@ -20,8 +20,8 @@ func getMinTargetLogID(tenant *metadatapb.Tenant) uint64 {
 
 // MayNeedTarget reports whether a recovery of the group of tenant can need logID, the target of a move that has
 // started again.
-func MayNeedTarget(tenant *metadatapb.Tenant, logs *logstore.Store, logID uint64) bool {
-	return tenant.TargetLogId > logID && logID >= getMinTargetLogID(tenant) && logs.GetEndOffset(logID) > logs.GetEndOffset(tenant.TargetLogId)
+func MayNeedTarget(tenant *metadatapb.Tenant, getEndOffset func(logID uint64) uint64, logID uint64) bool {
+	return tenant.TargetLogId > logID && logID >= getMinTargetLogID(tenant) && getEndOffset(logID) > getEndOffset(tenant.TargetLogId)
 }
 
 // StoresWholeLog reports whether logs has every record that log names.

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
@@ -51,6 +52,8 @@ type SourceCopy struct {
 	Tenants []*metadatapb.Tenant
 	// ListSources returns the node's logs that are in no group which it rebuilds. All their records are committed.
 	ListSources func() groupstate.RetainedLogs
+	// FindSource returns the shard that stores one of those logs, and whether the log is retained.
+	FindSource func(logID uint64) (shard *storage.Shard, isRetained bool)
 	// CommittedOffsets is the result of MapCommittedOffsets. Run raises its values.
 	CommittedOffsets map[uint64]uint64
 }
@@ -65,15 +68,15 @@ type sourceChoice struct {
 
 // chooseSources returns the longest source of each tenant, unless the current log is longer.
 func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSource) (choices []sourceChoice) {
-	sources, logs, logIDsByTenant := c.ListSources(), c.Indexes.Logs, map[uint64][]uint64{}
+	sources, logIDsByTenant := c.ListSources(), map[uint64][]uint64{}
 	for _, logID := range sources.ListIDs() {
 		logIDsByTenant[sources[logID].TenantID] = append(logIDsByTenant[sources[logID].TenantID], logID)
 	}
 	for _, tenant := range c.Tenants {
-		choice, endOffset := sourceChoice{tenant: tenant}, logs.GetEndOffset(tenant.LogId)
+		choice, endOffset := sourceChoice{tenant: tenant}, c.Indexes.Logs.GetEndOffset(tenant.LogId)
 		for _, logID := range logIDsByTenant[tenant.Id] {
-			if sources[logID].Phase != groupstate.Importing && MayNeedSource(tenant, c.State, logID) && logs.GetEndOffset(logID) >= endOffset {
-				choice.logID, choice.log, endOffset = logID, sources[logID], logs.GetEndOffset(logID)
+			if sources[logID].Phase != groupstate.Importing && MayNeedSource(tenant, c.State, logID) && c.getSourceEnd(logID) >= endOffset {
+				choice.logID, choice.log, endOffset = logID, sources[logID], c.getSourceEnd(logID)
 			}
 		}
 		if choice.log != nil {
@@ -95,10 +98,15 @@ func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSour
 	return choices
 }
 
+func (c *SourceCopy) getSourceEnd(logID uint64) uint64 {
+	shard, _ := c.FindSource(logID)
+	return shard.Logs.GetEndOffset(logID)
+}
+
 // ListCommittedEnds returns the offsets up to which Run would fill the tenants' current logs.
 func (c *SourceCopy) ListCommittedEnds() (ends []*metadatapb.LogEnd) {
 	for _, choice := range c.chooseSources(nil) {
-		ends = append(ends, &metadatapb.LogEnd{LogId: choice.tenant.LogId, Offset: c.Indexes.Logs.GetEndOffset(choice.logID)})
+		ends = append(ends, &metadatapb.LogEnd{LogId: choice.tenant.LogId, Offset: c.getSourceEnd(choice.logID)})
 	}
 	return ends
 }
@@ -196,7 +204,8 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 		finish()
 		return
 	}
-	c.Copies.ExtendLogLocally(logID, source.logID, func(err error) {
+	shard, _ := c.FindSource(source.logID)
+	c.Copies.ExtendLogLocally(logID, shard, source.logID, func(err error) {
 		switch {
 		case c.ListSources()[source.logID] == nil:
 			done(fmt.Errorf("log %d of tenant %q was freed during its copy", source.logID, source.tenant.Name))
@@ -212,7 +221,7 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 // trimCopiedRecords gives the next attempt the disk space of the records that logID has from a retained source.
 // Every checkpoint with the trim has their copies.
 func (c *SourceCopy) trimCopiedRecords(sourceLogID, logID uint64) {
-	if logs := c.Indexes.Logs; c.Indexes.Retained[sourceLogID] != nil { // Any other source is in the state of a replica.
-		logs.Trim(sourceLogID, logs.GetEndOffset(logID))
+	if shard, isRetained := c.FindSource(sourceLogID); isRetained { // Any other source is in the state of a replica.
+		shard.Logs.Trim(sourceLogID, c.Indexes.Logs.GetEndOffset(logID))
 	}
 }

@@ -96,11 +96,13 @@ func (s *Store) planMaintenance() {
 	if s.erasure != nil && s.erasure.isOverdue {
 		rules.retiredPosition = s.erasure.walPosition
 	}
+	rules.siblingDensities = s.options.Siblings.listOtherDensities(s)
 	state.timerNumber, state.unsortedReadCount = 0, 0
 	s.closeOldRun(&rules)
 	tables := s.tables.current
 	if len(tables) == 0 {
 		s.maintenance.unsortedBytes = 0
+		s.options.Siblings.publishDensities(s, nil)
 		s.eraseOrWait()
 		return
 	}
@@ -111,9 +113,10 @@ func (s *Store) planMaintenance() {
 	var plan maintenancePlan
 	var inputs []tableInput
 	var unsortedBytes uint64
+	var densities []walDensity
 	s.loop.Go(func() {
 		chooser := newPlanner(rules, tables, logs)
-		unsortedBytes = chooser.sumUnsortedBytes()
+		unsortedBytes, densities = chooser.sumUnsortedBytes(), chooser.listDensities()
 		if rules.isSpaceLow {
 			if punching = chooser.chooseHolePunching(durable); punching != nil {
 				return
@@ -125,6 +128,7 @@ func (s *Store) planMaintenance() {
 		}
 	}, func() {
 		s.maintenance.unsortedBytes = unsortedBytes
+		s.options.Siblings.publishDensities(s, densities)
 		switch {
 		case s.isClosed:
 		case punching != nil:

@@ -41,7 +41,8 @@ type policy struct {
 	isDiskBusy      bool
 	isSpaceLow      bool
 	// isAwaitingFlush says that the disk is nearly full, and that the last task frees its space only after a checkpoint.
-	isAwaitingFlush bool
+	isAwaitingFlush  bool
+	siblingDensities [][]walDensity
 }
 
 // getSettleAge returns the age below which a table is left to retention: 15 s by default.
@@ -159,7 +160,7 @@ func newPlanner(rules policy, tables []*table, logs []logState) *planner {
 }
 
 // markSparseTables assumes that a table's live bytes are spread evenly over its segments. Its first
-// and last segment also count the bytes of the tables that share them.
+// and last segment also count the bytes of the tables that share them, and all count those of the Siblings.
 func (p *planner) markSparseTables() {
 	getEdges := func(usage *tableUsage) []uint64 {
 		return slices.Compact([]uint64{usage.walRanges[0].start, usage.walRanges[len(usage.walRanges)-1].end - p.segmentBytes})
@@ -185,7 +186,7 @@ func (p *planner) markSparseTables() {
 			continue
 		}
 		ownUtilization := float64(usage.liveBytes) / float64(usage.getWALBytes())
-		utilization := ownUtilization
+		utilization := ownUtilization + float64(p.countSiblingBytes(usage.walRanges))/float64(usage.getWALBytes())
 		for _, edge := range getEdges(usage) {
 			utilization += (edgeUtilization[edge] - ownUtilization) * float64(p.segmentBytes) / float64(usage.getWALBytes())
 		}

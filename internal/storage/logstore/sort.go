@@ -33,9 +33,10 @@ type sortState struct {
 	behindUntil time.Duration
 }
 
-func (s *Store) initializeSorting() {
+// initializeSorting takes the cache of all Siblings, because their runs span the same part of the WAL.
+func (s *Store) initializeSorting(totalCacheBytes int) {
 	segmentBytes := s.options.WAL.GetSegmentBytes()
-	s.sorting.runBytes = min(uint64(s.options.CacheBytes/runCacheDivisor), maxRunSegmentCount*segmentBytes)
+	s.sorting.runBytes = min(uint64(totalCacheBytes/runCacheDivisor), maxRunSegmentCount*segmentBytes)
 	s.updateCacheRetention()
 }
 

@@ -29,13 +29,15 @@ type Options struct {
 	WAL    *wal.WAL   // Required.
 	Random *rand.Rand // Required.
 	Logger *slog.Logger
+	// Siblings is nil for the only store of its WAL.
+	Siblings *Siblings
 	// OnFatal receives a failed write or fsync, and damage that is found after Open, as an error that wraps
 	// vfs.ErrCorrupt. Damage to the bytes of an append goes to TakeDamage instead.
 	OnFatal func(error)
 	// OnNoSpace, if it is set, is called when a task that would free space gets ENOSPC.
 	OnNoSpace func()
-	// CacheBytes is the memory of the WAL's cache, the memtables, the index cache, reads and compaction.
-	// Default 256 MiB.
+	// CacheBytes is the memory of the WAL's cache, the memtables, the index cache, reads and compaction,
+	// for all Siblings together. Default 256 MiB.
 	CacheBytes int
 	// MemtableBytes is the size of unflushed index entries at which NeedsFlush is true. Default CacheBytes/16.
 	MemtableBytes int
@@ -69,7 +71,7 @@ type openLog struct {
 	retainedStart, retainedEnd Boundary
 }
 
-// Store is the offset index of one node.
+// Store is the offset index of one shard.
 type Store struct {
 	loop        eventloop.Loop
 	ioScheduler *ioscheduler.Scheduler
@@ -118,7 +120,9 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 	if options.WAL == nil || options.Random == nil {
 		return nil, errors.New("open offset index: the options WAL and Random are required")
 	}
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.Siblings = cmp.Or(options.Siblings, NewSiblings(1))
+	totalCacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.CacheBytes = totalCacheBytes / options.Siblings.count
 	options.MemtableBytes = cmp.Or(options.MemtableBytes, options.CacheBytes/16)
 	options.CompactionAge = cmp.Or(options.CompactionAge, defaultCompactionAge)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -132,7 +136,7 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 	s.reads = readScheduler{store: s, priority: ioscheduler.Read, maxReservedBytes: options.CacheBytes / 16}
 	s.copies = readScheduler{store: s, priority: ioscheduler.CatchUp, maxReservedBytes: options.CacheBytes / 16}
 	s.sorting.isAllExpiring = manifest == nil // The retention of recovered logs is not known yet.
-	s.initializeSorting()
+	s.initializeSorting(totalCacheBytes)
 	if err := fs.MakeDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create directory %q: %w", directory, err)
 	}
@@ -229,7 +233,7 @@ func (s *Store) GetEndByte(logID uint64) uint64 {
 	return 0
 }
 
-// GetCacheBytes returns Options.CacheBytes, or its default.
+// GetCacheBytes returns the store's share of Options.CacheBytes.
 func (s *Store) GetCacheBytes() int { return s.options.CacheBytes }
 
 // Trim drops the appends below offset, which must be an append boundary. Above the end offset, it

@@ -214,13 +214,14 @@ func (c *cache) scheduleTrim() {
 	})
 }
 
-// SetCacheLimit sets the handle's part of the size up to which KeepCache and PinCache keep synced records in memory.
+// SetCacheLimit sets the size up to which KeepCache and PinCache keep synced records in memory. The highest of all
+// handles applies, since each needs the newest records.
 func (w *WAL) SetCacheLimit(limitBytes int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.cacheLimitBytes, w.cache.limitBytes = limitBytes, 0
 	for _, handle := range w.handles {
-		w.cache.limitBytes += handle.cacheLimitBytes
+		w.cache.limitBytes = max(w.cache.limitBytes, handle.cacheLimitBytes)
 	}
 }
 

@@ -50,7 +50,7 @@ func (s *simulation) observeAdoptedAppends() {
 // isLostInAdoption reports whether the adopted log has neither applied nor skipped a.
 func (s *simulation) isLostInAdoption(a *deferredAppend) bool {
 	m := a.skippingMachine
-	return m != nil && a.envelope.GetEndOffset() > m.process.store.Logs.GetStartOffset(s.metadata.GetTenant(a.tenantID).LogId)
+	return m != nil && a.envelope.GetEndOffset() > m.process.getStartOffset(s.metadata.GetTenant(a.tenantID).LogId)
 }
 
 // isCopiedToSource reports whether the survivor's last entries have added a to the target of its tenant's move,
@@ -58,5 +58,5 @@ func (s *simulation) isLostInAdoption(a *deferredAppend) bool {
 func (s *simulation) isCopiedToSource(a *deferredAppend) bool {
 	current, m := s.metadata.GetTenant(a.tenantID), a.skippingMachine
 	return m != nil && current != nil && s.metadata.GetGroup(current.GroupId).GetRecovery() != nil &&
-		a.envelope.GetEndOffset() <= m.process.store.Logs.GetEndOffset(a.targetLogID)
+		a.envelope.GetEndOffset() <= m.process.getEndOffset(a.targetLogID)
 }

@@ -15,10 +15,10 @@ import (
 
 // findRecoveredEnd returns the end offset that a recovery from p gives the log of record.
 func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uint64 {
-	endOffset := p.store.Logs.GetEndOffset(record.LogId)
+	endOffset := p.getEndOffset(record.LogId)
 	for logID, retained := range p.engine.GetRetainedLogs() {
 		if retained.TenantID == record.Id {
-			endOffset = max(endOffset, p.store.Logs.GetEndOffset(logID))
+			endOffset = max(endOffset, p.getEndOffset(logID))
 		}
 	}
 	return max(endOffset, s.findRemoteSourceEnd(record), s.findArchivedEnd(record))
@@ -80,7 +80,7 @@ func TestRecoveryFromAnUnfinishedRefillKeepsArchivedRecords(t *testing.T) {
 				logID := s.metadata.GetTenant(s.tenant.id).LogId
 				s.waitFor("the replica", func() bool { return s.c.process.engine.GetGroupState(scriptGroupID) != nil })
 				if stage != "before the copy" {
-					s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 0 })
+					s.waitFor("the first copied record", func() bool { return s.c.process.getEndOffset(logID) > 0 })
 				}
 				s.c.setIsolated(true)
 				if s.advance(3 * time.Second); stage == "after a restart" {

@@ -22,7 +22,7 @@ func (s *simulation) compareReplicas() bool {
 		for _, replicaID := range s.metadata.GetGroup(tenantRecord.GroupId).DesiredReplicas {
 			scan := &replicaScan{process: s.getMachine(metadata.GetNodeID(replicaID)).process, tenant: t, record: tenantRecord}
 			scans = append(scans, scan)
-			scan.process.Post(scan.startScan)
+			scan.process.engine.FindShard(scan.record.GroupId).GetLoop().Post(scan.startScan)
 		}
 	}
 	s.waitUntil(checkProgress, progressTimeout, func() string {
@@ -97,7 +97,7 @@ func (r *replicaScan) scanRecords(offset, endOffset uint64) {
 		r.scanKeys(logBounds{log.Start.Offset, endOffset})
 		return
 	}
-	r.process.store.Logs.Read(r.record.LogId, offset, endOffset, 1<<20, 1, func(data []byte, err error) {
+	r.process.getGroupStore(r.record.GroupId).Logs.Read(r.record.LogId, offset, endOffset, 1<<20, 1, func(data []byte, err error) {
 		if r.checkError(err) {
 			return
 		}
@@ -123,7 +123,7 @@ func (r *replicaScan) scanKeys(bounds logBounds) {
 	}
 	for _, stored := range appends {
 		k := stored.attempt.write.key
-		r.process.store.Keys.Load(r.record.LogId, hasher.MakeKey(t.id, k.name), func(actual keyindex.Value, found bool, err error) {
+		r.process.getGroupStore(r.record.GroupId).Keys.Load(r.record.LogId, hasher.MakeKey(t.id, k.name), func(actual keyindex.Value, found bool, err error) {
 			if r.getLog() == nil || r.checkError(err) {
 				return
 			}

@@ -88,7 +88,7 @@ func TestDamagedEntryInAMergedReadCausesASnapshotOfItsGroupOnly(t *testing.T) {
 		s.c.setIsolated(false)
 		for _, last := range writes[len(writes)-len(writers):] {
 			s.waitFor("the catch-up", func() bool {
-				return s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(last.tenant.id).LogId) > last.key.stored.FirstOffset
+				return s.c.process.getEndOffset(s.metadata.GetTenant(last.tenant.id).LogId) > last.key.stored.FirstOffset
 			})
 		}
 		s.advance(3 * time.Second)

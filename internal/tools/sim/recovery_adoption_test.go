@@ -28,7 +28,7 @@ func TestRecoveryAdoptsNoTargetBeforeItHasCopiedALongerSource(t *testing.T) {
 			return s.metadata.GetTenant(s.tenant.id).TargetLogId != 0
 		})
 		getCopiedOffset := func() uint64 {
-			return s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).TargetLogId)
+			return s.c.process.getEndOffset(s.metadata.GetTenant(s.tenant.id).TargetLogId)
 		}
 		s.waitFor("a part of the copy", func() bool { return getCopiedOffset() > endOffset/4 })
 		s.a.stopForGood()

@@ -50,7 +50,7 @@ func TestRecoveryDoesNotListAnUnsavedCopyAsCommitted(t *testing.T) {
 		}
 		s.compactLogs(s.a, s.b)
 		s.c.setIsolated(false)
-		for s.c.process.store.Logs.GetEndOffset(logID) == committedOffset {
+		for s.c.process.getEndOffset(logID) == committedOffset {
 			s.advance(10 * time.Microsecond)
 		}
 		s.c.disk.isSyncStalled = true

@@ -32,7 +32,7 @@ func runCrashAfterTenantChange(t *testing.T, bucketDelay time.Duration) {
 		s.moveLeader(s.c)
 		s.advance(time.Second)
 		s.startMove(targetGroupID)
-		for s.c.process.store.Logs.GetEndOffset(s.getRecord(s.tenant).TargetLogId) == 0 {
+		for s.c.process.getEndOffset(s.getRecord(s.tenant).TargetLogId) == 0 {
 			s.advance(10 * time.Microsecond)
 		}
 		s.c.setIsolated(true)

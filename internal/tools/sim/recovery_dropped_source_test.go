@@ -133,7 +133,7 @@ func TestRetainedSourceOfAMoveIsFreed(t *testing.T) {
 				s.dropGroupMessages(s.c, targetGroupID)
 				s.advance(3 * time.Second)
 				sourceLogID := s.moveToTargetGroup()
-				isStored := func(m *machine) bool { return m.process.store.Logs.GetEndOffset(sourceLogID) > 0 }
+				isStored := func(m *machine) bool { return m.process.getEndOffset(sourceLogID) > 0 }
 				s.advance(time.Second)
 				s.assertTrue(isStored(s.c) && !isStored(s.a), "isStored = %t on C and %t on A, expected only C", isStored(s.c), isStored(s.a))
 				trigger(s)
@@ -188,7 +188,7 @@ func TestRecoveryKeepsASourceThatExceedsTheFreeSpace(t *testing.T) {
 				s.metadata = s.c.process.metadata
 				s.recoverLostGroups()
 				if isRestarted {
-					s.waitFor("the trim of the source", func() bool { return s.c.process.store.Logs.GetStartOffset(sourceLogID) > 0 })
+					s.waitFor("the trim of the source", func() bool { return s.c.process.getStartOffset(sourceLogID) > 0 })
 					s.c.process.crash(true)
 					s.advance(3 * time.Second)
 					s.assertTrue(s.confirmDisk(s.c), "node C has not restarted")

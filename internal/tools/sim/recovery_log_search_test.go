@@ -279,7 +279,7 @@ func (s *script) recoverTargetOfLostMove(hasSecondMove bool) uint64 {
 	s.waitFor("the verification", func() bool { return s.metadata.GetTenant(s.tenant.id).SurvivingVersion == 0 })
 	s.advance(time.Second)
 	record := s.metadata.GetTenant(s.tenant.id)
-	return s.findLeader(record.GroupId).process.store.Logs.GetEndOffset(record.LogId)
+	return s.findLeader(record.GroupId).process.getEndOffset(record.LogId)
 }
 
 // With hasSecondMove, the survivor has missed a further move to an intact group.
@@ -430,7 +430,7 @@ func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
 				s.b.restartNode()
 				s.advance(time.Minute)
 				hasLog := func(m *machine) bool {
-					return m.process.isServing() && m.process.store.Logs.GetEndOffset(logID) == 5
+					return m.process.isServing() && m.process.getEndOffset(logID) == 5
 				}
 				index := slices.IndexFunc(s.machines, hasLog)
 				s.assertTrue(index >= 0, "no node has the 5 records of log %d", logID)
@@ -527,7 +527,7 @@ func TestUnlistedReplicaWithoutAQuorumDelaysNoErasure(t *testing.T) {
 				s.a.restartNode()
 				s.b.restartNode()
 				s.advance(time.Minute)
-				hasLog := func(m *machine) bool { return m.process.isServing() && m.process.store.Logs.GetEndOffset(logID) == 5 }
+				hasLog := func(m *machine) bool { return m.process.isServing() && m.process.getEndOffset(logID) == 5 }
 				member := s.machines[slices.IndexFunc(s.machines, hasLog)]
 				if isEmptied {
 					deleteTenant(s.tenant)

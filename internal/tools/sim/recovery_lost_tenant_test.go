@@ -69,7 +69,7 @@ func TestRecoveryOfItsGroupKeepsAndReportsALostTenantWithAnArchive(t *testing.T)
 				plan, firstEpochID := &recovery.Plan{Command: s.planRecovery(survivor)}, s.metadata.GetNextID()
 				s.recoverLostGroups()
 				if test.restarts {
-					s.waitFor("the salvage", func() bool { return survivor.process.store.Logs.GetEndOffset(s.tenant.id+1) == s.tenant.endOffset })
+					s.waitFor("the salvage", func() bool { return survivor.process.getEndOffset(s.tenant.id+1) == s.tenant.endOffset })
 					survivor.process.crash(false)
 				}
 				s.waitFor("the end of the recovery", func() bool { return plan.IsFinished(s.metadata) })

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 const sourceGroupID = scriptGroupID + 1
@@ -96,10 +97,11 @@ func TestRecoveryAdoptsNoSourceWhoseRecordsASnapshotHasFreed(t *testing.T) {
 		sourceLogID := cluster.Tenants[0].LogId
 		cluster.Tenants[0].LogId = cluster.NextId // As after a move.
 		states := map[uint32]*groupstate.State{scriptGroupID: p.engine.GetGroupState(scriptGroupID)}
-		survivor := recovery.Survivor{Metadata: metadata.NewState(), States: states, Logs: p.store.Logs}
+		getLogs := func(groupID uint32) *logstore.Store { return p.getGroupStore(groupID).Logs }
+		survivor := recovery.Survivor{Metadata: metadata.NewState(), States: states, GetLogs: getLogs}
 		survivor.Metadata.Restore(cluster)
 		s.assertTrue(len(survivor.ListAdoptions()) == 1, "the complete source is not adopted")
-		p.store.Logs.Trim(sourceLogID, s.tenant.endOffset)
+		getLogs(scriptGroupID).Trim(sourceLogID, s.tenant.endOffset)
 		s.assertTrue(len(survivor.ListAdoptions()) == 0, "the freed source is adopted")
 		s.c.eraseDisk()
 	})

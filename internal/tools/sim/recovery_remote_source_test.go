@@ -35,7 +35,7 @@ func (s *simulation) findRemoteSourceEnd(record *metadatapb.Tenant) (endOffset u
 			}
 			for logID, log := range state.Logs {
 				if log.TenantID == record.Id && log.Phase != groupstate.Importing && recovery.IsEarlierLog(s.metadata.GetTenant(record.Id), logID, state.MetadataVersion) &&
-					recovery.StoresWholeLog(m.process.store.Logs, logID, log) {
+					recovery.StoresWholeLog(m.process.findLogStore(logID), logID, log) {
 					endOffset = max(endOffset, log.EndOffset)
 				}
 			}
@@ -76,7 +76,7 @@ func TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes(t *testing.T) {
 				s.trimAt(s.getTenantLeader(), trimOffset).expectSuccess()
 				s.advance(2 * time.Second)
 				for _, m := range s.listMemberMachines(sourceGroupID) {
-					actual := m.process.store.Logs.GetStartOffset(sourceLogID)
+					actual := m.process.getStartOffset(sourceLogID)
 					s.assertTrue(actual == startOffset, "start offset of the source on node %d = %d, expected %d", m.id, actual, startOffset)
 				}
 				s.loseAllButC()
@@ -214,7 +214,7 @@ func TestRemoteSourceOfAMoveIsFreed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runMissedMove(t, func(s *script, sourceLogID uint64) {
 				sources := s.listMemberMachines(sourceGroupID)
-				isStored := func(m *machine) bool { return m.process.store.Logs.GetEndOffset(sourceLogID) > 0 }
+				isStored := func(m *machine) bool { return m.process.getEndOffset(sourceLogID) > 0 }
 				for _, m := range sources {
 					s.assertTrue(isStored(m), "node %d has freed the source", m.id)
 				}

@@ -316,7 +316,7 @@ func TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain(t *testing.T) {
 		}
 		s.c.restartNode()
 		logID := s.metadata.GetTenant(s.tenant.id).LogId
-		s.waitFor("the skip of the trimmed appends", func() bool { return s.c.process.store.Logs.GetStartOffset(logID) > 0 })
+		s.waitFor("the skip of the trimmed appends", func() bool { return s.c.process.getStartOffset(logID) > 0 })
 		s.c.setIsolated(true)
 		s.c.disk.syncDelay = time.Second // It has no leader by the end of the snapshot's checkpoint.
 		s.advance(2 * time.Second)

@@ -196,7 +196,7 @@ func TestRecoveryReplacesNoLogByAnUnreadableChain(t *testing.T) {
 		repair := s.damageObject(name, true)
 		s.loseAllButC()
 		s.advance(3 * time.Second)
-		logs, logID := s.c.process.store.Logs, s.metadata.GetTenant(s.tenant.id).LogId
+		logs, logID := s.c.process.getGroupStore(scriptGroupID).Logs, s.metadata.GetTenant(s.tenant.id).LogId
 		s.assertTrue(logs.GetStartOffset(logID) <= localOffset && localOffset < logs.GetEndOffset(logID),
 			"node C stores offsets %d to %d, expected offset %d", logs.GetStartOffset(logID), logs.GetEndOffset(logID), localOffset)
 		repair()

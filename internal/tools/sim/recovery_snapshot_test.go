@@ -41,7 +41,7 @@ func TestRecoveryKeepsTheUnappliedEntriesOfASurvivorThatCopiesASnapshot(t *testi
 		s.b.setIsolated(false)
 		s.appendRecords(2)
 		s.compactLogs(s.a, s.b)
-		s.assertTrue(s.c.process.store.Logs.GetEndOffset(logID) < expected, "node C has applied the acknowledged append")
+		s.assertTrue(s.c.process.getEndOffset(logID) < expected, "node C has applied the acknowledged append")
 		s.startSnapshotWithoutFetches(s.c)
 		s.loseAllButC()
 		s.appendRecords(1)

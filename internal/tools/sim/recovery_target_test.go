@@ -56,7 +56,7 @@ func TestRecoveryOfBothGroupsOfAMoveKeepsTheLongerTarget(t *testing.T) {
 				targets[1].stopForGood()
 				targets[2].stopForGood()
 				s.advance(3 * time.Second)
-				expected := targets[0].process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).TargetLogId)
+				expected := targets[0].process.getEndOffset(s.metadata.GetTenant(s.tenant.id).TargetLogId)
 				if isTargetFirst {
 					s.recoverGroupOn(survivor, metadata.GroupID)
 					s.recoverGroupOn(targets[0], targetGroupID)

@@ -60,7 +60,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			for k, token := range fenceTokens {
 				k.fenceToken, t.expectsFences = token, true
 			}
-			t.expectsChain = t.endOffset > m.process.store.Logs.GetEndOffset(s.metadata.GetTenant(t.id).LogId)
+			t.expectsChain = t.endOffset > m.process.getEndOffset(s.metadata.GetTenant(t.id).LogId)
 		}
 	}
 	isRebuilt := (&recovery.Plan{Command: command}).RebuildsGroup
@@ -73,7 +73,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 
 // discardRedirectedAppends keeps the source of record's move, its archive, and what the survivor m has indexed of its target.
 func (s *simulation) discardRedirectedAppends(m *machine, record *metadatapb.Tenant) {
-	endOffset := max(m.process.store.Logs.GetEndOffset(record.TargetLogId), s.findArchivedEnd(record))
+	endOffset := max(m.process.getEndOffset(record.TargetLogId), s.findArchivedEnd(record))
 	for _, member := range s.machines {
 		if log := member.findLog(record.GroupId, record.LogId); log != nil {
 			endOffset = max(endOffset, log.EndOffset)
@@ -127,7 +127,7 @@ func (s *simulation) deferImportedAppends(p *process, t *tenant, command *metada
 		envelope := stored.Append
 		envelope.Key = stored.attempt.write.key.name
 		deferred := deferredAppend{tenantID: t.id, groupID: record.TargetGroupId, targetLogID: record.TargetLogId, envelope: envelope}
-		if stored.FirstOffset >= p.store.Logs.GetEndOffset(record.TargetLogId) {
+		if stored.FirstOffset >= p.getEndOffset(record.TargetLogId) {
 			deferred.skippingMachine = p.machine
 		}
 		s.model.deferredAppends = append(s.model.deferredAppends, deferred)
@@ -137,11 +137,11 @@ func (s *simulation) deferImportedAppends(p *process, t *tenant, command *metada
 // findLongestLog returns record with the group and ID of the longest log that p has of it in the groups of command.
 // An unfinished copy counts only if it is longer than every other.
 func (p *process) findLongestLog(record *metadatapb.Tenant, command *metadatapb.RecoverGroups) *metadatapb.Tenant {
-	longest, logs := record.CloneVT(), p.store.Logs
+	longest := record.CloneVT()
 	for _, group := range command.Groups {
 		state := cmp.Or(p.engine.GetGroupState(group.Id), &groupstate.State{})
 		for _, logID := range state.ListLogIDs() {
-			log, order := state.Logs[logID], cmp.Compare(logs.GetEndOffset(logID), logs.GetEndOffset(longest.LogId))
+			log, order := state.Logs[logID], cmp.Compare(p.getEndOffset(logID), p.getEndOffset(longest.LogId))
 			if log.TenantID == record.Id && (order > 0 || order == 0 && log.Phase != groupstate.Importing) {
 				longest.GroupId, longest.LogId = group.Id, logID
 			}
@@ -202,13 +202,13 @@ func TestRecoveryKeepsEntriesThatTheSurvivorHasNotApplied(t *testing.T) {
 		acknowledgedOffset := s.tenant.endOffset
 		s.advance(2 * time.Second)
 		logID := s.metadata.GetTenant(s.tenant.id).LogId
-		s.assertTrue(s.c.process.store.Logs.GetEndOffset(logID) < acknowledgedOffset, "node C has applied the last append")
-		appliedOffset := s.c.process.store.Logs.GetEndOffset(logID)
+		s.assertTrue(s.c.process.getEndOffset(logID) < acknowledgedOffset, "node C has applied the last append")
+		appliedOffset := s.c.process.getEndOffset(logID)
 		s.recoverLostGroups()
 		s.appendRecords(1)
 		actual := metadata.GetEpochEndOffset(s.metadata.GetTenant(s.tenant.id), metadata.FirstLogEpoch)
 		s.assertTrue(actual == appliedOffset, "the first epoch ends at offset %d, expected %d", actual, appliedOffset)
-		actual = s.c.process.store.Logs.GetEndOffset(logID)
+		actual = s.c.process.getEndOffset(logID)
 		s.assertTrue(actual == acknowledgedOffset+1, "the log ends at offset %d, expected %d", actual, acknowledgedOffset+1)
 	})
 }
@@ -271,7 +271,7 @@ func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
 				s.startPayments(time.Millisecond)
 				s.c.restartNode()
 				logID := s.metadata.GetTenant(s.tenant.id).LogId
-				s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 0 })
+				s.waitFor("the first copied record", func() bool { return s.c.process.getEndOffset(logID) > 0 })
 				s.advance(delay)
 				s.workload.isRunning = false
 				for _, m := range []*machine{s.a, s.b} {
@@ -298,7 +298,7 @@ func TestRecoveryFromAPartialCopyKeepsTheKeysOfTrimmedAppends(t *testing.T) {
 		}
 		s.c.restartNode()
 		logID := s.metadata.GetTenant(s.tenant.id).LogId
-		s.waitFor("the first copied record", func() bool { return s.c.process.store.Logs.GetEndOffset(logID) > 3 })
+		s.waitFor("the first copied record", func() bool { return s.c.process.getEndOffset(logID) > 3 })
 		for _, m := range []*machine{s.a, s.b} {
 			m.eraseDisk()
 			m.restartNode()
@@ -323,7 +323,7 @@ func TestRecoveryDiscardsKeysOfLostAppends(t *testing.T) {
 		s.c.restartNode()
 		s.waitFor("the installed snapshot", func() bool { return s.c.getReplicaReport().AppliedIndex > 0 })
 		keyCount := s.c.getDiskReport().KeyCount
-		recordCount := s.c.process.store.Logs.GetEndOffset(s.metadata.GetTenant(s.tenant.id).LogId)
+		recordCount := s.c.process.getEndOffset(s.metadata.GetTenant(s.tenant.id).LogId)
 		s.assertTrue(keyCount > recordCount, "node C has %d keys, expected more than its %d records", keyCount, recordCount)
 		lost := s.tenant.appends[recordCount].attempt.write
 		s.workload.isRunning = false

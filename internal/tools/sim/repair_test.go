@@ -155,7 +155,7 @@ func TestScrubRepairsAppendsThatNobodyReads(t *testing.T) {
 			runScriptWith(t, sizes, func(s *script) {
 				first, second := s.storeColdAppends()
 				s.waitFor("the appends to be in a "+name, func() bool {
-					return s.b.process.store.Logs.GetStats().CompactedBytes > 0 == (name == "data file")
+					return s.b.process.getGroupStore(scriptGroupID).Logs.GetStats().CompactedBytes > 0 == (name == "data file")
 				})
 				s.damageAppend(s.b, first)
 				s.damageAppend(s.c, second)

@@ -63,11 +63,11 @@ func New(t testing.TB, tenantNames ...string) *Fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.indexes = groupstate.Indexes{Logs: f.store.Logs, Keys: f.store.Keys}
+	f.indexes = groupstate.Indexes{Logs: f.store.Shards[0].Logs, Keys: f.store.Shards[0].Keys}
 	f.Set = leader.NewSet(leader.Config{
 		NodeID: 1, Host: f, Loop: f.Loop, Metadata: f.Metadata,
 		Scheduler: admission.NewScheduler(admission.Fair, f.Metadata.GetLatencyTarget()),
-		Clock:     clock.New(f.Loop), Logs: f.store.Logs, Keys: f.store.Keys, Random: random,
+		Clock:     clock.New(f.Loop), Logs: f.store.Shards[0].Logs, Keys: f.store.Shards[0].Keys, Random: random,
 	})
 	f.Leadership = f.Set.StartLeadership(GroupID, f, f, f.State)
 	f.Loop.SetBatchHook(func() { f.Set.RunRound(f.Loop.Now()) })
@@ -188,7 +188,7 @@ func (f *Fixture) SyncMetadataLater(done func(*fairlogv1.Failure)) { f.Loop.Post
 
 // RequestCheckpoint implements leader.Host.
 func (f *Fixture) RequestCheckpoint(done func()) {
-	f.store.Keys.Flush(func(_ []byte, err error) {
+	f.store.Shards[0].Keys.Flush(func(_ []byte, err error) {
 		if err != nil {
 			f.t.Fatal(err)
 		}

@@ -1,0 +1,88 @@
+package logstore
+
+import "sync"
+
+// Siblings is what the stores of one WAL share. They divide Options.CacheBytes, and a segment stays while any of them
+// needs it. It is safe for concurrent use.
+type Siblings struct {
+	count int
+
+	mutex     sync.Mutex
+	densities map[*Store][]walDensity // Each list is immutable.
+}
+
+// walDensity is the live share that one table has of each position in its ranges.
+type walDensity struct {
+	ranges      []positionRange
+	utilization float64
+}
+
+// NewSiblings returns the Options.Siblings of count stores.
+func NewSiblings(count int) *Siblings {
+	return &Siblings{count: count, densities: map[*Store][]walDensity{}}
+}
+
+func (s *Siblings) publishDensities(owner *Store, densities []walDensity) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.densities[owner] = densities
+}
+
+// listOtherDensities returns, in no order, what the other stores have found in their last plans.
+func (s *Siblings) listOtherDensities(owner *Store) (densities [][]walDensity) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for store, published := range s.densities {
+		if store != owner {
+			densities = append(densities, published)
+		}
+	}
+	return densities
+}
+
+// countSiblingBytes estimates the live bytes that the other stores have in ranges, which are sorted.
+func (p *policy) countSiblingBytes(ranges []positionRange) (sum uint64) {
+	for _, densities := range p.siblingDensities {
+		for _, density := range densities {
+			sum += uint64(density.utilization * float64(countCommonBytes(ranges, density.ranges)))
+		}
+	}
+	return sum
+}
+
+// countCommonBytes returns the size of the intersection of two sorted lists.
+func countCommonBytes(left, right []positionRange) (sum uint64) {
+	for len(left) > 0 && len(right) > 0 {
+		end := min(left[0].end, right[0].end)
+		sum += end - min(end, max(left[0].start, right[0].start))
+		if left[0].end == end {
+			left = left[1:]
+		} else {
+			right = right[1:]
+		}
+	}
+	return sum
+}
+
+func (p *planner) listDensities() (densities []walDensity) {
+	for index := range p.usages {
+		if usage := &p.usages[index]; usage.isInWAL() {
+			densities = append(densities, walDensity{usage.walRanges, float64(usage.liveBytes) / float64(usage.getWALBytes())})
+		}
+	}
+	return densities
+}
+
+// Add adds the values of other.
+func (s *Stats) Add(other Stats) {
+	s.LogCount += other.LogCount
+	s.TableCount += other.TableCount
+	s.DataFileCount += other.DataFileCount
+	s.MemoryBytes += other.MemoryBytes
+	s.IndexBytes += other.IndexBytes
+	s.CompactedBytes += other.CompactedBytes
+	s.UnsortedBytes += other.UnsortedBytes
+	s.CompactionWrittenBytes += other.CompactionWrittenBytes
+	s.DamagedAppendCount += other.DamagedAppendCount
+	s.RepairedAppendCount += other.RepairedAppendCount
+}

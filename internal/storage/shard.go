@@ -1,0 +1,171 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
+)
+
+// Shard is one event loop's part of a Store: an offset index and a key index, each with a directory, over the shared WAL.
+// Its fields and methods must be used on that loop, or while it is paused.
+type Shard struct {
+	WAL  *wal.WAL
+	Logs *logstore.Store
+	Keys *keyindex.Index
+
+	store       *Store
+	index       int
+	loop        eventloop.Loop
+	ioScheduler *ioscheduler.Scheduler
+	random      *rand.Rand
+
+	erasedLogCount int // The prefix of logstore.Store.ListDroppedLogs that the running erasure covers.
+	scrubbedBytes  uint64
+}
+
+// formatIndexName returns the name of a shard's directory. baseName is logsName or keysName.
+func formatIndexName(baseName string, shardIndex int) string {
+	if shardIndex == 0 {
+		return baseName
+	}
+	return baseName + "-" + strconv.Itoa(shardIndex)
+}
+
+// parseIndexName is the inverse of formatIndexName.
+func parseIndexName(name string) (shardIndex int, isIndex bool) {
+	for _, baseName := range []string{logsName, keysName} {
+		if shardIndex, _ := strconv.Atoi(strings.TrimPrefix(name, baseName+"-")); shardIndex >= 0 && name == formatIndexName(baseName, shardIndex) {
+			return shardIndex, true
+		}
+	}
+	return 0, false
+}
+
+func (s *Store) openShards() error {
+	loops := s.options.ShardLoops
+	if len(s.durable.shards) > len(loops) {
+		return fmt.Errorf("data directory %q has %d shards, and this node runs %d", s.directory.path, len(s.durable.shards), len(loops))
+	}
+	if err := s.directory.removeIndexesFrom(len(loops)); err != nil {
+		return err
+	}
+	s.indexReads.FS = s.directory.fs
+	siblings := logstore.NewSiblings(len(loops))
+	for index, loop := range loops {
+		added := &Shard{WAL: s.WAL, store: s, index: index, loop: loop, ioScheduler: s.ioScheduler, random: s.options.Random}
+		if index > 0 {
+			added.WAL, added.ioScheduler = s.WAL.ForLoop(loop), s.ioScheduler.ForLoop(loop)
+			added.random = rand.New(rand.NewPCG(s.options.Random.Uint64(), s.options.Random.Uint64()))
+		}
+		var manifests shardManifests
+		if index < len(s.durable.shards) {
+			manifests = s.durable.shards[index]
+		}
+		s.Shards = append(s.Shards, added)
+		if err := added.openIndexes(manifests, siblings); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeIndexesFrom removes the directories of the shards from shardIndex on, which no erasure would visit.
+func (d dataDirectory) removeIndexesFrom(shardIndex int) error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if index, isIndex := parseIndexName(name); isIndex && index >= shardIndex {
+			err = errors.Join(err, d.fs.Remove(d.getPath(name)), d.fs.SyncDirectory(d.path))
+		}
+	}
+	return err
+}
+
+func (s *Shard) getIndexPath(baseName string) string {
+	return s.store.directory.getPath(formatIndexName(baseName, s.index))
+}
+
+func (s *Shard) openIndexes(manifests shardManifests, siblings *logstore.Siblings) (err error) {
+	store := s.store
+	logs, keys := store.options.Logs, store.options.Keys
+	logs.WAL, logs.Siblings, logs.Random, logs.Logger = s.WAL, siblings, s.random, store.options.Logger
+	logs.OnNoSpace = func() { s.runOnControlLoop(store.releaseGeneralReserve) }
+	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
+	keys.MemoryBudgetBytes = cmp.Or(keys.MemoryBudgetBytes, keyindex.DefaultMemoryBudgetBytes) / uint64(len(store.options.ShardLoops))
+	keys.IsSpaceReserved = s.isSpaceReserved
+	if s.Logs, err = logstore.Open(s.loop, s.ioScheduler, &store.indexReads, s.getIndexPath(logsName), manifests.logs, logs); err != nil {
+		return err
+	}
+	for start, end := range s.WAL.IterateMissingRanges() {
+		if s.Logs.IsRangeLive(start, end) {
+			return fmt.Errorf("%w: the offset index refers to WAL positions between %d and %d, whose segments are missing", vfs.ErrCorrupt, start, end)
+		}
+	}
+	s.Keys, err = keyindex.Open(s.loop, s.ioScheduler, &store.indexReads, s.getIndexPath(keysName), manifests.keys, keys)
+	return err
+}
+
+func (s *Shard) closeIndexes() error {
+	if s.Logs != nil {
+		s.Logs.Close()
+	}
+	if s.Keys != nil {
+		return s.Keys.Close()
+	}
+	return nil
+}
+
+// runOnControlLoop calls event at once for the first shard, and posts it for any other.
+func (s *Shard) runOnControlLoop(event func()) {
+	if s.index == 0 {
+		event()
+	} else {
+		s.store.options.Loop.Post(event)
+	}
+}
+
+func (s *Shard) stopWithError(err error) { s.runOnControlLoop(func() { s.store.stopWithError(err) }) }
+
+// RequestCheckpoint is Store.RequestCheckpoint. done runs on the control loop, while the shard's loop is paused.
+func (s *Shard) RequestCheckpoint(done func()) {
+	s.runOnControlLoop(func() { s.store.RequestCheckpoint(done) })
+}
+
+// GetIOScheduler returns the shard's handle of the budget for background I/O on this disk.
+func (s *Shard) GetIOScheduler() *ioscheduler.Scheduler { return s.ioScheduler }
+
+// GetSpace is Store.GetSpace.
+func (s *Shard) GetSpace() Space { return s.store.GetSpace() }
+
+// IsErasing is Store.IsErasing.
+func (s *Shard) IsErasing() bool { return s.store.IsErasing() }
+
+// GetStalledReadAge is Store.GetStalledReadAge.
+func (s *Shard) GetStalledReadAge() time.Duration { return s.store.GetStalledReadAge() }
+
+// containsShard pauses the other loops, and reports whether matches holds for any shard.
+func (s *Store) containsShard(matches func(*Shard) bool) bool {
+	s.loop.PauseSiblings()
+	return slices.ContainsFunc(s.Shards, matches)
+}
+
+// GetIndexStats returns the sums of all shards.
+func (s *Store) GetIndexStats() (logs logstore.Stats, keys keyindex.Stats) {
+	s.loop.PauseSiblings()
+	for _, shard := range s.Shards {
+		logs.Add(shard.Logs.GetStats())
+		keys.Add(shard.Keys.GetStats())
+	}
+	return logs, keys
+}
