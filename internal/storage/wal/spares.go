@@ -12,7 +12,8 @@ import (
 
 const (
 	// The number of prepared segments after the current one is minPreparedCount, plus one for each
-	// rollover within rolloverWindow. A slow disk doubles the latter, because a preparation waits for two syncs.
+	// rollover within rolloverWindow. It is also at least two for each unsynced segment, up to twice maxPreparedCount,
+	// because a preparation waits for two syncs.
 	minPreparedCount = 2
 	maxPreparedCount = 8
 	rolloverWindow   = 2 * time.Second
@@ -59,17 +60,17 @@ func (p *sparePool) recordRollover(now time.Duration) {
 	p.busyUntil = now + busyWindow
 }
 
-func (p *sparePool) getPreparedTarget(now time.Duration, isSlow bool) int {
-	target, step := minPreparedCount, 1
-	if isSlow {
-		step = 2
+func (p *sparePool) getPreparedTarget(now time.Duration, unsyncedCount int) int {
+	if p.isSpaceLow {
+		return minPreparedCount
 	}
+	target := minPreparedCount
 	for _, expiry := range p.rolloverExpiry {
-		if now < expiry && !p.isSpaceLow {
-			target += step
+		if now < expiry {
+			target++
 		}
 	}
-	return target
+	return max(target, 2*min(unsyncedCount, maxPreparedCount))
 }
 
 func (p *sparePool) takeSpares(count int) []string {
@@ -110,7 +111,8 @@ func (w *sharedLog) prepareSegments() {
 	}
 	nextNumber := w.segments.writable[len(w.segments.writable)-1].number + 1
 	preparedCount := int(nextNumber-w.layout.getNumber(w.submittedPosition)) - 1 + spares.renamingCount + spares.unsyncedCount
-	missingCount := spares.getPreparedTarget(w.loop.Now(), w.isSlow()) - preparedCount
+	unsyncedCount := int((w.endPosition.Load() - w.durablePosition.Load()) / w.layout.segmentBytes)
+	missingCount := spares.getPreparedTarget(w.loop.Now(), unsyncedCount) - preparedCount
 	neededCount := missingCount
 	if spares.isSpaceFull {
 		neededCount = int(w.layout.getNumber(w.endPosition.Load())-w.layout.getNumber(w.submittedPosition)) + 1 - preparedCount
