@@ -23,9 +23,6 @@ const (
 	intervalPerStream  = 125 * time.Microsecond
 	minDefaultInterval = time.Millisecond
 	maxDefaultInterval = 4 * time.Millisecond
-	// A client of one tenant spaces its messages by 1/queueingDivisor of the queueing delay above toleratedQueueing.
-	toleratedQueueing = 10 * time.Millisecond
-	queueingDivisor   = 4
 )
 
 // appendStream is one AppendStream RPC, with a sender and a receiver goroutine.
@@ -40,13 +37,11 @@ type appendStream struct {
 	framedResult chan struct{}
 
 	// Protected by Client.mutex. The client's point budget bounds both collections.
-	framed   *framedStream // Nil until one is accepted, and with gRPC.
-	queue    callList
-	inFlight inFlightTable
-	// The latency of the last result, and the lowest one.
-	latency, minLatency time.Duration
-	hasResult           bool // A result has arrived since the last batch was taken.
-	isIdle              bool // The sender waits for wake, with no timer.
+	framed    *framedStream // Nil until one is accepted, and with gRPC.
+	queue     callList
+	inFlight  inFlightTable
+	hasResult bool // A result has arrived since the last batch was taken.
+	isIdle    bool // The sender waits for wake, with no timer.
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -60,7 +55,7 @@ type appendStream struct {
 // openStream returns the node's stream, which it starts if there is none.
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
-		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), framedResult: make(chan struct{}), minLatency: never}
+		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), framedResult: make(chan struct{})}
 		node.stream.ctx, node.stream.cancel = context.WithCancel(c.ctx)
 		c.streamCount++
 		go node.stream.runStream()
@@ -205,7 +200,7 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			c.lock()
 		}
 		now := c.now
-		delay := max(s.getBatchDelay(now-sendTime), s.getCongestionInterval()-(now-sendTime))
+		delay := s.getBatchDelay(now - sendTime)
 		if batch = batch[:0]; delay <= 0 {
 			if batch = s.takeBatch(batch); len(batch) > 0 {
 				s.hasResult = false
@@ -272,15 +267,6 @@ func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration 
 	return cmp.Or(c.config.BatchInterval, defaultInterval) - timeSinceSend
 }
 
-// getCongestionInterval returns the least time between two messages.
-func (s *appendStream) getCongestionInterval() time.Duration {
-	c := s.client
-	if s.queue.IsEmpty() || s.inFlight.getCount() == 0 || s.queue.SizeBytes >= fullBatchBytes || len(c.tenants.tenants) > 1 || c.config.BatchInterval != 0 {
-		return 0
-	}
-	return max(s.latency-s.minLatency-toleratedQueueing, 0) / queueingDivisor
-}
-
 // takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.
 func (s *appendStream) takeBatch(batch []*call) []*call {
 	for batchBytes := 0; !s.queue.IsEmpty() && batchBytes < fullBatchBytes; {
@@ -323,9 +309,7 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 				if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {
 					continue // closeStream sends the call again.
 				}
-				s.latency = c.now - call.dispatchTime
-				s.minLatency = min(s.minLatency, s.latency)
-				s.node.limitRoundTrip(s.latency)
+				s.node.limitRoundTrip(c.now - call.dispatchTime)
 				call.detach()
 				call.tenant.window.applyResult(call, result)
 				if failure := call.applyResult(result); failure != nil {
@@ -335,7 +319,7 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 				}
 			}
 		}
-		if (!s.hasResult || s.inFlight.getCount() == 0) && !s.isIdle {
+		if !s.hasResult && !s.isIdle {
 			c.wakeStream(s)
 		}
 		s.hasResult = true
