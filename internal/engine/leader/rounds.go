@@ -24,8 +24,8 @@ func (c *roundClock) canStart(now time.Duration) bool {
 }
 
 func (c *roundClock) recordRound(now, latencyTarget time.Duration) {
-	c.maxWait = latencyTarget / roundTimeoutDivisor * time.Duration(min(max(c.startedCount-c.committedCount, 1), 4))
 	c.startedCount++
+	c.maxWait = latencyTarget / roundTimeoutDivisor
 	c.deadline = now + c.maxWait
 }
 
