@@ -143,6 +143,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.addSyntheticKeys(ctx); err != nil {
 		return err
 	}
+	if err := r.createStreams(ctx); err != nil {
+		return err
+	}
 	if err := r.connect(ctx, r.cluster.newWarmClient); err != nil {
 		return err
 	}
@@ -179,7 +182,7 @@ func (r *run) verifyCluster(ctx context.Context) {
 	}
 	r.printf("verifying")
 	startTime := time.Now()
-	if err := r.verify(ctx, r.cluster.client); err != nil {
+	if err := errors.Join(r.verify(ctx, r.cluster.client), r.verifyStreams(ctx)); err != nil {
 		r.failures.addf("the verification did not finish: %v", err)
 	}
 	if err := waitUntilGroupsIdle(ctx, r.cluster.getStatus, idleTimeout); err != nil {

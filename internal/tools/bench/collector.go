@@ -134,5 +134,8 @@ func (c completion) recordAppend() {
 	case errors.Is(c.err, client.ErrKeyConflict):
 		failures.addf("tenant %s: append %s, whose key is unique, ended with: %v", m.name, o.key, c.err)
 	}
+	if o.streams != nil {
+		o.releaseStreams(c.err)
+	}
 	o.finish(c.end, client.GetFailure(c.err))
 }

@@ -26,6 +26,7 @@ type tenant struct {
 	largeRecordBytes uint64
 	// hasLastAckReader says that a population reads from last_ack or last_key, so that writers maintain lastAck.
 	hasLastAckReader bool
+	streams          streamVersions
 
 	mutex          sync.Mutex
 	lastAck        acknowledgedAppend

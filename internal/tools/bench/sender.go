@@ -56,6 +56,7 @@ type operation struct {
 	records      [][]byte
 	firstRecord  [1][]byte // Backs records, unless an append has more.
 	payloadBytes int
+	streams      *operationStreams // Nil in a population without streams.
 	onAppendDone func(client.AppendResult, error)
 	delayTimer   *time.Timer
 }
@@ -178,13 +179,17 @@ func (s *sender) send(ctx context.Context, o *operation, now time.Duration) {
 	}
 	o.entry, o.key = s.history.addEntry(o.member.index, now)
 	o.records, o.payloadBytes = p.records.makeRecords(o.records, o.key)
-	s.chooseClient(o.member).AppendAsync(context.Background(), client.AppendRequest{
+	request := client.AppendRequest{
 		Tenant:  o.member.name,
 		Key:     o.key,
 		Records: o.records,
 		Bulk:    p.Class == workload.ClassBulk,
 		Retry:   &s.retry,
-	}, o.onAppendDone)
+	}
+	if p.Streams > 0 {
+		o.acquireStreams(&request)
+	}
+	s.chooseClient(o.member).AppendAsync(context.Background(), request, o.onAppendDone)
 }
 
 func (s *sender) chooseClient(m *member) logClient {

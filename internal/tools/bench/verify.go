@@ -69,6 +69,9 @@ func (g *generator) verify(ctx context.Context, c logClient) error {
 		v.entryCount += s.history.entryCount
 		v.recordCount += s.history.entryCount * uint64(s.population.RecordsPerAppend)
 	}
+	for _, t := range g.tenants {
+		v.coverFirstRecords(t)
+	}
 	if err := v.resolveUnknowns(ctx); err != nil {
 		return err
 	}

@@ -166,6 +166,7 @@ func (w *Workload) normalizePopulation(p *Population) error {
 		checkRange("concurrency", p.Concurrency, 0, maxOutstandingCount),
 		checkRange("records_per_append", p.RecordsPerAppend, 1, fairlogv1.MaxRecordCount),
 		checkChoice("keys", p.Keys, KeysRandom, KeysOrdered),
+		checkRange("streams", p.Streams, 0, math.MaxInt32),
 		checkRange("clients", p.Clients, 1, maxClientCount),
 		checkWindows("active", p.Active...),
 		checkRange("retry.timeout", p.Retry.Timeout, time.Microsecond, time.Hour),
@@ -186,6 +187,10 @@ func (w *Workload) normalizePopulation(p *Population) error {
 	}
 	if p.SyntheticKeys != nil && (p.Rate == 0 || p.SyntheticKeys.Node == 0) {
 		return errors.New("synthetic_keys needs a node, and a population with a rate")
+	}
+	if p.Streams > 0 && (!p.IsWriter() || p.SameTenantsAs != "" || p.Protocol != ProtocolSDK || p.RecordsPerAppend > fairlogv1.MaxAppendStreamCount) {
+		return fmt.Errorf("streams is %d, which needs a population with its own tenants that appends at most %d records with the protocol %s",
+			p.Streams, fairlogv1.MaxAppendStreamCount, ProtocolSDK)
 	}
 	if p.Class == ClassTail {
 		if p.SameTenantsAs == "" || p.Rate > 0 || p.Concurrency > 0 {

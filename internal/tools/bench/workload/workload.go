@@ -114,6 +114,7 @@ type Population struct {
 	RecordsPerAppend int            `yaml:"records_per_append"`
 	Keys             string         `yaml:"keys"`
 	SyntheticKeys    *SyntheticKeys `yaml:"synthetic_keys"`
+	Streams          int            `yaml:"streams"` // Of each tenant. Each record goes to one, and expects its version.
 	Clients          int            `yaml:"clients"`
 	Tokens           string         `yaml:"tokens"`
 	Protocol         string         `yaml:"protocol"`
