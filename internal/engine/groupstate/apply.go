@@ -24,8 +24,9 @@ type Indexes struct {
 	// Retained, unless it is nil, receives the complete logs that groups drop. The node frees them with DropLog.
 	Retained RetainedLogs
 
-	tenantHints tenantHints
-	scan        Scan // Scratch space of State.Apply.
+	tenantHints    tenantHints
+	scan           Scan // Scratch space of State.Apply.
+	streamVersions []streamVersion
 }
 
 // DropLog frees the records and keys of a log.
@@ -84,6 +85,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			}
 			log := s.getLog(subject)
 			s.applyAppend(indexes, subject, log, log.MakeKey(indexes.Hasher, envelope.Key), &envelope, pieces)
+			indexes.putStreamVersions()
 			delete(s.staged, uploadID)
 		case commandAbort:
 			delete(s.staged, subject)
@@ -184,6 +186,7 @@ func (s *State) AdvanceTime(log *Log, commitTime int64) {
 	}
 }
 
+// applyAppend must be followed by putStreamVersions.
 func (s *State) applyAppend(indexes *Indexes, logID uint64, log *Log, key keyindex.Key, envelope *record.Append, pieces []wal.Location) {
 	if envelope.FirstOffset != log.EndOffset || envelope.FirstByte != log.EndByte || log.Phase == Sealed {
 		panic(fmt.Sprintf("log %d: append with firstOffset=%d, firstByte=%d does not continue %+v", logID, envelope.FirstOffset, envelope.FirstByte, *log))
@@ -196,14 +199,15 @@ func (s *State) applyAppend(indexes *Indexes, logID uint64, log *Log, key keyind
 	indexes.Logs.Add(logID, envelope, pieces)
 	indexes.putKey(logID, key, envelope)
 	if len(envelope.Headers) > 0 {
-		indexes.putStreams(logID, log, envelope)
+		indexes.collectStreamVersions(logID, log, envelope)
 	}
 }
 
 // PutKeys adds the key and the streams of the append with envelope to the key index.
 func (x *Indexes) PutKeys(logID uint64, log *Log, envelope *record.Append) {
 	x.putKey(logID, log.MakeKey(x.Hasher, envelope.Key), envelope)
-	x.putStreams(logID, log, envelope)
+	x.collectStreamVersions(logID, log, envelope)
+	x.putStreamVersions()
 }
 
 func (x *Indexes) putKey(logID uint64, key keyindex.Key, envelope *record.Append) {

@@ -165,4 +165,5 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 		piece := location.Slice(int(a.envelopeStart), int(a.end-a.envelopeStart))
 		s.applyAppend(indexes, a.logID, log, key, &envelope, []wal.Location{piece})
 	}
+	indexes.putStreamVersions()
 }

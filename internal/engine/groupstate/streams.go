@@ -8,7 +8,15 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-func (x *Indexes) putStreams(logID uint64, log *Log, envelope *record.Append) {
+// streamVersion has the arguments of PutStreamVersion.
+type streamVersion struct {
+	logID, version uint64
+	stream         keyindex.StreamKey
+	location       keyindex.StreamLocation
+}
+
+// collectStreamVersions defers the puts, so that the cache misses of a batch of appends overlap.
+func (x *Indexes) collectStreamVersions(logID uint64, log *Log, envelope *record.Append) {
 	var buffer [4]record.StreamRange
 	ranges, _, err := envelope.DecodeStreams(buffer[:0])
 	if err != nil {
@@ -18,9 +26,19 @@ func (x *Indexes) putStreams(logID uint64, log *Log, envelope *record.Append) {
 	for _, r := range ranges {
 		stream := keyindex.StreamKey(log.MakeKey(x.Hasher, r.Name).Hash)
 		for index := range r.RecordCount {
-			x.Keys.PutStreamVersion(logID, stream, r.FirstVersion+index, location)
+			x.streamVersions = append(x.streamVersions, streamVersion{logID, r.FirstVersion + index, stream, location})
 		}
 	}
+}
+
+func (x *Indexes) putStreamVersions() {
+	for _, v := range x.streamVersions {
+		x.Keys.PrefetchStreamVersion(v.stream, v.version)
+	}
+	for _, v := range x.streamVersions {
+		x.Keys.PutStreamVersion(v.logID, v.stream, v.version, v.location)
+	}
+	x.streamVersions = x.streamVersions[:0]
 }
 
 // SetHorizons passes the horizons of log to the key index. An entry of a stream outlasts the key of its append, because

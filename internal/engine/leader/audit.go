@@ -24,7 +24,7 @@ func (s *Set) Audit() Audit {
 		for _, t := range leadership.tenants {
 			audit.RequestCount += t.queryCount + t.share.CountUploads()
 			if t.streams != nil {
-				audit.RequestCount += len(t.streams.pinned)
+				audit.RequestCount += t.streams.pins.count
 			}
 			audit.WatcherCount += len(t.subscriptions)
 		}

@@ -3,6 +3,7 @@ package leader
 import (
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
 // The functions of this file prefetch what the later stages of a batch of appends will access. They change no result.
@@ -14,6 +15,23 @@ func prefetchOperations(operations []*operation) {
 	for _, op := range operations {
 		cpucache.PrefetchValue(op.tenant)
 		cpucache.PrefetchValue(op.request)
+		op.prefetchPins()
+	}
+}
+
+func (op *operation) prefetchPins() {
+	for _, stream := range op.streams {
+		cpucache.PrefetchValue(stream)
+	}
+}
+
+// prefetchUnpins follows prefetchOperations.
+func (s *Set) prefetchUnpins(operations []*operation) {
+	for _, op := range operations {
+		for _, stream := range op.streams {
+			s.keys.GetStreamCache().PrefetchVersion(op.tenant.streams.cacheOwner, stream.key)
+			cpucache.PrefetchValue(op.tenant.streams.pins.getBucket(stream.key))
+		}
 	}
 }
 
@@ -23,11 +41,16 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 		cpucache.PrefetchValue(request)
 	}
 	var tenants [cpucache.BatchSize]*tenant
+	hasStreams := false
 	for index, request := range requests {
 		tenants[index] = s.findRoutedTenant(request.TenantID)
 		cpucache.PrefetchValue(tenants[index])
 		cpucache.PrefetchValue(request.Pipeline)
 		cpucache.PrefetchSlice(request.Key)
+		if request.Streams != nil {
+			cpucache.PrefetchValue(request.Streams)
+			hasStreams = true
+		}
 	}
 	for index, request := range requests {
 		if t := tenants[index]; t != nil {
@@ -37,6 +60,27 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
 		}
 	}
+	if hasStreams {
+		s.prefetchStreams(requests, tenants[:])
+	}
+}
+
+func (s *Set) prefetchStreams(requests []*nodeapi.Append, tenants []*tenant) {
+	cache := s.keys.GetStreamCache()
+	visitStreams := func(visit func(*tenantStreams, keyindex.StreamKey)) {
+		for index, request := range requests {
+			if t := tenants[index]; t != nil && t.streams != nil && request.Streams != nil {
+				for streamIndex := range request.Streams.Streams {
+					visit(t.streams, request.Streams.Streams[streamIndex].Key)
+				}
+			}
+		}
+	}
+	visitStreams(func(streams *tenantStreams, key keyindex.StreamKey) {
+		cache.PrefetchTable(streams.cacheOwner, key)
+		cpucache.PrefetchValue(streams.pins.getBucket(key))
+	})
+	visitStreams(func(streams *tenantStreams, key keyindex.StreamKey) { cache.PrefetchVersion(streams.cacheOwner, key) })
 }
 
 // prefetchPayloadBytes is the part of a record to prefetch. The processor detects the rest as a stream.

@@ -7,6 +7,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -16,7 +17,7 @@ import (
 // An append pins its streams from its acceptance until it is applied or refused. So a stream that is not pinned has no
 // unapplied record, and the cache or the key index has its version. Appends share a pin, and do not wait for each other.
 type tenantStreams struct {
-	pinned     map[keyindex.StreamKey]*pinnedStream
+	pins       pinTable
 	cacheOwner uint64
 	isRenewing bool
 }
@@ -28,6 +29,7 @@ type pinnedStream struct {
 	// isSearching is set while a search, which has a pin of its own, runs for waiters.
 	isKnown, isSearching bool
 	waiters              []*operation
+	next                 *pinnedStream // In its bucket of a pinTable.
 }
 
 // getStreams returns the state of the tenant's streams, or the refusal of their use.
@@ -42,7 +44,7 @@ func (t *tenant) getStreams() (*tenantStreams, *fairlogv1.Failure) {
 		leadership.hasRequiredStreamFormat = true
 		leadership.CommitMetadata(func(failure *fairlogv1.Failure) { leadership.hasRequiredStreamFormat = failure == nil })
 	}
-	t.streams = &tenantStreams{pinned: map[keyindex.StreamKey]*pinnedStream{}, cacheOwner: t.set.keys.GetStreamCache().NewOwner()}
+	t.streams = &tenantStreams{pins: newPinTable(), cacheOwner: t.set.keys.GetStreamCache().NewOwner()}
 	return t.streams, t.closed
 }
 
@@ -51,11 +53,10 @@ func (t *tenant) makeStreamKey(name []byte) keyindex.StreamKey {
 }
 
 func (t *tenant) pinStream(key keyindex.StreamKey) *pinnedStream {
-	stream := t.streams.pinned[key]
+	stream := *t.streams.pins.findLink(key)
 	if stream == nil {
-		stream = &pinnedStream{key: key}
+		stream = t.streams.pins.addStream(key)
 		stream.version, stream.isKnown = t.set.keys.GetStreamCache().GetVersion(t.streams.cacheOwner, key)
-		t.streams.pinned[key] = stream
 	}
 	stream.pinCount++
 	return stream
@@ -65,9 +66,10 @@ func (t *tenant) unpinStream(stream *pinnedStream) {
 	if stream.pinCount--; stream.pinCount > 0 {
 		return
 	}
-	if delete(t.streams.pinned, stream.key); stream.isKnown {
+	if stream.isKnown {
 		t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, stream.version)
 	}
+	t.streams.pins.removeStream(stream)
 }
 
 // pinStreams continues with checkPredecessor once the versions of the accepted append's streams are known.
@@ -151,6 +153,10 @@ func (op *operation) chargeLookups(diskLookupCount int) {
 // checkVersions returns the refusal of an append whose expected versions differ from the proposed ones, or nil.
 func (op *operation) checkVersions() *fairlogv1.Failure {
 	var failure *fairlogv1.Failure
+	if len(op.streams) > 0 {
+		cpucache.PrefetchValue(op.request.Streams)
+		op.prefetchPins()
+	}
 	for index, stream := range op.streams {
 		if appended := &op.request.Streams.Streams[index]; appended.HasExpectedVersion && appended.ExpectedVersion != stream.version {
 			failure = &fairlogv1.Failure{

@@ -18,5 +18,12 @@ func (x *Index) PrefetchPut(logID uint64, hash Hash) {
 	}
 }
 
+// PrefetchStreamVersion prefetches the bucket that PutStreamVersion changes.
+func (x *Index) PrefetchStreamVersion(stream StreamKey, version uint64) {
+	if x.activeMemtable != nil {
+		cpucache.PrefetchValue(x.activeMemtable.getBucket(stream.makeEntryKey(version).Hash, 0))
+	}
+}
+
 // PrefetchLog prefetches the state of a log.
 func (x *Index) PrefetchLog(logID uint64) { cpucache.PrefetchValue(x.logs.Get(logID)) }

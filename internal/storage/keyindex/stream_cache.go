@@ -3,6 +3,8 @@ package keyindex
 import (
 	"math"
 	"unsafe"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (
@@ -62,6 +64,20 @@ func (t *streamCacheTable) getBucket(key streamCacheEntry) *streamCacheBucket {
 	return &t.buckets[int(key.bucketBits)&(len(t.buckets)-1)]
 }
 
+// findEntry is findIndex in the first bucket of key, or in its second if the first is full without it. No entry is ever
+// freed, so the second has none of key before that. With one bucket, a table at its usual load would miss 7% of its entries.
+func (t *streamCacheTable) findEntry(key streamCacheEntry) (bucket *streamCacheBucket, index int, found bool) {
+	bucket = t.getBucket(key)
+	if index, found = bucket.findIndex(key); found || bucket[index].versionPlusOne == 0 {
+		return bucket, index, found
+	}
+	second := &t.buckets[int(key.tag>>32)&(len(t.buckets)-1)]
+	if secondIndex, found := second.findIndex(key); found || second[secondIndex].versionPlusOne == 0 {
+		return second, secondIndex, found
+	}
+	return bucket, index, false
+}
+
 // findIndex returns the index of the entry of key, or else of the first free entry, or else of the oldest.
 func (b *streamCacheBucket) findIndex(key streamCacheEntry) (index int, found bool) {
 	for index = range b {
@@ -75,14 +91,26 @@ func (b *streamCacheBucket) findIndex(key streamCacheEntry) (index int, found bo
 	return index, false
 }
 
+// PrefetchTable prefetches what PrefetchVersion reads.
+func (c *StreamCache) PrefetchTable(owner uint64, stream StreamKey) {
+	table, _ := c.findTable(owner, stream)
+	cpucache.PrefetchValue(table)
+}
+
+// PrefetchVersion prefetches what GetVersion reads.
+func (c *StreamCache) PrefetchVersion(owner uint64, stream StreamKey) {
+	if table, key := c.findTable(owner, stream); len(table.buckets) > 0 {
+		cpucache.PrefetchValue(table.getBucket(key))
+	}
+}
+
 // GetVersion returns the last version of SetVersion, unless it has been replaced.
 func (c *StreamCache) GetVersion(owner uint64, stream StreamKey) (version uint64, found bool) {
 	table, key := c.findTable(owner, stream)
 	if len(table.buckets) == 0 {
 		return 0, false
 	}
-	bucket := table.getBucket(key)
-	if index, found := bucket.findIndex(key); found && bucket[index].versionPlusOne != math.MaxUint32 {
+	if bucket, index, found := table.findEntry(key); found && bucket[index].versionPlusOne != math.MaxUint32 {
 		return uint64(bucket[index].versionPlusOne - 1), true
 	}
 	return 0, false
@@ -93,7 +121,7 @@ func (c *StreamCache) SetVersion(owner uint64, stream StreamKey, version uint64)
 	const bucketBytes = int(unsafe.Sizeof(streamCacheBucket{}))
 	table, added := c.findTable(owner, stream)
 	addedCount := max(len(table.buckets), 1)
-	isCrowded := table.entryCount >= len(table.buckets)*len(streamCacheBucket{})*3/4
+	isCrowded := table.entryCount >= len(table.buckets)*len(streamCacheBucket{})*5/8
 	if isCrowded && c.sizeBytes+addedCount*bucketBytes <= c.maxBytes {
 		c.sizeBytes += addedCount * bucketBytes
 		table.resize(len(table.buckets) + addedCount)
@@ -104,8 +132,7 @@ func (c *StreamCache) SetVersion(owner uint64, stream StreamKey, version uint64)
 }
 
 func (t *streamCacheTable) putEntry(added streamCacheEntry) {
-	bucket := t.getBucket(added)
-	index, _ := bucket.findIndex(added)
+	bucket, index, _ := t.findEntry(added)
 	if bucket[index].versionPlusOne == 0 {
 		t.entryCount++
 	}
