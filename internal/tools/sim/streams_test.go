@@ -88,7 +88,7 @@ func TestStreamVersionsOutlastTheirRecordsAndKeys(t *testing.T) {
 	})
 }
 
-func TestKeyHorizonWaitsUntilTheArchiveHasTheFloors(t *testing.T) {
+func TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.settings.hasStreams = true
 		s.appendToStreams(3, 10)
@@ -96,11 +96,23 @@ func TestKeyHorizonWaitsUntilTheArchiveHasTheFloors(t *testing.T) {
 		s.advance(260 * archiveInterval)
 		s.bucket.isDown = true
 		s.skipIdleTime(26 * time.Hour)
-		s.advance(5 * time.Second)
+		s.advance(520 * archiveInterval)
 		log := s.getAppliedLog()
 		s.assertTrue(log.StreamHorizon > 0 && log.KeyHorizon == 0, "stream and key horizon = %d and %d, expected only the first", log.StreamHorizon, log.KeyHorizon)
 		s.bucket.isDown = false
 		s.advance(520 * archiveInterval)
 		s.assertTrue(s.getAppliedLog().KeyHorizon == log.StreamHorizon, "key horizon = %d, expected %d", s.getAppliedLog().KeyHorizon, log.StreamHorizon)
+	})
+}
+
+// The target of the move has the index entries of records that it has not copied.
+func TestRecoveryDiscardsTheStreamVersionsOfLostRecords(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount, sizes.hasStreams = 6, 2, true
+	runScriptWith(t, sizes, func(s *script) {
+		s.loseSourceDuringMove(s.listMemberMachines(scriptGroupID)[0], scriptGroupID+1)
+		s.recoverLostGroups()
+		s.advance(3 * time.Second)
+		s.appendToStreams(streamNameCount, 10)
 	})
 }
