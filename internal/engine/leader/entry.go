@@ -119,7 +119,7 @@ func (leadership *Leadership) HandleApplied(index uint64) {
 	leadership.set.rounds.recordCommit(applied.round)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
-		leadership.set.prefetchUnpins(batch)
+		prefetchUnpins(batch)
 		for _, op := range batch {
 			op.completeApplied(now, applied.buffer.Data)
 			leadership.set.recycleOperation(op)

@@ -26,10 +26,9 @@ func (op *operation) prefetchPins() {
 }
 
 // prefetchUnpins follows prefetchOperations.
-func (s *Set) prefetchUnpins(operations []*operation) {
+func prefetchUnpins(operations []*operation) {
 	for _, op := range operations {
 		for _, stream := range op.streams {
-			s.keys.GetStreamCache().PrefetchVersion(op.tenant.streams.cacheOwner, stream.key)
 			cpucache.PrefetchValue(op.tenant.streams.pins.getBucket(stream.key))
 		}
 	}

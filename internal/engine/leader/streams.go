@@ -23,9 +23,11 @@ type tenantStreams struct {
 }
 
 type pinnedStream struct {
-	key      keyindex.StreamKey
-	version  uint64 // Once all proposals are applied. Valid if isKnown.
-	pinCount int
+	key     keyindex.StreamKey
+	version uint64 // Once all proposals are applied. Valid if isKnown.
+	// cachedPlusOne is 1 plus the version that the cache has got from the pin, or 0.
+	cachedPlusOne uint64
+	pinCount      int
 	// isSearching is set while a search, which has a pin of its own, runs for waiters.
 	isKnown, isSearching bool
 	waiters              []*operation
@@ -52,11 +54,17 @@ func (t *tenant) makeStreamKey(name []byte) keyindex.StreamKey {
 	return keyindex.StreamKey(t.makeKey(name).Hash)
 }
 
-func (t *tenant) pinStream(key keyindex.StreamKey) *pinnedStream {
+// pinStream stores in the cache the version that recordCount records will give the stream. Nothing trusts the entry of a
+// pinned stream, and if the guess is right, unpinStream saves a miss of the processor's cache.
+func (t *tenant) pinStream(key keyindex.StreamKey, recordCount uint32) *pinnedStream {
 	stream := *t.streams.pins.findLink(key)
 	if stream == nil {
 		stream = t.streams.pins.addStream(key)
-		stream.version, stream.isKnown = t.set.keys.GetStreamCache().GetVersion(t.streams.cacheOwner, key)
+		cache := t.set.keys.GetStreamCache()
+		if stream.version, stream.isKnown = cache.GetVersion(t.streams.cacheOwner, key); stream.isKnown {
+			stream.cachedPlusOne = stream.version + uint64(recordCount) + 1
+			cache.SetVersion(t.streams.cacheOwner, key, stream.cachedPlusOne-1)
+		}
 	}
 	stream.pinCount++
 	return stream
@@ -66,7 +74,7 @@ func (t *tenant) unpinStream(stream *pinnedStream) {
 	if stream.pinCount--; stream.pinCount > 0 {
 		return
 	}
-	if stream.isKnown {
+	if stream.isKnown && stream.version+1 != stream.cachedPlusOne {
 		t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, stream.version)
 	}
 	t.streams.pins.removeStream(stream)
@@ -83,7 +91,7 @@ func (op *operation) pinStreams() {
 		if t.keyHasher != nil {
 			appended[index].Key = t.makeStreamKey(appended[index].Name)
 		}
-		op.streams = append(op.streams, t.pinStream(appended[index].Key))
+		op.streams = append(op.streams, t.pinStream(appended[index].Key, appended[index].RecordCount))
 	}
 	op.unknownStreamCount = 1 // A search can end before it returns.
 	for index := 0; index < len(op.streams); index++ {

@@ -37,6 +37,7 @@ type sender struct {
 	randomSource       rand.PCG // Embedded, because separate allocations would share a cache line between senders.
 	retry              client.RetryPolicy
 	history            history
+	drawnStreams       []int
 	lag                report.Histogram // From the scheduled time to the call of the SDK.
 
 	completions    *completionQueue // Nil if each callback records its own result.

@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (
 	// streamBusyBit marks a stream that has an append in flight, or one whose outcome is unknown.
-	streamBusyBit      = 1 << 31
-	maxStreamDrawCount = 1000
+	streamBusyBit          = 1 << 31
+	maxStreamDrawCount     = 1000
+	streamPrefetchDistance = 6
 	// The first record of each stream has firstRecordBytes. creationConcurrency appends of them are in flight.
 	firstRecordBytes, creationConcurrency = 16, 64
 	// streamSampleCount is the approximate number of a tenant's streams whose versions are read after the load.
@@ -73,13 +76,25 @@ func (o *operation) acquireStreams(request *client.AppendRequest) {
 			o.releaseStreams(client.ErrNotStored)
 			return
 		}
-		index := o.sender.random.IntN(len(versions))
+		index := o.sender.drawStream(versions)
 		if version := versions[index].Or(streamBusyBit); version&streamBusyBit == 0 {
 			name := formatStreamName(index)
 			s.indexes, s.names, s.expectedVersions[name] = append(s.indexes, index), append(s.names, name), uint64(version)
 		}
 	}
 	request.Streams, request.ExpectedVersions = s.names, s.expectedVersions
+}
+
+// drawStream returns an index of versions that an earlier call has drawn and prefetched.
+func (s *sender) drawStream(versions streamVersions) int {
+	drawn := &s.drawnStreams
+	for len(*drawn) < streamPrefetchDistance {
+		*drawn = append(*drawn, s.random.IntN(len(versions)))
+		cpucache.PrefetchValue(&versions[(*drawn)[len(*drawn)-1]])
+	}
+	index := (*drawn)[0]
+	*drawn = slices.Delete(*drawn, 0, 1)
+	return index
 }
 
 // releaseStreams follows an append that has ended with err.
@@ -89,10 +104,12 @@ func (o *operation) releaseStreams(err error) {
 	}
 	s, versions := o.streams, o.member.streams
 	for _, index := range s.indexes {
+		cpucache.PrefetchValue(&versions[index])
+	}
+	for _, index := range s.indexes {
 		if err == nil {
-			versions[index].Add(1)
-		}
-		if err == nil || errors.Is(err, client.ErrNotStored) {
+			versions[index].Add(streamBusyBit + 1) // The carry clears the bit.
+		} else if errors.Is(err, client.ErrNotStored) {
 			versions[index].And(streamBusyBit - 1)
 		}
 	}

@@ -110,7 +110,9 @@ func TestRecoveryDiscardsTheStreamVersionsOfLostRecords(t *testing.T) {
 	sizes := makeScriptSettings()
 	sizes.nodeCount, sizes.groupCount, sizes.hasStreams = 6, 2, true
 	runScriptWith(t, sizes, func(s *script) {
-		s.loseSourceDuringMove(s.listMemberMachines(scriptGroupID)[0], scriptGroupID+1)
+		survivor := s.listMemberMachines(scriptGroupID)[0]
+		s.isolateWithUncommittedAppends(survivor, 0)
+		s.loseSourceDuringMove(survivor, scriptGroupID+1)
 		s.recoverLostGroups()
 		s.advance(3 * time.Second)
 		s.appendToStreams(streamNameCount, 10)
