@@ -56,20 +56,18 @@ Decoding takes up to twice as long, because it allocates each submessage. It run
 - Every fetch of a copy answers with the descriptor. `EncodeWithoutAges` should omit a large field.
 - No field is kept by a recovery yet, because each has a merge of its own. A kept one gets the survivor's value, or the archive's if that is ahead.
 
-## Extensions of the envelope: designed, not built
+## Extensions of the envelope
 
-Nothing writes an extension before streams exist, so code for them would be unreachable. The design needs no change to the envelope's layout.
+[Streams](streams.md) are the only one, with tag 1. The design needs no change to the envelope's layout.
 
 An extension is an entry of the `headers` field whose name is the two bytes `FF` and *tag*, and whose value is its content. A header's name must be UTF-8, which never has `FF`. Entries are sorted by name,
 so the extensions follow the headers in the order of their tags, each at most once.
 
 - An append without one has the same bytes and runs the same code. An extension costs 4 bytes and its value, up to 127 bytes. The envelope's checksum covers it.
 - The WAL, sorting, repair, snapshots, moves, the archive and the restore treat `Append.Headers` as opaque bytes, so they carry it unchanged.
-- `record.DecodeHeaders` stops at the first such name, and `Append.FindExtension(tag)` scans the entries. Their fuzz test checks that both accept any bytes, and that headers and extensions survive a round trip.
+- `record.SplitHeaders` separates the headers from the streams.
 - The digest covers only the body, so a retry with other stream names is not a `KEY_CONFLICT` unless the digest's definition changes.
-- The leader writes one only from format version 4. c141ecf would show it as a header, and its restore is already refused for those objects. A restore into a cluster at version 3 must refuse it.
-- `RestoreLog` must validate the entries, which it does not parse today. Its `maxEnvelopeBytes`, twice the limit of the headers, bounds the stream names of one append unless it is raised. So do the other readers that fetch an envelope without its body.
-- The estimates in `server/read.go` that multiply `len(Headers)` by the record count must use the size without the extensions.
+- The leader writes one only from format version 4. c141ecf would show it as a header, and its restore is already refused for those objects. A restore into a cluster at version 3 refuses it, and `RestoreLog` validates it.
 
 Rejected: a flag in a high bit of the record count or the commit time, followed by a new sized field. It also costs nothing when unused, but `Append`, `Draft`, `Scan` and every computation of a stored size would need the new field.
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -110,6 +111,46 @@ func TestLargestAppendWithStreamsIsStoredRestoredAndErased(t *testing.T) {
 	}
 	c.checkCommand("tenant delete ledger --yes", "", 0, "")
 	c.waitUntil(c.newContext(), "the erasure of the names", func() bool { return !containsNames() })
+}
+
+func TestReadOfAnArchivedStreamDownloadsOnlyItsBlocks(t *testing.T) {
+	const appendCount, streamCount, recordBytes = 1024, 256, 64 << 10
+	c := startArchivingCluster(t, 1, "file://"+t.TempDir(), segmentInterval)
+	c.checkCommand("tenant create ledger", "", 0, "")
+	writer, record := c.sdk.NewWriter("ledger", client.WriterOptions{}), make([]byte, recordBytes)
+	_, _ = rand.Read(record)
+	for index := range appendCount { // Each expects the version that an earlier append, which may be in flight, produces.
+		name := fmt.Sprint(index % streamCount)
+		request := client.AppendRequest{Records: [][]byte{record}, Streams: []string{name}, ExpectedVersions: map[string]uint64{name: uint64(index / streamCount)}}
+		writer.AppendAsync(c.newContext(), request, func(client.AppendResult, error) {})
+	}
+	c.requireNoError(writer.Flush(c.newContext()))
+	c.waitForEviction("ledger")
+	countDownloadedBytes := func() uint64 {
+		report, err := c.sdk.Cluster().GetNodeReport(c.newContext(), &fairlogv1.GetNodeReportRequest{})
+		c.requireNoError(err)
+		return report.Archive.DownloadedBytes
+	}
+	earlierBytes := countDownloadedBytes()
+	page, err := c.sdk.ReadStream(c.newContext(), client.ReadStreamRequest{Tenant: "ledger", Stream: "7"})
+	c.requireNoError(err)
+	const expectedCount, maxBytesPerRecord = appendCount / streamCount, 3 << 19
+	if actual := countDownloadedBytes() - earlierBytes; len(page.Records) != expectedCount || actual == 0 || actual > expectedCount*maxBytesPerRecord {
+		t.Errorf("downloaded %d bytes for %d records, expected one block for each of %d", actual, len(page.Records), expectedCount)
+	}
+}
+
+func TestBenchTracksStreamVersionsAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	runner.writeFile("streams.yaml", `duration: 3s
+cluster: {nodes: 3, groups: 1}
+faults: [{at: 1s, kind: kill, target: "leader_of:1"}]
+populations:
+  - {name: open, tenants: 2, streams: 1050, rate: 100, record_bytes: 200, records_per_append: 2, clients: 1}
+  - {name: closed, tenants: 1, streams: 150, concurrency: 4, max_appends: 2000, record_bytes: 200, retry: {attempts: 20}}`)
+	runner.checkCommand("bench streams.yaml", "", 0, "PASSED")
+	runner.checkCommand("bench streams.yaml --set populations.open.streams=1 --set faults=[]", "", 1, "streams is 1, too few")
 }
 
 func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {

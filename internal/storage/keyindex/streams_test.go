@@ -168,3 +168,19 @@ func TestStreamCacheReturnsOnlyTheLastVersionOfItsOwner(t *testing.T) {
 		t.Errorf("%d hits in %d bytes, expected at least %d in a third of %d", hitCount, cache.sizeBytes, streamCount, budgetBytes)
 	}
 }
+
+func TestStreamCacheKeepsItsEntriesWhileItGrows(t *testing.T) {
+	const streamCount = 1 << 20
+	cache, missCount := newFixture(t, Options{}).GetStreamCache(), 0
+	for number := range streamCount {
+		cache.SetVersion(1, makeTestStream(number), 1)
+	}
+	for number := range streamCount {
+		if _, found := cache.GetVersion(1, makeTestStream(number)); !found {
+			missCount++
+		}
+	}
+	if missCount > streamCount/100 {
+		t.Errorf("%d of %d entries are missing, expected at most 1%%", missCount, streamCount)
+	}
+}

@@ -60,6 +60,7 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{"max_node_rss: 1GiB", "max_node_rss: '1,5GiB'", `value "1,5GiB"`},
 		{"duration: 10s", "duration: 10", "line 2"},
 		{"warmup: 1s", "warmup: 10s", "warmup is 10s"},
+		{"rate: 100\n", "rate: 100\n    streams: 5\n    protocol: http\n", "streams is 5"},
 		{"rate: 100\n", "rate: .nan\n", "rate is NaN"},
 		{"rate: 100\n", "rate: 100\n    concurrency: 1\n", "exactly one"},
 		{"rate: 100\n", "rate: 100\n    skew: {zipf: 0}\n", "skew.zipf is 0"},

@@ -1,0 +1,75 @@
+# Streams
+
+[docs/streams.md](../docs/streams.md) has the behavior, and [the key index's format](../docs/formats/key-index.md#streams) the entries.
+
+## The design
+
+The names and first versions are an [extension of the envelope](log-descriptor.md#extensions-of-the-envelope), so the log alone determines the index.
+The index is the key index, under a second ID for each log. It has one immutable entry for each version, whose first offset is that of its append, like a key's.
+That choice was made for the hard paths:
+
+| Path | What it needed |
+|---|---|
+| Snapshot, move, archive, restore | `Export` continues into the second ID. `ExportBatch` leaves such logs to `Export` |
+| Recovery | Nothing. `DiscardKeysFrom` removes the versions at lost offsets, and the current version is then the last that remains |
+| Erasure | `Drop` covers both IDs. The index has only keyed hashes |
+| Hash collisions | Nothing: the 128-bit keyed hash of keys. The cache compares 108 bits of it |
+| Trim of a stream's newest record | Nothing until its entry expires. Then floors, below |
+
+No entry says which version is current. An exponential search finds it, in which the filters answer all probes but the last. An expected version is its first guess.
+
+Rejected:
+
+- One mutable entry for each stream. Keys are copied ahead of records, so after a recovery from an unfinished copy it could name a lost record, and its earlier value would be gone. It also cannot serve `ReadStream` without a chain through the records, which reads a stream forward in reverse.
+- Entries that never expire. They leak with retention, and the archive could never delete or redact a segment.
+- The log's own ID. Random hashes would widen the prefix ranges that make time-ordered keys free, and both would share a horizon.
+- Adjacent hashes for consecutive versions. A long stream would fill one block of a run, and break its interpolation search.
+- A lock for each stream. Appends to a hot stream would take one commit each. They share a *pin* with the proposed version instead.
+
+## Floors
+
+Version entries expire with the keys of trimmed records. Before that, the leader lists the streams that would lose an entry, and commits a floor for each (`RenewStreams`). A floor is stored like a fence, so copies and uploads
+select it by its commit time, and `Progress.Covers` sees it. Floors expire too, and each renewal rewrites those that would. So an idle stream costs one entry for each key retention, and the archive can still delete old segments.
+The key horizon waits for the floors, and with an archive until a segment has them. That is why `max_key_age` cannot expire the keys of retained records in such a log.
+
+Two weaknesses follow from reading the code. No test has produced either:
+
+- A survivor that lags by more than the key retention, and has an unfinished snapshot, can hold a floor above its last surviving version. After a recovery from it, that stream has a gap. No version repeats.
+- A recovery from an unfinished copy estimates the key horizon, and resets the stream horizon. Until the next renewal is in a segment, the archive can drop entries that have no floor. A restore in that interval could repeat the versions of streams whose records are all trimmed. The nodes keep those entries.
+
+## Overload
+
+A recovery seed without filters collapsed: 9 appends in 50 s. A search needs several lookups then, and each queued anew, so all searches expired halfway. Now only the first lookup queues, and it may wait for half of the append's remaining time.
+
+## Planted defects
+
+Each row changes one line. The simulator ran seeds 1 to 100, of which 40 have streams. `fairlog check` ran for 20 s.
+
+| Defect | Failed seeds | Script | Violations of `streams` in `fairlog check` |
+|---|---|---|---|
+| Only the first expected version is checked | 37 | | 692 |
+| The cache outlives its leadership | 12 | | 19,397 |
+| `Export` omits streams | 29 | | 3,251 |
+| A read trusts the cache for a pinned stream | 16 | | 13 |
+| `ExportBatch` omits streams | 25 | | Not run |
+| The search trusts a filter | 23 | | Not run |
+| A recovery does not index the streams of archived appends | Not run | `TestStreamsMatchTheSurvivingRecordsAfterRandomRecoveries` | Not run |
+| `DiscardKeysFrom` skips streams | 0 | `TestRecoveryDiscardsTheStreamVersionsOfLostRecords` | Not run |
+| A renewal stores no floors | 0 | `TestStreamVersionsOutlastTheirRecordsAndKeys` | Not run |
+| The key horizon does not wait for the archive | 0 | `TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors` | Not run |
+| A recovery does not index the streams of copied appends | 0 | None fails. A copy has brought their entries before them | Not run |
+
+The script for `DiscardKeysFrom` was written, and the one for the horizon lengthened, after their defects had passed. Floors are covered only by scripts and unit tests.
+
+## Speed
+
+`workloads/streams.yaml --variant saturated` on 8 cores and tmpfs, against 222,000 to 228,000/s without streams. One event loop is the limit, and it mostly waits for memory.
+
+| Step | Appends/s |
+|---|---|
+| First version: a map of pins, and one bucket in the cache | 95,000 |
+| A hash table of pins, and prefetches for each batch | 123,000 |
+| A second bucket. The cache had lost 7% of its entries while it grew, and a miss costs the loop about 14 µs | 147,000, 134,000 |
+| The probable version is cached at the pin, so the unpin need not touch the cache. The generator prefetches its own versions | 167,000 |
+
+Not tried: huge pages for the cache, and hashing the names for the index before the loop.
