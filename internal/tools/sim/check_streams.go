@@ -62,7 +62,7 @@ func (s *simulation) checkStreamRead(t *tenant, request nodeapi.ReadRequest, flo
 	mayBeTrimmed := func(version uint64) bool {
 		return version <= uint64(len(appends)) && s.mayBeTrimmed(t, appends[version-1])
 	}
-	isValid := true
+	var isValid bool
 	switch reason := failure.GetReason(); {
 	case reason == fairlogv1.Reason_OFFSET_TRIMMED:
 		isValid = !selection.IsBackward && selection.FromVersion > 0 && mayBeTrimmed(selection.FromVersion)
