@@ -13,7 +13,7 @@ import (
 
 func (h peerHost) CompleteStatus(status *peerpb.Status) {
 	status.UnixNano, status.ClusterUnixNano = h.loop.UnixNano(), h.clock.GetAnnouncedTime()
-	status.ProbeClockNs = int64(h.getOnlyShard().Scheduler.GetProbeClock(h.loop.Now()))
+	status.ProbeClockNs = int64(h.getMetadataShard().Scheduler.GetProbeClock(h.loop.Now()))
 }
 
 func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.WitnessChange) {
@@ -53,7 +53,7 @@ func (n *Node) announceChanges(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel, status.SpaceNearlyLow = uint32(n.store.GetSpace().Level), n.store.GetSpace().IsNearlyLow
-	status.FairRate, status.BulkRate = n.getOnlyShard().Scheduler.GetFairRate(), n.getOnlyShard().Scheduler.GetBulkRate()
+	status.FairRate, status.BulkRate = n.getMetadataShard().Scheduler.GetFairRate(), n.getMetadataShard().Scheduler.GetBulkRate()
 	status.CatchUpStarved = false
 	for _, s := range n.shards {
 		status.CatchUpStarved = s.DetectStarvedCatchUp(now) || status.CatchUpStarved

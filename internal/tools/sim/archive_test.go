@@ -113,7 +113,7 @@ func TestRefillsAndMovesCopyOnlyLocalAppends(t *testing.T) {
 		s.assertTrue(s.wipeDisk(s.b), "the disk of node %d could not be wiped", s.b.id)
 		s.advance(10 * time.Second)
 		s.waitForRest()
-		logs, logID := s.b.process.getGroupStore(scriptGroupID).Logs, s.metadata.GetTenant(s.tenant.id).LogId
+		logs, logID := s.b.process.getGroupStore(2).Logs, s.metadata.GetTenant(s.tenant.id).LogId
 		s.assertTrue(logs.GetEndOffset(logID)-logs.GetStartOffset(logID) == 2,
 			"the refilled node has more than the 2 local records")
 		for _, stored := range archived {

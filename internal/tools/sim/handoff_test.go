@@ -15,7 +15,8 @@ func TestTransferFailsIfTheLeaderOnlyLosesItsQuorum(t *testing.T) {
 		s.b.process.isPaused = true
 		s.advance(100 * time.Millisecond)
 		result, p := &answer{script: s}, s.a.process
-		p.Post(func() { p.engine.FindShard(scriptGroupID).TransferLeader(scriptGroupID, s.b.id, result.setResult) })
+		owner := p.engine.FindShard(scriptGroupID)
+		owner.GetLoop().Post(func() { owner.TransferLeader(scriptGroupID, s.b.id, result.setResult) })
 		result.expectReason(fairlogv1.Reason_TIMEOUT)
 		s.b.process.resumeLoop()
 	})
@@ -46,7 +47,8 @@ func TestRequiredTransfersEndOnUniformlySlowDisks(t *testing.T) {
 		})
 		runCase("manual transfer", func(s *script) {
 			result, p := &answer{script: s}, s.a.process
-			p.Post(func() { p.engine.FindShard(scriptGroupID).TransferLeader(scriptGroupID, s.b.id, result.setResult) })
+			owner := p.engine.FindShard(scriptGroupID)
+			owner.GetLoop().Post(func() { owner.TransferLeader(scriptGroupID, s.b.id, result.setResult) })
 			successor := s.waitForLeader(s.a)
 			// Beyond this, the call times out first, and two fsyncs exceed the election timeout, so any voter can win.
 			if syncDelay <= 150*time.Millisecond {

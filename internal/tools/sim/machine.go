@@ -11,7 +11,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
-	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -87,6 +86,7 @@ func (m *machine) startProcess() {
 	options := s.settings.storage
 	options.Loop, options.FS, options.Directory, options.NodeID = p.loop, diskFS{m.disk.memory, &m.disk}, dataDirectory, m.id
 	options.Random, options.Logger, options.OnFatal = newRandom(s.random.Uint64()), slog.New(logHandler{m}), p.handleFatalError
+	options.ShardLoops = p.addShardLoops()
 	var err error
 	if p.store, err = m.openStore(options); err == nil {
 		m.checkDiskID(p.store.GetDiskID())
@@ -97,7 +97,7 @@ func (m *machine) startProcess() {
 			ReplicationBytes: s.settings.replicationBytes,
 			Continuity:       rollback.ResumeContinuityMark(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
 			MarkLocation:     m.findMarkLocation(p.store.GetMarkLocation()),
-			NodeID:           m.id, Loops: []eventloop.Loop{p.loop}, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
+			NodeID:           m.id, Loops: options.ShardLoops, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})
 	}

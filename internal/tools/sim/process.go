@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -63,4 +64,12 @@ func (p *process) resumeLoop() {
 			l.scheduleBatch()
 		}
 	}
+}
+
+// getReportAsChecker may be called on any loop.
+func (p *process) getReportAsChecker() *fairlogv1.NodeReport {
+	runningLoop := p.runningLoop
+	defer func() { p.runningLoop = runningLoop }()
+	p.runningLoop = nil
+	return p.engine.GetReport()
 }

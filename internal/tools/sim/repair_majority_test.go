@@ -14,7 +14,7 @@ func (s *script) flipBodyBit(m *machine, w *write, index int) {
 	const maxEnvelopeBytes = 100
 	memory, stored := m.disk.memory, w.key.stored
 	pattern := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(stored.CommitTime)), stored.Digest)
-	for _, path := range memory.ListFiles(dataDirectory + "/offset-index") {
+	for _, path := range memory.ListFiles(m.getIndexDirectory("offset-index")) {
 		memory.SetHook(nil)
 		content, err := vfs.ReadFile(memory, path)
 		mustSucceed(err)

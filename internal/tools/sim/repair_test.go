@@ -170,13 +170,13 @@ func TestScrubRepairsAppendsThatNobodyReads(t *testing.T) {
 }
 
 func TestScrubQuarantinesADamagedIndex(t *testing.T) {
-	for _, directory := range []string{"/offset-index", "/key-index"} {
-		t.Run(directory[1:], func(t *testing.T) {
+	for _, directory := range []string{"offset-index", "key-index"} {
+		t.Run(directory, func(t *testing.T) {
 			sizes := makeScriptSettings()
 			sizes.storage.ScrubPeriod = time.Second
 			runScriptWith(t, sizes, func(s *script) {
 				s.storeColdAppends()
-				paths := s.b.disk.memory.ListFiles(dataDirectory + directory)
+				paths := s.b.disk.memory.ListFiles(s.b.getIndexDirectory(directory))
 				paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".data") })
 				s.b.damageFile(paths[0], flippedBit, 10)
 				s.waitFor("the quarantine", func() bool { return s.counts["quarantine"] == 1 })
@@ -198,7 +198,7 @@ func TestRepairsConvergeUnderCrashesPartitionsAndMoves(t *testing.T) {
 				for range 40 {
 					// Each append is damaged on one node at most, so its other copy of the commit stays valid.
 					index := s.random.IntN(len(s.tenant.appends))
-					flipCount += s.flipStoredAppend(s.machines[index%3], dataDirectory+"/offset-index", s.tenant.appends[index])
+					flipCount += s.flipStoredAppend(s.machines[index%3], s.machines[index%3].getIndexDirectory("offset-index"), s.tenant.appends[index])
 					m := drawElement(s.random, s.machines...)
 					drawElement(s.random,
 						func() { s.crashNode(m, true) },

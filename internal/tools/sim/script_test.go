@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -21,8 +22,9 @@ import (
 )
 
 var (
-	isTracing  = flag.Bool("trace-simulation", false, "print the events of scripted simulations")
-	scriptSeed = flag.Uint64("script-seed", 1, "seed of scripted simulations")
+	isTracing        = flag.Bool("trace-simulation", false, "print the events of scripted simulations")
+	scriptShardCount = flag.Int("script-shards", 1, "number of shards of each node in scripted simulations")
+	scriptSeed       = flag.Uint64("script-seed", 1, "seed of scripted simulations")
 )
 
 func getTraceWriter() io.Writer {
@@ -79,6 +81,9 @@ func runBareScript(t *testing.T, sizes settings, body func(s *script)) {
 	t.Helper()
 	t.Parallel()
 	s := &script{simulation: newSimulation(newRandom(*scriptSeed), sizes, getTraceWriter()), t: t}
+	if sizes.shardCounts == nil {
+		s.settings.shardCounts = []int{*scriptShardCount}
+	}
 	if err := s.runScenario(func() {
 		body(s)
 		s.finishRun()
@@ -287,4 +292,12 @@ func (s *script) expectLatency(payments *load, duration time.Duration) {
 		s.assertLatency(worstP99 < maxP99, "p99 = %v, expected less than %v", worstP99, maxP99)
 	}
 	s.t.Logf("worst p99 of a second = %v", worstP99)
+}
+
+// getIndexDirectory returns the directory of an index of the shard that has scriptGroupID. name is that of the first shard.
+func (m *machine) getIndexDirectory(name string) string {
+	if shardIndex := scriptGroupID % m.getShardCount(); shardIndex > 0 {
+		return fmt.Sprintf("%s/%s-%d", dataDirectory, name, shardIndex)
+	}
+	return dataDirectory + "/" + name
 }

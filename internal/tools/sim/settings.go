@@ -19,6 +19,7 @@ type settings struct {
 	storage                            storage.Options  // Only its sizes, intervals and limits are set.
 	archive                            archiver.Options // Without the bucket. The zero value is no archive.
 	hasStreams                         bool             // Most writes have streams.
+	shardCounts                        []int            // See drawShardCounts. Nil is one shard.
 	assumesNoRollback                  bool
 	replicationBytes, maxTenantCount   int // See node.Config.
 

@@ -70,6 +70,7 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	random := newRandom(seed)
 	s := newSimulation(random, drawSettings(random), trace)
+	s.settings.shardCounts = drawShardCounts(seed)
 	if seed%archiveSeedPeriod == 0 {
 		s.settings.archive = drawArchiveOptions(random)
 	}

@@ -37,7 +37,7 @@ func (s *simulation) detectPromotion(groupID uint32) {
 		return
 	}
 	if p := s.getMachine(period.nodeID).process; p.isServing() && p.engine != nil {
-		for _, r := range p.engine.GetReport().Replicas {
+		for _, r := range p.getReportAsChecker().Replicas {
 			if r.GroupId == groupID && len(r.OutgoingVoters) == 1 && p.metadata.GetGroup(groupID).GetRecovery() == nil {
 				period.endTime = s.now
 			}

@@ -46,8 +46,8 @@ func TestNodeStartsAfterATornTail(t *testing.T) {
 func TestDamageOnAMinorityIsRepaired(t *testing.T) {
 	for name, findPath := range map[string]func(m *machine) string{
 		"segment":      func(m *machine) string { return m.disk.memory.ListFiles(walDirectory)[0] },
-		"offset index": func(m *machine) string { return m.disk.memory.ListFiles(dataDirectory + "/offset-index")[0] },
-		"key index":    func(m *machine) string { return m.disk.memory.ListFiles(dataDirectory + "/key-index")[0] },
+		"offset index": func(m *machine) string { return m.disk.memory.ListFiles(m.getIndexDirectory("offset-index"))[0] },
+		"key index":    func(m *machine) string { return m.disk.memory.ListFiles(m.getIndexDirectory("key-index"))[0] },
 		"checkpoint":   func(*machine) string { return dataDirectory + "/checkpoint" },
 	} {
 		for kind, kindName := range []string{flippedBit: "flipped bit", truncatedFile: "truncated", missingFile: "missing"} {
