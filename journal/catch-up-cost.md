@@ -22,6 +22,12 @@ One read for each tenant in each of 5 data files and 10 key runs is 450,000 read
 | **Keys of 1,024 logs in a request; data files sorted by group** | | 40 s | 141,000 |
 | **Records are requested in the source's order** | | 9.2 s | 9,000 |
 
+`workloads/refill-many-tenants.yaml` is that refill. On 8 quiet cores it took 6.4 s, with a p99 of 71 ms in its worst window against about 30 outside it. At a load average of 74, when payments waited for 0.9 s, it took 50 s.
+The likely cause is the link window, which yields to any delay above about 65 ms.
+
+That workload's verification timed out even without a fault, and with the earlier code. The virtual time of cold reads advanced only to the tags of the reads that started, and a log without an earlier read starts at that time.
+So a succession of new logs passed every log that had read before. It now also advances with the service, and the verification ends.
+
 Wrong guess: that sorting by group makes a snapshot's reads sequential. A count of reads by call stack showed 12 KB for each read of data, and over ten times as many bytes of index pages as of data.
 Files are ordered by incarnation, which is the order of each log's first append on that node, and the receiver asked by log ID. The source now states its order. Sorting by group was not measured without that.
 
@@ -56,3 +62,30 @@ The last row replaces the baseline's fixed drift. Without it, a route that becam
 
 With a mean delay of 8 ms, the committed test failed at six of six seeds before these changes, once with leaderships of 0, 0 and 8 and eight snapshots, and passes at all six.
 None of this has run on separate machines.
+
+## Limits that follow the rate
+
+The simulator ran a zone with fsyncs of 150 ms at real sizes: segments of 32 MiB, records of 60 KB, and a retention of 1 s. It has no processor limit. Each row is 5.5 s after the fault.
+
+| Change, each on top of the previous | Offered, MB/s | The slow follower |
+|---|---|---|
+| A receive window of 96 MiB | 700 | Synced 310 to 610 MB/s. Snapshots began after 4 s |
+| **The window is what the disk has synced in the last second** | 700 | Kept up, 230 to 400 MB behind |
+| The same | 1,100 | Synced 440 to 950 MB/s, and was 2.8 GB behind. It waited for segments, whose preparation takes two syncs |
+| **Up to 16 prepared segments and 8 allocations at a time** | 1,100 | Kept up, 170 to 320 MB behind |
+
+A fixed larger window was not built: a disk of 10 MB/s would hold each vote behind 768 MiB for over a minute. The window needs a `--memory-limit` of 8 GiB for 384 MiB, and of 16 GiB for 768 MiB.
+
+Always preparing 16 segments broke three tests of disk space. Preparing them while the disk is flagged slow (3e2b92c8) raised the worst p99 of `TestPaymentsStayFastBesideASlowReplicaAFloodAndImports` over 12 seeds from 17.2 to 20.1 ms.
+They now follow the unsynced segments, which gives that test its earlier result at each seed.
+
+Three more limits were changed by calculation, and not measured alone:
+
+| Limit | Was | Is |
+|---|---|---|
+| Unflushed index entries | About a million, which a checkpoint with four slow syncs reaches at 700,000 appends/s | Also what fits the replication memory: 3.8 million at 16 GiB |
+| A checkpoint for the WAL's length | Every 384 MiB | At most once a second |
+| A catch-up's copies in one batch, and its reads | 1 MiB and 4 MiB. With batches of 5 ms, it could not exceed 200 MB/s | 1 MiB more than the batch has written; at least 20 ms of the WAL |
+
+On a quiet host of 32 cores, 200,000 appends/s of 3 KB with a zone that was slow for 17 s saturated the event loops, and both builds refused appends. Before the first two changes, three runs
+stored 204, 495 and 517 MB/s and copied 0, 55 and 45 snapshots. With them, they stored 426, 482 and 553 MB/s and copied 23, 43 and 5. So that run shows no gain.

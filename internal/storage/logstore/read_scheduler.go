@@ -48,7 +48,7 @@ type readScheduler struct {
 	queued, active []*readRequest
 	reservedBytes  int
 	jobCount       int
-	virtualTime    float64 // Of the log whose read became active last, at that time.
+	virtualTime    float64 // At least that of the log whose read became active last, at that time.
 }
 
 func (r *readScheduler) getPinnedPosition() uint64 {
@@ -72,6 +72,18 @@ func selectRead(requests []*readRequest, isEligible func(*readRequest) bool) int
 
 func (r *readRequest) chargeFlow(cost ioscheduler.Cost) {
 	r.flow.virtualTime += float64(weighCost(cost)) / float64(max(r.weight, 1))
+}
+
+// advanceVirtualTime divides cost among all reads. A log that has no read starts at virtualTime, so without this a
+// succession of new logs would pass a log that has read before, without end.
+func (r *readScheduler) advanceVirtualTime(cost ioscheduler.Cost) {
+	totalWeight := 0.0
+	for _, requests := range [][]*readRequest{r.queued, r.active} {
+		for _, request := range requests {
+			totalWeight += float64(max(request.weight, 1))
+		}
+	}
+	r.virtualTime += float64(weighCost(cost)) / totalWeight
 }
 
 func (r *readScheduler) enqueueRead(request *readRequest) bool {
@@ -231,6 +243,7 @@ func (r *readScheduler) readNextBatch(request *readRequest) {
 	request.jobCount++
 	r.jobCount++
 	request.chargeFlow(next.cost)
+	r.advanceVirtualTime(next.cost)
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error

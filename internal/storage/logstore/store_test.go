@@ -149,6 +149,30 @@ func TestColdReadsShareDiskByWeight(t *testing.T) {
 	}
 }
 
+func TestSecondColdReadOfALogIsNotPassedByNewLogsWithoutEnd(t *testing.T) {
+	const logCount, concurrency = 1000, 2 * maxActiveReadCount
+	h := newHarness(t, 1, 1<<20, logCount, time.Millisecond)
+	h.addRounds(2)
+	h.runIdle(time.Minute)
+	h.crashAndRestart()
+	nextLogID, passedCount := uint64(1), 0
+	var readNextLog func([]byte, error)
+	readNextLog = func([]byte, error) {
+		if nextLogID++; nextLogID < logCount {
+			h.store.Read(nextLogID, 0, math.MaxUint64, 64<<10, 1, readNextLog)
+		}
+	}
+	h.store.Read(0, 0, math.MaxUint64, 64<<10, 1, func([]byte, error) {
+		h.store.Read(0, 0, math.MaxUint64, 64<<10, 1, func([]byte, error) { passedCount = int(nextLogID) })
+	})
+	for range concurrency {
+		readNextLog(nil, nil)
+	}
+	if h.waitUntil(func() bool { return passedCount > 0 }); passedCount > 5*concurrency {
+		t.Errorf("%d reads began before the second read ended, expected at most %d", passedCount, 5*concurrency)
+	}
+}
+
 func TestFullReadQueueRefusesOnlyFloodingLog(t *testing.T) {
 	h := newHarness(t, 1, testSegmentBytes, 2, 0)
 	h.addRounds(10)
