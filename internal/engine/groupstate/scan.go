@@ -2,7 +2,6 @@ package groupstate
 
 import (
 	"cmp"
-	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
@@ -51,11 +50,6 @@ func (s *Scan) addAppend(logID, tenantID uint64, key keyindex.Key, envelope *rec
 	})
 }
 
-// tenantHints remembers the tenant of recently applied logs, by the low bits of the log ID. Apply verifies each hint.
-type tenantHints [1 << 16]atomic.Uint32
-
-func (h *tenantHints) getSlot(logID uint64) *atomic.Uint32 { return &h[uint16(logID)] }
-
 // ScanEntry replaces scan by that of payload, which need not be valid. It is safe for concurrent use.
 func (x *Indexes) ScanEntry(scan *Scan, payload []byte) {
 	_ = x.scanFrom(scan, payload, 0) // Apply reports the error, if the entry commits.
@@ -76,7 +70,7 @@ func (x *Indexes) scanFrom(scan *Scan, payload []byte, start int) error {
 			if err = cmp.Or(err, reader.Err()); err != nil {
 				return err
 			}
-			tenantID := uint64(x.tenantHints.getSlot(subject).Load())
+			tenantID := x.tenantHints.predictTenantID(subject)
 			scan.addAppend(subject, tenantID, x.Hasher.MakeKey(tenantID, envelope.Key), &envelope, start, envelopeStart, len(payload)-reader.Len())
 		default:
 			return nil
@@ -160,7 +154,7 @@ func (s *State) applyScanned(indexes *Indexes, appends []scannedAppend, payload 
 		}
 		if !isKeyValid {
 			key = log.MakeKey(indexes.Hasher, envelope.Key)
-			indexes.tenantHints.getSlot(a.logID).Store(uint32(log.TenantID))
+			indexes.tenantHints.recordTenantID(a.logID, log.TenantID)
 		}
 		piece := location.Slice(int(a.envelopeStart), int(a.end-a.envelopeStart))
 		s.applyAppend(indexes, a.logID, log, key, &envelope, []wal.Location{piece})

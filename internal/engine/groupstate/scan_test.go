@@ -11,7 +11,7 @@ import (
 func TestFollowerScansWhatTheLeaderEncoded(t *testing.T) {
 	const logID, tenantID = 7, 5
 	indexes := &Indexes{Hasher: keyindex.NewHasher([16]byte{1})}
-	indexes.tenantHints.getSlot(logID).Store(tenantID)
+	indexes.tenantHints.recordTenantID(logID, tenantID)
 	var actual Scan
 	batch, draft := Batch{}.SetElapsed(9), Draft{Commands: Batch{}.SetElapsed(9)}
 	for index := range 3 {
