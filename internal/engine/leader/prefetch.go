@@ -82,18 +82,11 @@ func (s *Set) prefetchStreams(requests []*nodeapi.Append, tenants []*tenant) {
 	visitStreams(func(streams *tenantStreams, key keyindex.StreamKey) { cache.PrefetchVersion(streams.cacheOwner, key) })
 }
 
-// prefetchPayloadBytes is the part of a record to prefetch. The processor detects the rest as a stream.
-const prefetchPayloadBytes = 1024
-
 // prefetchAdmissions prefetches the newest pending appends, which a round usually admits.
 func (leadership *Leadership) prefetchAdmissions() {
 	operations := leadership.pending.recent[max(len(leadership.pending.recent)-cpucache.BatchSize, 0):]
 	prefetchOperations(operations)
 	for _, op := range operations {
 		cpucache.PrefetchValue(op.tenant.share)
-		if op.request != nil && len(op.request.Records) > 0 {
-			first := op.request.Records[0]
-			cpucache.PrefetchSlice(first[:min(len(first), prefetchPayloadBytes)])
-		}
 	}
 }
