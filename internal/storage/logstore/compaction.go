@@ -175,6 +175,7 @@ func (c *compaction) closeFiles() {
 
 func (c *compaction) openCursors() error {
 	c.isOpened, c.index.inputs = true, c.inputs
+	orderSlots(c.sources)
 	for index := range c.inputs {
 		input := &c.inputs[index]
 		log := &compactionLog{id: input.logID, groupID: input.groupID, entries: cursor{files: &c.files, incarnation: input.incarnation, tables: c.sources}}
@@ -233,9 +234,11 @@ func (c *compaction) selectWindow() error {
 		}
 	}
 	w.planReads(readLengths, readBytes)
-	slices.SortFunc(w.entries, func(a, b windowEntry) int {
-		return cmp.Or(compareLogs(a.log, b.log), cmp.Compare(a.start.Offset, b.start.Offset))
-	})
+	if !c.isRun {
+		slices.SortFunc(w.entries, func(a, b windowEntry) int {
+			return cmp.Or(compareLogs(a.log, b.log), cmp.Compare(a.start.Offset, b.start.Offset))
+		})
+	}
 	c.windowCount++
 	c.entryCount += len(w.entries)
 	return nil

@@ -2,7 +2,9 @@ package logstore
 
 import (
 	"fmt"
+	"sort"
 
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -25,7 +27,8 @@ type cursor struct {
 	// The current source is section, in memtable or, if that is nil, in the index file with tableNumber.
 	section     section
 	memtable    *memtable
-	slots       []uint32 // The first slots of the remaining appends in memtable, the next one last.
+	slots       []uint32 // The first slots of the remaining appends in memtable, the next one last. Read-only.
+	slotBuffer  []uint32 // Holds slots for a memtable without a slotOrder.
 	tableNumber uint64
 	blockIndex  int
 	blockCount  int
@@ -78,15 +81,22 @@ func (c *cursor) seekBlock(isPassed func(Boundary) bool) (bool, error) {
 
 // selectSource moves to the first remaining source whose end is not passed.
 func (c *cursor) selectSource(isPassed func(Boundary) bool) bool {
-	c.blockHandlePage, c.blocks, c.slots = c.blockHandlePage[:0], c.blocks[:0], c.slots[:0]
+	c.blockHandlePage, c.blocks, c.slots = c.blockHandlePage[:0], c.blocks[:0], nil
 	for len(c.tables) > 0 {
 		candidate := c.tables[0]
 		c.tables = c.tables[1:]
-		if found := candidate.findSection(c.incarnation); found != nil && !isPassed(found.end) {
-			c.section, c.memtable = *found, candidate.memtable
-			c.tableNumber, c.blockCount = candidate.number, int(found.blockHandleCount)
-			return true
+		index, isFound := candidate.findSectionIndex(c.incarnation)
+		if !isFound || isPassed(candidate.sections[index].end) {
+			continue
 		}
+		c.section, c.memtable = candidate.sections[index], candidate.memtable
+		c.tableNumber, c.blockCount = candidate.number, int(c.section.blockHandleCount)
+		if c.memtable != nil {
+			if order := c.memtable.order.Load(); order != nil {
+				c.slots = order.getNumbers(index)
+			}
+		}
+		return true
 	}
 	if c.log == nil || c.log.lastSlot == 0 || isPassed(c.log.end) {
 		return false
@@ -98,18 +108,40 @@ func (c *cursor) selectSource(isPassed func(Boundary) bool) bool {
 // seekSlot moves to the last entry of the current memtable whose start is passed, or else to the first.
 func (c *cursor) seekSlot(isPassed func(Boundary) bool) {
 	c.reset(block{})
+	if c.slots == nil {
+		c.followLinks(isPassed)
+	} else {
+		c.searchOrder(isPassed)
+	}
+	c.loadNextSlot()
+}
+
+func (c *cursor) followLinks(isPassed func(Boundary) bool) {
+	c.slotBuffer = c.slotBuffer[:0]
 	for number := c.section.lastSlot; number != 0; {
-		c.slots = append(c.slots, number)
+		c.slotBuffer = append(c.slotBuffer, number)
 		found := c.memtable.getSlot(number)
 		if number = found.previous; isPassed(found.start) {
 			break
 		}
 	}
-	c.loadNextSlot()
+	c.slots = c.slotBuffer
+}
+
+// searchOrder removes the passed appends from slots, which has the whole section. Usually there is none.
+func (c *cursor) searchOrder(isPassed func(Boundary) bool) {
+	c.memtable.prefetchLastSlots(c.slots)
+	isSlotPassed := func(index int) bool { return isPassed(c.memtable.getSlot(c.slots[index]).start) }
+	if second := len(c.slots) - 2; second >= 0 && isSlotPassed(second) {
+		c.slots = c.slots[:sort.Search(second, isSlotPassed)+1]
+	}
 }
 
 func (c *cursor) loadNextSlot() {
 	last, end := len(c.slots)-1, c.section.end
+	if last%cpucache.BatchSize == 0 {
+		c.memtable.prefetchLastSlots(c.slots[:last])
+	}
 	if last > 0 {
 		end = c.memtable.getSlot(c.slots[last-1]).start
 	}

@@ -112,6 +112,7 @@ func (t *flushTask) runStep() (bool, error) {
 	for ; t.doneCount < len(t.groups); t.doneCount++ {
 		group := t.groups[t.doneCount]
 		if group.writer.inputs == nil {
+			orderSlots(group.writer.sourceTables)
 			group.writer.inputs = makeInputs(maintenancePlan{first: group.first, end: group.end}, t.tables, t.logs)
 		}
 		if isDone, err := group.writer.runStep(); !isDone {

@@ -3,6 +3,7 @@ package logstore
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
@@ -31,7 +32,8 @@ type slot struct {
 type memtable struct {
 	chunks    [maxSlotCount / chunkSlotCount]*[chunkSlotCount]slot
 	slotCount uint32
-	positions positionRange // Spans all pieces. Its start is noPosition while there is none.
+	positions positionRange             // Spans all pieces. Its start is noPosition while there is none.
+	order     atomic.Pointer[slotOrder] // Nil until a job has called orderSlots.
 }
 
 func newMemtable() *memtable { return &memtable{positions: positionRange{start: noPosition}} }

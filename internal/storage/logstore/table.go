@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"syscall"
 	"time"
 
@@ -144,10 +145,12 @@ func (t *table) getWALBytes() uint64 {
 
 func (t *table) isInWAL() bool { return len(t.walRanges) > 0 }
 
+func (t *table) findSectionIndex(incarnation uint64) (index int, found bool) {
+	return sort.Find(len(t.sections), func(index int) int { return cmp.Compare(incarnation, t.sections[index].incarnation) })
+}
+
 func (t *table) findSection(incarnation uint64) *section {
-	index, found := slices.BinarySearchFunc(t.sections, incarnation, func(s section, target uint64) int {
-		return cmp.Compare(s.incarnation, target)
-	})
+	index, found := t.findSectionIndex(incarnation)
 	if !found {
 		return nil
 	}

@@ -35,6 +35,7 @@ type tableWriter struct {
 	isEncoded    bool      // The directory is in the file writer.
 
 	segments       map[uint64]struct{} // Numbers of the referenced WAL segments.
+	lastSegment    uint64              // The last addition to segments.
 	usedDataFiles  map[uint64]struct{}
 	knownDataFiles []dataFile // Every data file that the inputs can reference.
 }
@@ -159,7 +160,9 @@ func (w *tableWriter) recordReferences(e *entry) {
 			continue
 		}
 		for number := piece.Position / w.segmentBytes; number*w.segmentBytes < piece.End(); number++ {
-			w.segments[number] = struct{}{}
+			if len(w.segments) == 0 || number != w.lastSegment {
+				w.segments[number], w.lastSegment = struct{}{}, number
+			}
 		}
 	}
 }
