@@ -318,6 +318,6 @@ func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairl
 
 func (e *mockEngine) AllowSingleVoter(done func(*fairlogv1.Failure)) { done(nil) }
 
-func (e *mockEngine) PrepareAppend(*nodeapi.Append) {}
+func (e *mockEngine) PrepareAppends(...*nodeapi.Append) {}
 
 func (e *mockEngine) SalvageMetadata(uint64) *metadata.State { return e.metadata }

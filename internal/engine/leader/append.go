@@ -24,12 +24,24 @@ func (t *filterSnapshotTable) getSlot(tenantID uint64) *atomic.Pointer[keyindex.
 	return &t[tenantID%uint64(len(t))]
 }
 
-// PrepareAppend implements nodeapi.Shard.
-func (s *Set) PrepareAppend(request *nodeapi.Append) {
-	request.PreparedKey = s.hasher.MakeKey(request.TenantID, request.Key)
-	if filterSnapshot := s.filterSnapshots.getSlot(request.TenantID).Load(); filterSnapshot != nil {
-		filterSnapshot.MarkIfAbsent(&request.PreparedKey)
+// PrepareAppends implements nodeapi.Shard.
+func (s *Set) PrepareAppends(requests ...*nodeapi.Append) {
+	var snapshots [keyindex.MaxMarkedKeyCount]*keyindex.FilterSnapshot
+	var keys [keyindex.MaxMarkedKeyCount]*keyindex.Key
+	for batch := range slices.Chunk(requests, len(keys)) {
+		for index, request := range batch {
+			snapshots[index], keys[index] = s.filterSnapshots.getSlot(request.TenantID).Load(), &request.PreparedKey
+			cpucache.PrefetchValue(snapshots[index])
+		}
+		for _, request := range batch {
+			s.hashKeys(request)
+		}
+		keyindex.MarkAbsentKeys(snapshots[:len(batch)], keys[:len(batch)])
 	}
+}
+
+func (s *Set) hashKeys(request *nodeapi.Append) {
+	request.PreparedKey = s.hasher.MakeKey(request.TenantID, request.Key)
 	if request.Streams != nil {
 		for index := range request.Streams.Streams {
 			stream := &request.Streams.Streams[index]
@@ -52,7 +64,7 @@ func (s *Set) SubmitAppends(requests ...*nodeapi.Append) {
 
 func (s *Set) submitAppend(request *nodeapi.Append, now time.Duration) {
 	if request.PreparedKey.Hash == (keyindex.Hash{}) {
-		s.PrepareAppend(request)
+		s.PrepareAppends(request)
 	}
 	arrivedAt := now - request.InboxTime
 	op := s.allocateOperation()

@@ -27,9 +27,9 @@ type Shard interface {
 
 	Restorer
 
-	// PrepareAppend does the work for an append that needs no state of the loop. It is safe for concurrent
+	// PrepareAppends does the work for appends that needs no state of the loop. It is safe for concurrent
 	// use. Calling it before SubmitAppends is optional, and changes no result.
-	PrepareAppend(request *Append)
+	PrepareAppends(requests ...*Append)
 	// SubmitAppends starts appends in order. The engine owns each request until it calls CompleteAppend.
 	SubmitAppends(requests ...*Append)
 	// AddChunk passes the next 1 to MaxChunkBytes bytes of a bulk append's body, within its grant.
@@ -138,7 +138,7 @@ type Append struct {
 
 	Sink AppendSink
 
-	// PreparedKey is set by PrepareAppend.
+	// PreparedKey is set by PrepareAppends.
 	PreparedKey keyindex.Key
 	// ShareRate and IsOverShare are set by the engine before the result of a point append, unless it does not know the
 	// tenant's share. IsOverShare describes the tenant, not this append.

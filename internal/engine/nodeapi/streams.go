@@ -23,7 +23,7 @@ type AppendStreams struct {
 // AppendedStream is one stream of an append.
 type AppendedStream struct {
 	Name               []byte
-	Key                keyindex.StreamKey // Set by PrepareAppend.
+	Key                keyindex.StreamKey // Set by PrepareAppends.
 	ExpectedVersion    uint64
 	RecordCount        uint32
 	HasExpectedVersion bool

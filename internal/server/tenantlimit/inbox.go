@@ -76,24 +76,35 @@ func (l *Limiter) SubmitAppends(requests ...*Append) {
 		if request.Pipeline == nil {
 			request.inbox = request.account.FindInbox()
 		}
-		request.inbox.Shard.PrepareAppend(&request.Append)
 	}
+	scratch := submissionPool.Get().(*submission)
+	defer submissionPool.Put(scratch)
 	// A shard may reuse its requests as soon as it has them, so those of the others are set aside first.
 	for len(requests) > 0 {
-		b, count := requests[0].inbox, 0
-		var others []*Append
+		b, otherCount := requests[0].inbox, 0
 		for _, request := range requests {
 			if request.inbox == b {
-				requests[count] = request
-				count++
+				scratch.requests, scratch.appends = append(scratch.requests, request), append(scratch.appends, &request.Append)
 			} else {
-				others = append(others, request)
+				requests[otherCount] = request
+				otherCount++
 			}
 		}
-		b.addAppends(requests[:count])
-		requests = others
+		b.Shard.PrepareAppends(scratch.appends...)
+		b.addAppends(scratch.requests)
+		clear(scratch.requests)
+		clear(scratch.appends)
+		requests, scratch.requests, scratch.appends = requests[:otherCount], scratch.requests[:0], scratch.appends[:0]
 	}
 }
+
+// submission is the scratch space of SubmitAppends: one shard's requests, and their embedded appends.
+type submission struct {
+	requests []*Append
+	appends  []*nodeapi.Append
+}
+
+var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
 func (b *Inbox) addAppends(requests []*Append) {
 	b.mutex.Lock()

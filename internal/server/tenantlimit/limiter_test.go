@@ -170,7 +170,7 @@ func TestDecodingWaitsForTheDebtButNotBehindSockets(t *testing.T) {
 	}
 }
 
-func (e *recordingEngine) PrepareAppend(*nodeapi.Append) {}
+func (e *recordingEngine) PrepareAppends(...*nodeapi.Append) {}
 
 func TestManyDelayedTenantsShrinkOnlyThePartsOfTheirEquals(t *testing.T) {
 	l, _, _ := newTestGate()

@@ -3,6 +3,8 @@ package keyindex
 import (
 	"slices"
 	"sync/atomic"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // minSummaryLookups is the number of lookups, since the runs last changed, from which a log is worth a runSummary.
@@ -33,25 +35,56 @@ func (x *Index) GetFilterSnapshot(logID uint64) *FilterSnapshot {
 	return &x.getLog(logID).filterSnapshot
 }
 
-// MarkIfAbsent records in key that no run holds it, if that is certain. Get then skips the runs, unless they
-// have changed meanwhile. No result of Get depends on this call.
-func (s *FilterSnapshot) MarkIfAbsent(key *Key) {
-	summary := s.summary.Load()
-	if summary == nil || summary.omitted != nil && !summary.omitted.greatestPrefix.isBelow(key.Prefix) {
-		return
+// MaxMarkedKeyCount is the most keys of one MarkAbsentKeys.
+const MaxMarkedKeyCount = 16
+
+// MarkAbsentKeys records in each key that no run holds it, if that is certain from the element of snapshots with its
+// index, which may be nil. Get then skips the runs, unless they have changed meanwhile. No result of Get depends on this call.
+// It works in passes, so that the cache misses of different keys overlap.
+func MarkAbsentKeys(snapshots []*FilterSnapshot, keys []*Key) {
+	var summaries [MaxMarkedKeyCount]*runSummary
+	for index, snapshot := range snapshots {
+		if snapshot != nil {
+			summaries[index] = snapshot.summary.Load()
+			cpucache.PrefetchValue(summaries[index])
+		}
 	}
-	var buffer [16]selectedProbe
-	selected := selectProbes(buffer[:0], summary.probes, key, func(probeIndex int) (*filter, uint32) {
-		p, section := &summary.probes[probeIndex], &summary.sections[probeIndex]
+	for index, key := range keys {
+		switch summary := summaries[index]; {
+		case summary == nil:
+		case summary.omitted != nil && !summary.omitted.greatestPrefix.isBelow(key.Prefix):
+			summaries[index] = nil
+		default:
+			cpucache.PrefetchSlice(summary.probes)
+			cpucache.PrefetchSlice(summary.sections)
+		}
+	}
+	var buffer [8 * MaxMarkedKeyCount]selectedProbe
+	var starts [MaxMarkedKeyCount + 1]int // Of each key's part of selected.
+	selected := buffer[:0]
+	for index, key := range keys {
+		if summary := summaries[index]; summary != nil {
+			selected = summary.selectProbes(selected, key)
+		}
+		starts[index+1] = len(selected)
+	}
+	prefetchFilters(selected)
+	for index, key := range keys {
+		if summaries[index] != nil && len(keepMatches(selected[starts[index]:starts[index+1]], key.Hash)) == 0 {
+			key.absentFrom = summaries[index]
+		}
+	}
+}
+
+func (s *runSummary) selectProbes(selected []selectedProbe, key *Key) []selectedProbe {
+	return selectProbes(selected, s.probes, key, func(probeIndex int) (*filter, uint32) {
+		p, section := &s.probes[probeIndex], &s.sections[probeIndex]
 		slot := getSpanSlot(section.spans, p.firstSlot, p.slotCount, key.Hash)
 		if section.filters == nil {
 			return &absentFilter, slot
 		}
 		return &section.filters[slot/partitionSlots-p.firstSlot/partitionSlots], slot
 	})
-	if len(keepMatches(selected, key.Hash)) == 0 {
-		key.absentFrom = summary
-	}
 }
 
 // countRunSearch publishes the log's summary once its runs have been searched often enough.

@@ -8,7 +8,7 @@ func markKey(f *fixture, logID uint64, number int) Key {
 	for range minSummaryLookups {
 		f.Get(logID, key)
 	}
-	f.GetFilterSnapshot(logID).MarkIfAbsent(&key)
+	MarkAbsentKeys([]*FilterSnapshot{f.GetFilterSnapshot(logID)}, []*Key{&key})
 	return key
 }
 

@@ -16,7 +16,7 @@ type Key struct {
 	// A lookup skips each run whose range of prefixes for the log excludes Prefix, so a time-ordered key skips all.
 	Prefix Prefix
 
-	absentFrom *runSummary // See FilterSnapshot.MarkIfAbsent.
+	absentFrom *runSummary // See MarkAbsentKeys.
 }
 
 // Value is what the index stores for a key. Of two values for one key the greater CommitTime wins,

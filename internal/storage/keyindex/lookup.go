@@ -100,7 +100,7 @@ func (x *Index) Get(logID uint64, key Key) (value Value, found, final bool) {
 	return value, found, len(x.matchedProbes) == 0
 }
 
-// selectProbes appends the sections that a lookup of key must check to selected, and prefetches their filters.
+// selectProbes appends the sections that a lookup of key must check to selected.
 func selectProbes(selected []selectedProbe, probes []probe, key *Key, findFilter func(probeIndex int) (_ *filter, slot uint32)) []selectedProbe {
 	first := len(probes)
 	for first > 0 && !probes[first-1].greatestPrefix.isBelow(key.Prefix) {
@@ -112,10 +112,14 @@ func selectProbes(selected []selectedProbe, probes []probe, key *Key, findFilter
 			selected = append(selected, selectedProbe{p, found, getRowGroup(slot)})
 		}
 	}
+	return selected
+}
+
+// prefetchFilters prefetches what keepMatches reads first.
+func prefetchFilters(selected []selectedProbe) {
 	for _, s := range selected {
 		s.filter.prefetchGroup(s.rowGroup)
 	}
-	return selected
 }
 
 // keepMatches removes the sections whose filter excludes hash.
@@ -150,6 +154,7 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 		slot := getSpanSlot(r.spans[p.sectionIndex], p.firstSlot, p.slotCount, key.Hash)
 		return r.getFilter(slot), slot
 	})
+	prefetchFilters(x.selectedProbes)
 	for _, s := range keepMatches(x.selectedProbes, key.Hash) {
 		if !found || s.probe.maxTime >= value.CommitTime {
 			x.matchedProbes = append(x.matchedProbes, s.probe)
