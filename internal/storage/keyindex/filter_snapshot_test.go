@@ -53,3 +53,28 @@ func TestOutdatedMarkHidesNoKey(t *testing.T) {
 	expectNotAbsent("in a new run", 1)
 	expectNotAbsent("in another log", 2)
 }
+
+func TestKeysOfOneBatchAreMarkedIndependently(t *testing.T) {
+	f := newFixture(t, Options{})
+	for logID := range uint64(2) {
+		f.putKeys(logID, int(logID)*100, int(logID)*100+100)
+		f.checkpointAndMerge()
+	}
+	var snapshots []*FilterSnapshot
+	var actual []*Key
+	var expected []Key
+	for index := range MaxMarkedKeyCount {
+		logID, number := uint64(index%2), index*13
+		snapshot, marked := f.GetFilterSnapshot(logID), markKey(f, logID, number)
+		if index%5 == 0 {
+			snapshot, marked = nil, makeTestKey(number)
+		}
+		snapshots, actual, expected = append(snapshots, snapshot), append(actual, new(makeTestKey(number))), append(expected, marked)
+	}
+	MarkAbsentKeys(snapshots, actual)
+	for index := range expected {
+		if *actual[index] != expected[index] {
+			t.Errorf("key %d of the batch = %+v, expected %+v", index, *actual[index], expected[index])
+		}
+	}
+}
