@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -69,14 +68,6 @@ func (n *Node) findLogShard(logID uint64) *shard.Shard {
 
 // getMetadataShard returns the shard on the control loop.
 func (n *Node) getMetadataShard() *shard.Shard { return n.shards[0] }
-
-// getOnlyShard is for the callers that do not yet combine several shards. journal/shards.md lists them.
-func (n *Node) getOnlyShard() *shard.Shard {
-	if len(n.shards) != 1 {
-		panic(fmt.Sprintf("the node has %d shards, expected 1", len(n.shards)))
-	}
-	return n.shards[0]
-}
 
 // getCatalogArchiver returns the archiver that keeps the archive's catalog and location.
 func (n *Node) getCatalogArchiver() *archiver.Service { return n.getMetadataShard().Archiver }

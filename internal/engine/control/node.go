@@ -192,6 +192,7 @@ func (n *Node) runTick() {
 	n.tickIdentity()
 	n.tickMembership(now)
 	n.clearance.Tick(now)
+	shard.ShareLogSizes(n.shards)
 	n.tickShards(now)
 	n.peers.DetectSilence(n.handleSilence)
 	for _, s := range n.shards {

@@ -30,28 +30,47 @@ func (g *Group) publishRetention() {
 	}
 }
 
-// largeLogThreshold is the last result of findLargeLogBytes.
+// logSizes summarizes the local bytes of some logs.
+type logSizes struct{ totalBytes, maxBytes, logCount uint64 }
+
+func (a logSizes) add(b logSizes) logSizes {
+	return logSizes{a.totalBytes + b.totalBytes, max(a.maxBytes, b.maxBytes), a.logCount + b.logCount}
+}
+
+// largeLogThreshold has the last scans of this shard's logs, and of those of the node's other shards.
 type largeLogThreshold struct {
-	sizeBytes uint64
-	expiresAt time.Duration
+	own, others logSizes
+	expiresAt   time.Duration
 }
 
-// getLargeLogBytes shares one scan of all logs in each second between the groups that the shard leads.
-func (s *Shard) getLargeLogBytes(now time.Duration) uint64 {
-	if now >= s.largeLog.expiresAt {
-		s.largeLog = largeLogThreshold{sizeBytes: s.findLargeLogBytes(), expiresAt: now + time.Second}
+// scanLogSizes scans the shard's logs at most once in a second.
+func (s *Shard) scanLogSizes(now time.Duration) {
+	if now < s.largeLog.expiresAt {
+		return
 	}
-	return s.largeLog.sizeBytes
-}
-
-// findLargeLogBytes returns the size from which a log is among the largest in the shard: 1.5 times the mean, or the maximum.
-func (s *Shard) findLargeLogBytes() uint64 {
-	var totalBytes, maxBytes, logCount uint64
+	s.largeLog.own, s.largeLog.expiresAt = logSizes{}, now+time.Second
 	for _, g := range s.groups {
 		for _, log := range g.State.Logs {
-			sizeBytes := log.GetLocalBytes()
-			totalBytes, maxBytes, logCount = totalBytes+sizeBytes, max(maxBytes, sizeBytes), logCount+1
+			s.largeLog.own = s.largeLog.own.add(logSizes{log.GetLocalBytes(), log.GetLocalBytes(), 1})
 		}
 	}
-	return max(min(totalBytes*3/2/max(logCount, 1), maxBytes), 1)
+}
+
+// ShareLogSizes passes each of a node's shards the last scans of the others. Their loops must be paused.
+func ShareLogSizes(shards []*Shard) {
+	for _, s := range shards {
+		s.largeLog.others = logSizes{}
+		for _, other := range shards {
+			if other != s {
+				s.largeLog.others = s.largeLog.others.add(other.largeLog.own)
+			}
+		}
+	}
+}
+
+// getLargeLogBytes returns the size from which a log is among the largest of the node: 1.5 times the mean, or the maximum.
+func (s *Shard) getLargeLogBytes(now time.Duration) uint64 {
+	s.scanLogSizes(now)
+	sizes := s.largeLog.own.add(s.largeLog.others)
+	return max(min(sizes.totalBytes*3/2/max(sizes.logCount, 1), sizes.maxBytes), 1)
 }

@@ -159,6 +159,7 @@ func (s *Shard) Tick(now time.Duration) {
 	for _, g := range s.groups {
 		g.tick(now)
 	}
+	s.scanLogSizes(now) // The other shards need it too.
 	s.limitLogMemory()
 	s.TickUploads(now)
 	s.Copies.Tick()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,7 +43,15 @@ func TestLowSpaceDoesNotLeaveAMovingTenantSealed(t *testing.T) {
 }
 
 func TestLowSpaceRefusesTheLargestTenantOfAllGroups(t *testing.T) {
-	runTwoGroupScript(t, func(s *script) {
+	for _, shardCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("shardCount=", shardCount), func(t *testing.T) { checkRefusalOfLargestTenant(t, shardCount) })
+	}
+}
+
+func checkRefusalOfLargestTenant(t *testing.T, shardCount int) {
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.shardCounts = 2, []int{shardCount}
+	runScriptWith(t, sizes, func(s *script) {
 		small, smallest := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2}), s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})
 		s.store(s.newWrite(s.tenant, 1, 50000))
 		s.store(s.newWrite(small, 1, 1000))
