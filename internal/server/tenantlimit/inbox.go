@@ -69,7 +69,7 @@ func newInbox(index int, shard nodeapi.Shard) *Inbox {
 	return b
 }
 
-// SubmitAppends passes admitted appends to their tenants' shards. If a shard's loop is idle, the caller runs it briefly.
+// SubmitAppends passes admitted appends to their tenants' shards. If the last one's loop is idle, the caller runs it briefly.
 // It overwrites the elements of requests.
 func (l *Limiter) SubmitAppends(requests ...*Append) {
 	for _, request := range requests {
@@ -91,7 +91,7 @@ func (l *Limiter) SubmitAppends(requests ...*Append) {
 			}
 		}
 		b.Shard.PrepareAppends(scratch.appends...)
-		b.addAppends(scratch.requests)
+		b.addAppends(scratch.requests, otherCount == 0)
 		clear(scratch.requests)
 		clear(scratch.appends)
 		requests, scratch.requests, scratch.appends = requests[:otherCount], scratch.requests[:0], scratch.appends[:0]
@@ -106,7 +106,7 @@ type submission struct {
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
-func (b *Inbox) addAppends(requests []*Append) {
+func (b *Inbox) addAppends(requests []*Append, mayRun bool) {
 	b.mutex.Lock()
 	for _, request := range requests {
 		if request.Refusal != nil {
@@ -115,7 +115,11 @@ func (b *Inbox) addAppends(requests []*Append) {
 			b.addEntry(request.account, entry{request: request, work: 1 + request.chargedBytes/bytesPerWork})
 		}
 	}
-	b.unlockAndPost()
+	if mayRun {
+		b.unlockAndPost()
+	} else if b.unlock() {
+		b.loop.Post(b.roundEvent)
+	}
 }
 
 // Post runs event on the shard's loop, after the earlier events and appends of account in b, as SubmitAppends does.
@@ -171,11 +175,15 @@ func (a *Account) ChargeSharedStreamWork(work time.Duration) {
 	}()
 }
 
+// unlock reports whether the caller must post roundEvent.
+func (b *Inbox) unlock() (needsPost bool) {
+	defer b.mutex.Unlock()
+	needsPost, b.isPosted = !b.isPosted, true
+	return needsPost
+}
+
 func (b *Inbox) unlockAndPost() {
-	wasPosted := b.isPosted
-	b.isPosted = true
-	b.mutex.Unlock()
-	if !wasPosted {
+	if b.unlock() {
 		b.loop.PostAndRun(b.roundEvent)
 	}
 }
