@@ -89,3 +89,12 @@ Three more limits were changed by calculation, and not measured alone:
 
 On a quiet host of 32 cores, 200,000 appends/s of 3 KB with a zone that was slow for 17 s saturated the event loops, and both builds refused appends. Before the first two changes, three runs
 stored 204, 495 and 517 MB/s and copied 0, 55 and 45 snapshots. With them, they stored 426, 482 and 553 MB/s and copied 23, 43 and 5. So that run shows no gain.
+
+At 55,000 appends/s of 8 KB with a zone that was slow for 22 s, the host had 3 to 33% steal time. These are three alternating runs of b146cbbe and 5f3760d9, which also has other work:
+
+| | Snapshots | Disk reads of all nodes, MB/s | Refused | p99, ms |
+|---|---|---|---|---|
+| Before | 13, 0, 0 | 64, 179, 35 | 901,753, 0, 0 | Infinite, 490, 50 |
+| After | 0, 0, 0 | 29, 8, 7 | 2, 0, 0 | 1,122, 64, 36 |
+
+No run of real processes has reached 600,000 appends/s beside a slow zone.
