@@ -29,6 +29,8 @@ type Capture struct {
 	// RetainPosition is at most ReplayPosition. While this checkpoint is the durable one, no segment
 	// from it on is reclaimed.
 	RetainPosition uint64
+	// ShardCount is the number of shards that State refers to. The checkpoint omits the last others if their indexes are empty.
+	ShardCount int
 }
 
 // Source is the engine, as checkpoints and reclamation see it. It is called on the loop.
@@ -60,6 +62,7 @@ type checkpointTask struct {
 	manifest     manifest
 	metadata     []byte
 	requests     []func()
+	shardCount   int // Of the file.
 	pendingCount int
 	err          error
 }
@@ -134,6 +137,9 @@ func (s *Store) startCheckpoint() {
 		retainPosition: max(capture.RetainPosition, first), replayPosition: max(capture.ReplayPosition, first), endPosition: end,
 		metadataNumber: s.durable.metadataNumber, engineState: capture.State, shards: make([]shardManifests, len(s.Shards)),
 	}
+	for task.shardCount = len(s.Shards); task.shardCount > max(capture.ShardCount, 1) && s.Shards[task.shardCount-1].isEmpty(); {
+		task.shardCount--
+	}
 	finishPart := func(err error) {
 		// A fatal error must not be hidden by another index's ENOSPC.
 		if err != nil && (task.err == nil || vfs.IsNoSpace(task.err)) {
@@ -160,6 +166,7 @@ func (s *Store) writeCheckpoint(task *checkpointTask) {
 		s.finishCheckpoint(task)
 		return
 	}
+	task.manifest.shards = task.manifest.shards[:task.shardCount]
 	costBytes, encodeMetadata := len(task.manifest.engineState), s.checkpoints.unsavedMetadata
 	if encodeMetadata != nil {
 		s.checkpoints.lastMetadataNumber++
@@ -209,6 +216,7 @@ func (s *Store) commitCheckpoint(task *checkpointTask) {
 		shard.Logs.CommitManifest()
 		shard.Keys.CommitManifest()
 	}
+	s.divideKeyMemory()
 	s.reclaimSegments()
 	for _, done := range task.requests {
 		if done != nil {

@@ -53,6 +53,16 @@ func parseIndexName(name string) (shardIndex int, isIndex bool) {
 	return 0, false
 }
 
+// CountShards returns the number of Options.ShardLoops that Open needs for directory. If the directory is new, damaged
+// or unreadable, it returns 1, and leaves that to Open. It blocks.
+func CountShards(filesystem vfs.FS, directory string) int {
+	var stored manifest
+	if (dataDirectory{filesystem, directory}).readFile(checkpointName, checkpointMagic, stored.decodeBody) != nil {
+		return 1
+	}
+	return len(stored.shards)
+}
+
 func (s *Store) openShards() error {
 	loops := s.options.ShardLoops
 	if len(s.durable.shards) > len(loops) {
@@ -78,7 +88,27 @@ func (s *Store) openShards() error {
 			return err
 		}
 	}
+	s.divideKeyMemory()
 	return nil
+}
+
+func (s *Store) getKeyMemoryBytes() uint64 {
+	return cmp.Or(s.options.Keys.MemoryBudgetBytes, keyindex.DefaultMemoryBudgetBytes)
+}
+
+// divideKeyMemory divides half of the memory equally, which the memtables can need, and half by the number of keys.
+func (s *Store) divideKeyMemory() {
+	_, total := s.GetIndexStats()
+	for _, shard := range s.Shards {
+		keyShare := float64(shard.Keys.GetStats().KeyCount+1) / float64(total.KeyCount+uint64(len(s.Shards)))
+		shard.Keys.SetMemoryBudget(uint64(float64(s.getKeyMemoryBytes()) * (1/float64(len(s.Shards)) + keyShare) / 2))
+	}
+}
+
+// isEmpty reports whether the indexes have no content, and no erasure is due.
+func (s *Shard) isEmpty() bool {
+	logs, keys := s.Logs.GetStats(), s.Keys.GetStats()
+	return logs.LogCount+logs.TableCount+len(s.Logs.ListDroppedLogs()) == 0 && keys.KeyCount+keys.DiskBytes == 0
 }
 
 // removeIndexesFrom removes the directories of the shards from shardIndex on, which no erasure would visit.
@@ -102,7 +132,7 @@ func (s *Shard) openIndexes(manifests shardManifests, siblings *logstore.Sibling
 	logs.WAL, logs.Siblings, logs.Random, logs.Logger = s.WAL, siblings, s.random, store.options.Logger
 	logs.OnNoSpace = func() { s.runOnControlLoop(store.releaseGeneralReserve) }
 	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
-	keys.MemoryBudgetBytes = cmp.Or(keys.MemoryBudgetBytes, keyindex.DefaultMemoryBudgetBytes) / uint64(len(store.options.ShardLoops))
+	keys.MemoryBudgetBytes = store.getKeyMemoryBytes() / uint64(len(store.options.ShardLoops))
 	keys.IsSpaceReserved = s.isSpaceReserved
 	if s.Logs, err = logstore.Open(s.loop, s.ioScheduler, &store.indexReads, s.getIndexPath(logsName), manifests.logs, logs); err != nil {
 		return err

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
@@ -222,5 +224,27 @@ func TestQuarantineMovesTheIndexesOfEveryShard(t *testing.T) {
 	f.restartStore()
 	if moved := disktest.Must(f.disk.List(testDirectory + "/quarantined/1")); !slices.Contains(moved, logsName+"-1") || !slices.Contains(moved, keysName+"-1") {
 		t.Fatalf("quarantined names = %v, expected the indexes of shard 1", moved)
+	}
+}
+
+func TestErasureWaitsForEachIndexOfAnotherShard(t *testing.T) {
+	for _, name := range []string{logsName, keysName} {
+		f := startShardedFixture(t, 1, 2)
+		f.shards[1].writeBothLogs(200)
+		f.loop.Advance(time.Second)
+		f.shards[1].Logs.Drop(erasedLogID)
+		f.shards[1].Keys.Drop(erasedLogID)
+		for _, isFailing := range []bool{true, false} {
+			f.disk.SetHook(func(operation vfs.Operation, path string) error {
+				if isFailing && operation == vfs.OperationWrite && strings.Contains(path, formatIndexName(name, 1)) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			f.loop.Advance(time.Minute)
+			if logCount, _ := f.DescribeErasure(); logCount > 0 != isFailing || len(f.findErasedContent()) > 0 != isFailing {
+				t.Errorf("%s with isFailing=%t: unerased logs = %d, files = %v", name, isFailing, logCount, f.findErasedContent())
+			}
+		}
 	}
 }

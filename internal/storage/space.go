@@ -38,6 +38,8 @@ type Space struct {
 	Level                 SpaceLevel
 	// IsNearlyLow precedes SpaceLow, so that writes which must never cause that level can stop in time.
 	IsNearlyLow bool
+	// SpareBytes is the part of FreeBytes that can be used before IsNearlyLow is set.
+	SpareBytes uint64
 }
 
 type spaceState struct {
@@ -107,6 +109,7 @@ func (s *Store) updateSpace(freeBytes, totalBytes uint64) {
 		level = SpaceLow
 	}
 	space.IsNearlyLow = freeBytes < nearlyLowFactor*s.getFullBytes()
+	space.SpareBytes = freeBytes - min(freeBytes, nearlyLowFactor*s.getFullBytes())
 	if level != space.Level {
 		s.options.Logger.Warn("disk space level changed", "space", level.String(), "free_bytes", freeBytes)
 		space.Level = level

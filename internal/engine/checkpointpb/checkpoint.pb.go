@@ -204,11 +204,13 @@ func (x *Group) GetRecoveryProgress() []byte {
 
 // Shard is the section that one shard writes and reads.
 type Shard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	RetainedLogs  []byte                 `protobuf:"bytes,2,opt,name=retained_logs,json=retainedLogs,proto3" json:"retained_logs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Replicas     []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	RetainedLogs []byte                 `protobuf:"bytes,2,opt,name=retained_logs,json=retainedLogs,proto3" json:"retained_logs,omitempty"`
+	// The logs of a group that is still in another shard. A restart drops them.
+	IncomingLogIds []uint64 `protobuf:"varint,3,rep,packed,name=incoming_log_ids,json=incomingLogIds,proto3" json:"incoming_log_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -251,6 +253,13 @@ func (x *Shard) GetReplicas() []*Replica {
 func (x *Shard) GetRetainedLogs() []byte {
 	if x != nil {
 		return x.RetainedLogs
+	}
+	return nil
+}
+
+func (x *Shard) GetIncomingLogIds() []uint64 {
+	if x != nil {
+		return x.IncomingLogIds
 	}
 	return nil
 }
@@ -379,10 +388,11 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\x12(\n" +
 	"\x10may_be_recreated\x18\x03 \x01(\bR\x0emayBeRecreated\x12+\n" +
-	"\x11recovery_progress\x18\x04 \x01(\fR\x10recoveryProgress\"e\n" +
+	"\x11recovery_progress\x18\x04 \x01(\fR\x10recoveryProgress\"\x8f\x01\n" +
 	"\x05Shard\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.fairlog.checkpoint.ReplicaR\breplicas\x12#\n" +
-	"\rretained_logs\x18\x02 \x01(\fR\fretainedLogs\"\xa8\x02\n" +
+	"\rretained_logs\x18\x02 \x01(\fR\fretainedLogs\x12(\n" +
+	"\x10incoming_log_ids\x18\x03 \x03(\x04R\x0eincomingLogIds\"\xa8\x02\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

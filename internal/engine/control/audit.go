@@ -21,6 +21,9 @@ func (n *Node) Audit() shard.Audit {
 	for _, s := range n.shards {
 		s.AddToAudit(&audit)
 	}
+	if n.shardBalance.nextAt <= n.loop.Now()+reassignmentRetryDelay { // A longer pause follows damage.
+		audit.UnbalancedGroupCount = len(n.listUnbalancedGroups())
+	}
 	return audit
 }
 

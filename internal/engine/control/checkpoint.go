@@ -19,7 +19,7 @@ const stateVersion = 2
 // CaptureState implements storage.Source. All shards are captured at one WAL position.
 func (n *Node) CaptureState() storage.Capture {
 	position := n.store.WAL.GetEndPosition()
-	capture := storage.Capture{ReplayPosition: position, RetainPosition: position}
+	capture := storage.Capture{ReplayPosition: position, RetainPosition: position, ShardCount: n.countUsedShards()}
 	checkpoint := &checkpointpb.Checkpoint{
 		Position: position, RequiredMetadataVersion: n.membership.requiredVersion, Marks: n.marks.EncodeAll(nil),
 		MaxDeletedReplicaId: n.membership.maxDeletedReplicaID, SingleVoterIdLimit: n.membership.singleVoterIDLimit,
@@ -32,7 +32,7 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, groupID := range slices.Sorted(maps.Keys(n.retainingShards)) {
 		checkpoint.RemovedGroups = append(checkpoint.RemovedGroups, &checkpointpb.Group{Id: groupID, ShardIndex: uint32(n.retainingShards[groupID])})
 	}
-	for _, s := range n.shards {
+	for _, s := range n.shards[:capture.ShardCount] {
 		section, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
 		checkpoint.Shards = append(checkpoint.Shards, section)
 		capture.ReplayPosition, capture.RetainPosition = min(capture.ReplayPosition, replayPosition), min(capture.RetainPosition, retainPosition)

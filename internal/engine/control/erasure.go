@@ -25,6 +25,9 @@ func (n *Node) findDroppedVersion() (version uint64) {
 		return 0
 	}
 	isUnlisted := func(logID uint64) bool { return n.metadata.GetTenantByLog(logID) == nil }
+	if running := n.shardBalance.running; running != nil && slices.ContainsFunc(running.ListLogIDs(), isUnlisted) {
+		return 0
+	}
 	hasUnlistedLog := map[uint64]bool{} // By tenant ID.
 	for _, g := range n.groups {
 		if g.Copies.IsReceiving() || slices.ContainsFunc(g.Copies.ListCopiedLogs(), isUnlisted) { // Those logs can be of any tenant.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -12,11 +13,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
-// groupTable has the groups of all shards. A group never changes its shard while the node runs.
+// groupTable has the groups of all shards. Only a shard.Reassignment changes a group's shard.
 type groupTable struct {
-	shards     []*shard.Shard // The first has the metadata group.
-	groups     []*group       // Sorted by ID.
-	groupsByID map[uint32]*group
+	shards []*shard.Shard // The first has the metadata group.
+	// The shards from activeShardCount on are left from an earlier boot, and give up their groups.
+	activeShardCount int
+	groups           []*group // Sorted by ID.
+	groupsByID       map[uint32]*group
 	// shardIndexes has the index in shards by group ID, or 0 for a group that the node lacks.
 	shardIndexes [metadata.MaxGroupCount + 1]atomic.Int32
 	// retainingShards has the last shard of each group that has left the node, until that shard retains no log.
@@ -87,7 +90,12 @@ func (n *Node) chooseShard(groupID uint32) int {
 	if shardIndex, isRetaining := n.retainingShards[groupID]; isRetaining {
 		return shardIndex
 	}
-	counts := n.countDataGroups()
+	return n.findEmptiestShard(groupID, n.countDataGroups())
+}
+
+// findEmptiestShard takes the result of countDataGroups.
+func (n *Node) findEmptiestShard(groupID uint32, counts []int) int {
+	counts = counts[:n.activeShardCount]
 	for step, fewest := int(groupID), slices.Min(counts); ; step++ {
 		if counts[step%len(counts)] == fewest {
 			return step % len(counts)
@@ -133,6 +141,9 @@ func (n *Node) hasDivergedMetadata() bool {
 // removeGroup removes a replica, and frees those of its logs that keptState does not have.
 func (n *Node) removeGroup(groupID uint32, keptState *groupstate.State) {
 	g := n.groupsByID[groupID]
+	if running := n.shardBalance.running; running != nil && running.ID == groupID {
+		n.cancelReassignment(errors.New("the replica is being deleted"))
+	}
 	n.membership.maxDeletedReplicaID = max(n.membership.maxDeletedReplicaID, g.Replica.GetID())
 	delete(n.groupsByID, groupID)
 	n.clearance.RemoveReplica(groupID)

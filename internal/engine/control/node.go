@@ -40,7 +40,8 @@ type Config struct {
 	// MaxReceiveWindowBytes limits the unsynced payload that the disk accepts from all its leaders together.
 	MaxReceiveWindowBytes uint64
 	// Shards describes each shard. The control plane shares the loop and the random source of the first.
-	Shards []ShardConfig
+	Shards           []ShardConfig
+	ActiveShardCount int
 }
 
 // ShardConfig is what the control plane needs of a shard before it exists.
@@ -87,6 +88,7 @@ type Node struct {
 	membership         membership
 	persistence        persistence
 	balance            balancer
+	shardBalance       shardBalancer
 	erasure            erasureWatch
 
 	adoptionWaiters []adoptionWaiter
@@ -104,7 +106,7 @@ func New(config Config) *Node {
 		receiveWindow: receiveWindow{maxBytes: config.MaxReceiveWindowBytes}, receiveWindowBytes: min(minReceiveWindowBytes, config.MaxReceiveWindowBytes),
 		clock: clock.New(loop.Loop), marks: rollback.NewWitnessExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}
-	n.groupsByID = map[uint32]*group{}
+	n.groupsByID, n.activeShardCount = map[uint32]*group{}, config.ActiveShardCount
 	var peerConfigs []peers.Config
 	for index, s := range config.Shards {
 		peerConfigs = append(peerConfigs, peers.Config{
@@ -198,6 +200,7 @@ func (n *Node) runTick() {
 	for _, s := range n.shards {
 		n.tickRetainedLogs(s.Indexes)
 	}
+	n.tickShardBalance(now)
 	n.getCatalogArchiver().SyncShards()
 	n.tickErasure()
 	n.store.WAL.SetLatencyTarget(n.metadata.GetLatencyTarget())

@@ -27,18 +27,20 @@ const defaultReplicationBytes = 64 << 20
 
 // Config holds what a node is built from. Every field but Archive and Observer is required.
 type Config struct {
-	NodeID       uint32
-	Loops        []eventloop.Loop // One for each shard. The first is the control loop.
-	Store        *storage.Store
-	Transport    transport.Transport
-	Metadata     *metadata.State // Empty; the node is its only writer.
-	HashSecret   [16]byte
-	Random       *rand.Rand
-	Logger       *slog.Logger
-	Admission    admission.Policy
-	Archive      archiver.Options
-	Continuity   *rollback.ContinuityMark // Resumed for this boot of Store.
-	MarkLocation rollback.MarkLocation    // Of Continuity.
+	NodeID uint32
+	Loops  []eventloop.Loop // One for each shard. The first is the control loop.
+	// SurplusShardCount is the number of last Loops that exist only because Store has that many shards. Their groups move to the others.
+	SurplusShardCount int
+	Store             *storage.Store
+	Transport         transport.Transport
+	Metadata          *metadata.State // Empty; the node is its only writer.
+	HashSecret        [16]byte
+	Random            *rand.Rand
+	Logger            *slog.Logger
+	Admission         admission.Policy
+	Archive           archiver.Options
+	Continuity        *rollback.ContinuityMark // Resumed for this boot of Store.
+	MarkLocation      rollback.MarkLocation    // Of Continuity.
 	// AssumeNoRollback lets a majority clear a disk that may be an old copy. See journal/restart-rule.md.
 	AssumeNoRollback bool
 	// MaxTenantCount, unless 0, is the result of memorylimit.Plan.GetMaxTenantCount.
@@ -75,7 +77,7 @@ func New(config Config) (*Node, error) {
 		NodeID: config.NodeID, Store: config.Store, Transport: config.Transport, Metadata: config.Metadata,
 		Logger: config.Logger, Continuity: config.Continuity, MarkLocation: config.MarkLocation,
 		AssumeNoRollback: config.AssumeNoRollback, MaxTenantCount: config.MaxTenantCount, OnFatal: config.OnFatal,
-		Shards: shardConfigs,
+		Shards: shardConfigs, ActiveShardCount: len(config.Loops) - config.SurplusShardCount,
 		// Unsynced entries also displace the WAL's cache.
 		MaxReceiveWindowBytes: uint64(cmp.Or(config.ReplicationBytes, defaultReplicationBytes)) * 3 / 2,
 	})}
@@ -109,7 +111,7 @@ func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shar
 			return archiver.NewService(archiver.Config{
 				Options: config.Archive, NodeID: config.NodeID, Host: archiverHost, Loop: own.Loop, Store: store,
 				Metadata: config.Metadata, HashSecret: config.HashSecret, Random: own.Random, Logger: config.Logger,
-				First: firstArchiver, ShardCount: len(config.Loops),
+				First: firstArchiver,
 			})
 		},
 	})

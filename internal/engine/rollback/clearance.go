@@ -112,6 +112,11 @@ func (s *Clearance) AddReplica(groupID uint32, r *replica.Replica) {
 	s.members = append(s.members, &member{groupID: groupID, replica: r, answers: map[uint64]answer{}})
 }
 
+// ReplaceReplica follows replica.Replica.Rehost.
+func (s *Clearance) ReplaceReplica(groupID uint32, r *replica.Replica) {
+	s.findMember(groupID).replica = r
+}
+
 // RemoveReplica removes the replica of a group.
 func (s *Clearance) RemoveReplica(groupID uint32) {
 	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m.groupID == groupID })

@@ -23,6 +23,7 @@ type Audit struct {
 	HeldMessageCount       int
 	CopyCount              int // Snapshots, moves and staged uploads.
 	RetainedLogCount       int
+	UnbalancedGroupCount   int // The groups that could be moved to a shard with fewer.
 }
 
 // AddToAudit walks the shard's state. Its cost grows with the number of tenants. It does not set UnsyncedBytes.
@@ -36,6 +37,9 @@ func (s *Shard) AddToAudit(audit *Audit) {
 	audit.StaleCreditGroupCount += creditGroupCount - requests.TermCount
 	audit.UncommittedCreditBytes += uncommittedCreditBytes
 	audit.RetainedLogCount += len(s.Indexes.Retained)
+	if s.reassignment != nil {
+		audit.CopyCount++
+	}
 	for _, g := range s.groups {
 		g.addToAudit(audit)
 	}

@@ -29,6 +29,9 @@ func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (section *c
 		replayPosition = min(replayPosition, position)
 		retainPosition = min(g.State.LimitToStaged(min(retainPosition, position)), g.Copies.GetPinnedPosition())
 	}
+	if r := s.reassignment; r != nil {
+		section.IncomingLogIds, retainPosition = r.ListLogIDs(), min(retainPosition, r.findRetainPosition())
+	}
 	return section, replayPosition, retainPosition
 }
 
@@ -41,6 +44,9 @@ func (s *Shard) RestoreSection(section *checkpointpb.Shard) error {
 		if err := g.restoreReplica(section.Replicas[index]); err != nil {
 			return fmt.Errorf("group %d: %w", g.ID, err)
 		}
+	}
+	for _, logID := range section.IncomingLogIds {
+		s.Indexes.DropLog(logID)
 	}
 	return s.Indexes.Retained.Decode(section.RetainedLogs)
 }

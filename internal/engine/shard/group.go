@@ -33,6 +33,10 @@ type Group struct {
 	unacknowledged   leader.UnacknowledgedAppends
 	transferCoverage leader.TransferCoverage
 
+	reassignment *Reassignment // To another shard, or nil.
+	// hasUnsavedKeys is set from the end of a Reassignment until the next checkpoint. A copy from the group would lack them.
+	hasUnsavedKeys bool
+
 	Copies *logcopy.Group
 	// OfferedTerm is the replica's term when it last accepted the offer of a snapshot, or 0 if that is unknown.
 	OfferedTerm uint64
@@ -46,10 +50,19 @@ type Group struct {
 func (s *Shard) AddGroup(groupID uint32) *Group {
 	s.loop.AssertOwner()
 	g := &Group{Shard: s, ID: groupID, State: groupstate.New()}
-	g.Copies = s.Copies.AddGroup(groupID, g)
-	index, _ := slices.BinarySearchFunc(s.groups, groupID, func(other *Group, id uint32) int { return cmp.Compare(other.ID, id) })
-	s.groups, s.groupsByID[groupID] = slices.Insert(s.groups, index, g), g
+	s.insertGroup(g)
 	return g
+}
+
+func (s *Shard) insertGroup(g *Group) {
+	g.Copies = s.Copies.AddGroup(g.ID, g)
+	index, _ := slices.BinarySearchFunc(s.groups, g.ID, func(other *Group, id uint32) int { return cmp.Compare(other.ID, id) })
+	s.groups, s.groupsByID[g.ID] = slices.Insert(s.groups, index, g), g
+}
+
+// IsEmpty reports whether the shard has no group and no log.
+func (s *Shard) IsEmpty() bool {
+	return len(s.groups) == 0 && len(s.Indexes.Retained) == 0 && s.reassignment == nil
 }
 
 // Remove removes the group from its shard, and frees those of its logs that keptState does not have.
@@ -197,6 +210,9 @@ func (g *Group) ApplyEntry(index uint64, entry replica.Entry, location wal.Locat
 	freedLogIDs := g.Copies.ListFreedLogs()
 	g.State.Apply(g.Shard.Indexes, index, entry.Term, entry.Data, scan, location)
 	g.dropFreedLogs(freedLogIDs)
+	if g.reassignment != nil {
+		g.reassignment.queueEntry(index, entry, location)
+	}
 	if g.leadership != nil && g.leadership.term == entry.Term {
 		g.leadership.HandleApplied(index)
 	}
@@ -204,9 +220,9 @@ func (g *Group) ApplyEntry(index uint64, entry replica.Entry, location wal.Locat
 
 // InstallSnapshot implements replica.Host.
 func (g *Group) InstallSnapshot(encoded []byte) {
-	state, err := groupstate.Decode(encoded)
-	if err != nil {
-		panic(fmt.Sprintf("group %d: install a snapshot that was decoded before: %v", g.ID, err))
+	state := g.decodeState(encoded)
+	if g.reassignment != nil {
+		g.reassignment.discardQueue()
 	}
 	for _, logID := range g.State.ListLogIDs() {
 		if state.Logs[logID] == nil && !slices.Contains(g.Copies.ListFreedLogs(), logID) {
@@ -214,6 +230,15 @@ func (g *Group) InstallSnapshot(encoded []byte) {
 		}
 	}
 	g.replaceState(state)
+}
+
+// decodeState takes a state that this node has encoded, or decoded before.
+func (g *Group) decodeState(encoded []byte) *groupstate.State {
+	state, err := groupstate.Decode(encoded)
+	if err != nil {
+		panic(fmt.Sprintf("group %d: decode the state of a snapshot: %v", g.ID, err))
+	}
+	return state
 }
 
 // replaceState frees the records and keys that state does not name, unless they are retained.

@@ -68,6 +68,9 @@ func (l *Leadership) end() {
 	l.archiver.End()
 	l.group.unacknowledged.AddProposals(l.Leadership, l.term)
 	l.End(successorNodeID)
+	if r := l.group.reassignment; r != nil {
+		r.requestAdvance()
+	}
 }
 
 // IsWriteBacklogged implements leader.Group.

@@ -82,8 +82,9 @@ type Shard struct {
 
 	maxLogMemoryBytes int
 
-	groups     []*Group // Sorted by ID.
-	groupsByID map[uint32]*Group
+	groups       []*Group // Sorted by ID.
+	groupsByID   map[uint32]*Group
+	reassignment *Reassignment // Into this shard, or nil.
 
 	isStopped           bool
 	tickCount           int

@@ -70,7 +70,7 @@ func (g *Group) StepCopiedSnapshot(snapshot *replica.Snapshot) {
 
 // IsStartedAs implements logcopy.Member.
 func (g *Group) IsStartedAs(replicaID uint64) bool {
-	return g.Replica.GetID() == replicaID && g.Replica.IsStarted()
+	return g.Replica.GetID() == replicaID && g.Replica.IsStarted() && !g.hasUnsavedKeys
 }
 
 // GetState implements logcopy.Member.

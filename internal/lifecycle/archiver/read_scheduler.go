@@ -71,7 +71,9 @@ func (s *Service) getReader(log *groupstate.Log) *reader {
 	return r
 }
 
-func (s *Service) getFreeBlockBytes() int { return s.getMemoryBytes()/8*3 - s.reads.blockBytes }
+func (s *Service) getFreeBlockBytes() int {
+	return s.config.MemoryBytes/8*3/s.readDivisor - s.reads.blockBytes
+}
 
 func (r *reader) hasRoomForBlock() bool {
 	return r.blockBytes < r.service.getFreeBlockBytes() && len(r.blocks)+len(r.searchedOffsets) < maxReaderBlockCount
@@ -145,7 +147,7 @@ func (s *Service) startReadJobs() {
 			continue
 		}
 		set.readers = append(slices.Delete(set.readers, index, index+1), r)
-		weight := 1 + job.sizeBytes*maxReadJobCount/s.getMemoryBytes() // A block of a large append counts as several.
+		weight := 1 + job.sizeBytes*maxReadJobCount*s.readDivisor/s.config.MemoryBytes // A block of a large append counts as several.
 		r.runningCount, set.runningCount = r.runningCount+weight, set.runningCount+weight
 		var err error
 		s.config.Loop.Go(func() { err = job.work() }, func() {

@@ -90,8 +90,6 @@ type Config struct {
 	Logger     *slog.Logger
 	// First is the Service of the node's first shard, or nil for that one.
 	First *Service
-	// ShardCount divides the node's memory and minimum upload rate. Default 1.
-	ShardCount int
 }
 
 // Service is the archiving of one shard.
@@ -136,9 +134,7 @@ type Service struct {
 // NewService returns a Service without groups.
 func NewService(config Config) *Service {
 	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
-	config.ShardCount = cmp.Or(config.ShardCount, 1)
-	s := &Service{config: config}
-	s.uploads.rate.otherShardCount = config.ShardCount - 1
+	s := &Service{config: config, shardLink: shardLink{uploadDivisor: 1, readDivisor: 1}}
 	if config.First != nil {
 		config.First.others = append(config.First.others, s)
 	}

@@ -74,7 +74,7 @@ func (q *uploadQueue) removeGroup(g *Group) {
 
 func (s *Service) canStartUpload() bool {
 	q := &s.uploads
-	hasRoom := q.runningCount*s.config.ShardCount < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.getMemoryBytes()/2
+	hasRoom := q.runningCount*s.uploadDivisor < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2/s.uploadDivisor
 	return (hasRoom || q.runningCount == 0) && s.acceptsLogs()
 }
 

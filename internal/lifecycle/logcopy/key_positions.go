@@ -19,10 +19,15 @@ type keyPosition struct {
 // time order, so only they tell which of its keys a receiver lacks.
 type keyPositions []keyPosition
 
-// encodeSnapshotState returns the applied state for a snapshot, and records its keyPosition.
-func (g *Group) encodeSnapshotState() []byte {
+// RecordKeyPosition accompanies the capture of a snapshot.
+func (g *Group) RecordKeyPosition() {
 	positions := append(g.outgoing.keyPositions, keyPosition{g.member.GetAppliedIndex(), g.Store.Keys.GetPutPosition()})
 	g.outgoing.keyPositions = positions[max(0, len(positions)-maxKeyPositions):]
+}
+
+// encodeSnapshotState returns the applied state for a snapshot, and records its keyPosition.
+func (g *Group) encodeSnapshotState() []byte {
+	g.RecordKeyPosition()
 	return g.member.GetState().EncodeForPeer(g.Metadata.GetFormatVersion())
 }
 

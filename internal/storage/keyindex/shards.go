@@ -3,6 +3,15 @@ package keyindex
 // DefaultMemoryBudgetBytes is the default of Options.MemoryBudgetBytes.
 const DefaultMemoryBudgetBytes = 16 << 30
 
+// SetMemoryBudget replaces Options.MemoryBudgetBytes, of which it changes only the part for filters. It ignores a change
+// of less than a sixteenth, which is not worth a new plan.
+func (x *Index) SetMemoryBudget(budgetBytes uint64) {
+	if previous := x.options.MemoryBudgetBytes; max(budgetBytes, previous)-min(budgetBytes, previous) > previous/16 {
+		x.options.MemoryBudgetBytes = budgetBytes
+		x.requestFilterPlan()
+	}
+}
+
 // Add adds the values of another shard's index.
 func (s *Stats) Add(other Stats) {
 	s.KeyCount += other.KeyCount

@@ -13,6 +13,9 @@ const (
 	punchCostDivisor = 16
 )
 
+// RequestHolePunching frees the dead ranges of the data files once, as SetSpaceLow would.
+func (s *Store) RequestHolePunching() { s.maintenance.isPunchingRequested = true }
+
 // chooseHolePunching returns the task for the table with the most dead bytes that no such task has examined, or nil.
 // Those must exceed the size of its index, which the task reads. A table whose trims are not in durable
 // yet stops being sparse, because the holes may make its compaction unnecessary.

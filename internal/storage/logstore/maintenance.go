@@ -11,10 +11,11 @@ import (
 
 // maintenanceState is the state of the one background merge or compaction that can run at a time.
 type maintenanceState struct {
-	isStarted     bool
-	isSpaceLow    bool
-	writtenBytes  uint64
-	unsortedBytes uint64 // As of the last plan.
+	isStarted           bool
+	isSpaceLow          bool
+	isPunchingRequested bool
+	writtenBytes        uint64
+	unsortedBytes       uint64 // As of the last plan.
 	// unsortedReadCount counts the disk operations of reads in the WAL since the last plan. The last one began at readPosition.
 	unsortedReadCount int
 	readPosition      uint64
@@ -110,6 +111,7 @@ func (s *Store) planMaintenance() {
 	s.acquireTables(tables)
 	durable := s.captureDurableView()
 	var punching *zeroing
+	mayPunch := rules.isSpaceLow || state.isPunchingRequested
 	var plan maintenancePlan
 	var inputs []tableInput
 	var unsortedBytes uint64
@@ -117,7 +119,7 @@ func (s *Store) planMaintenance() {
 	s.loop.Go(func() {
 		chooser := newPlanner(rules, tables, logs)
 		unsortedBytes, densities = chooser.sumUnsortedBytes(), chooser.listDensities()
-		if rules.isSpaceLow {
+		if mayPunch {
 			if punching = chooser.chooseHolePunching(durable); punching != nil {
 				return
 			}
@@ -129,6 +131,7 @@ func (s *Store) planMaintenance() {
 	}, func() {
 		s.maintenance.unsortedBytes = unsortedBytes
 		s.options.Siblings.publishDensities(s, densities)
+		state.isPunchingRequested = state.isPunchingRequested && (!mayPunch || punching != nil)
 		switch {
 		case s.isClosed:
 		case punching != nil:

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -21,6 +22,7 @@ func (s *simulation) compareReplicas() bool {
 		tenantRecord := s.metadata.GetTenant(t.id)
 		for _, replicaID := range s.metadata.GetGroup(tenantRecord.GroupId).DesiredReplicas {
 			scan := &replicaScan{process: s.getMachine(metadata.GetNodeID(replicaID)).process, tenant: t, record: tenantRecord}
+			scan.store = scan.process.getGroupStore(tenantRecord.GroupId)
 			scans = append(scans, scan)
 			scan.process.engine.FindShard(scan.record.GroupId).GetLoop().Post(scan.startScan)
 		}
@@ -37,16 +39,18 @@ func (s *simulation) compareReplicas() bool {
 // replicaScan verifies one tenant on one node.
 type replicaScan struct {
 	process             *process
+	store               *storage.Shard // Of the group, at the start.
 	tenant              *tenant
 	record              *metadatapb.Tenant
 	isEnded, isComplete bool
 }
 
-// getLog returns the log's applied state. It ends the scan and returns nil if the log has left the node.
+// getLog returns the log's applied state. It ends the scan and returns nil if the log has left the shard.
 func (r *replicaScan) getLog() *groupstate.Log {
 	s := r.process.simulation
 	state := r.process.engine.GetGroupState(r.record.GroupId)
-	if r.isEnded = r.isEnded || state == nil || s.metadata.GetTenant(r.tenant.id) != r.record; r.isEnded {
+	hasLeft := state == nil || r.process.getGroupStore(r.record.GroupId) != r.store
+	if r.isEnded = r.isEnded || hasLeft || s.metadata.GetTenant(r.tenant.id) != r.record; r.isEnded {
 		return nil
 	}
 	if log := state.Logs[r.record.LogId]; log != nil {
@@ -97,7 +101,7 @@ func (r *replicaScan) scanRecords(offset, endOffset uint64) {
 		r.scanKeys(logBounds{log.Start.Offset, endOffset})
 		return
 	}
-	r.process.getGroupStore(r.record.GroupId).Logs.Read(r.record.LogId, offset, endOffset, 1<<20, 1, func(data []byte, err error) {
+	r.store.Logs.Read(r.record.LogId, offset, endOffset, 1<<20, 1, func(data []byte, err error) {
 		if r.checkError(err) {
 			return
 		}
@@ -123,7 +127,7 @@ func (r *replicaScan) scanKeys(bounds logBounds) {
 	}
 	for _, stored := range appends {
 		k := stored.attempt.write.key
-		r.process.getGroupStore(r.record.GroupId).Keys.Load(r.record.LogId, hasher.MakeKey(t.id, k.name), func(actual keyindex.Value, found bool, err error) {
+		r.store.Keys.Load(r.record.LogId, hasher.MakeKey(t.id, k.name), func(actual keyindex.Value, found bool, err error) {
 			if r.getLog() == nil || r.checkError(err) {
 				return
 			}

@@ -154,7 +154,7 @@ func (a *streamAudit) auditLocations(name string, lastVersion uint64, done func(
 func (r *replicaScan) scanStreams(bounds logBounds) {
 	audit := &streamAudit{
 		simulation: r.process.simulation, tenant: r.tenant, owner: "node " + r.process.machine.getAddress(),
-		keys: r.process.getGroupStore(r.record.GroupId).Keys, logID: r.record.LogId, bounds: bounds,
+		keys: r.store.Keys, logID: r.record.LogId, bounds: bounds,
 		isEnded: func(err error) bool { return r.getLog() == nil || r.checkError(err) },
 	}
 	audit.auditStreams(0, func() { r.isEnded, r.isComplete = true, true })

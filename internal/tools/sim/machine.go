@@ -25,6 +25,7 @@ type machine struct {
 	seeds      []string
 	disk       disk
 	process    *process // Nil while the node is down.
+	bootCount  int
 
 	isForeign       bool // Its directory has a history that the model does not describe.
 	hasWrongLineage bool // Its directory descends from a mistaken init, and has no entries.
@@ -86,18 +87,20 @@ func (m *machine) startProcess() {
 	options := s.settings.storage
 	options.Loop, options.FS, options.Directory, options.NodeID = p.loop, diskFS{m.disk.memory, &m.disk}, dataDirectory, m.id
 	options.Random, options.Logger, options.OnFatal = newRandom(s.random.Uint64()), slog.New(logHandler{m}), p.handleFatalError
-	options.ShardLoops = p.addShardLoops()
+	var surplusShardCount int
+	options.ShardLoops, surplusShardCount = p.addShardLoops()
 	var err error
 	if p.store, err = m.openStore(options); err == nil {
 		m.checkDiskID(p.store.GetDiskID())
 		p.engine, err = node.New(node.Config{
-			Archive:          s.getArchiveOptions(),
-			AssumeNoRollback: s.settings.assumesNoRollback,
-			MaxTenantCount:   s.settings.maxTenantCount,
-			ReplicationBytes: s.settings.replicationBytes,
-			Continuity:       rollback.ResumeContinuityMark(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
-			MarkLocation:     m.findMarkLocation(p.store.GetMarkLocation()),
-			NodeID:           m.id, Loops: options.ShardLoops, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
+			Archive:           s.getArchiveOptions(),
+			SurplusShardCount: surplusShardCount,
+			AssumeNoRollback:  s.settings.assumesNoRollback,
+			MaxTenantCount:    s.settings.maxTenantCount,
+			ReplicationBytes:  s.settings.replicationBytes,
+			Continuity:        rollback.ResumeContinuityMark(m.runtimeMemory[:], 0, p.store.GetDiskID(), p.store.GetBoots()),
+			MarkLocation:      m.findMarkLocation(p.store.GetMarkLocation()),
+			NodeID:            m.id, Loops: options.ShardLoops, Store: p.store, Transport: p, Metadata: p.metadata, HashSecret: hashSecret,
 			Random: newRandom(s.random.Uint64()), Logger: options.Logger, OnFatal: p.handleFatalError, Observer: m.getObserver(),
 		})
 	}

@@ -96,6 +96,8 @@ type simulation struct {
 	fingerprint *xxhash.Digest
 	counts      map[string]int
 
+	maxShardCount int // Of all boots so far.
+
 	idleTime time.Duration // Skipped by every clock, but not by now.
 	machines []*machine    // Indexed by node ID - 1.
 	network  network
