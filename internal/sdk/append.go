@@ -64,7 +64,7 @@ func (c *Client) submitAppend(call *call, now time.Time) {
 	if c.activateCall(call, failure) {
 		c.dispatchCall(call)
 	}
-	c.unlockAndDeliver()
+	c.unlockAndSend(call)
 }
 
 // prepareAppend classifies and validates an append.

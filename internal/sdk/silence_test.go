@@ -15,6 +15,7 @@ import (
 const (
 	servedToken     = "served"
 	unansweredToken = "unanswered" // Its stream is accepted, and then not read.
+	stalledToken    = "stalled"    // Its stream is not read after the first message.
 	unacceptedToken = "unaccepted" // Its stream is never accepted.
 )
 
@@ -54,6 +55,7 @@ func serveFramedSocket(socket net.Conn) {
 	if stream.WriteFrame(framed.Open, nil) != nil || string(authorization) == "Bearer "+unansweredToken {
 		return
 	}
+	isStalled := string(authorization) == "Bearer "+stalledToken
 	for payload, err := stream.readFrame(framed.Message); err == nil; payload, err = stream.readFrame(framed.Message) {
 		var batch fairlogv1.AppendBatch
 		_ = batch.UnmarshalVT(payload)
@@ -62,7 +64,9 @@ func serveFramedSocket(socket net.Conn) {
 			results.Results = append(results.Results, &fairlogv1.AppendResult{RequestId: request.RequestId, RecordCount: 1})
 		}
 		encoded, _ := results.MarshalVT()
-		_ = stream.WriteFrame(framed.Message, encoded)
+		if stream.WriteFrame(framed.Message, encoded) != nil || isStalled {
+			return
+		}
 	}
 }
 

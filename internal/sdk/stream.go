@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// fullBatchBytes is the size at which a message is sent without waiting for BatchInterval.
 	fullBatchBytes = 192 << 10
+	// maxDirectWriteBytes is a cost that fits the default send buffer of a socket.
+	maxDirectWriteBytes = 4 << 10
 	// BatchInterval applies to a stream with minBatchingInFlight unanswered appends, or with one if the
 	// client has minBatchingCallCount unfinished calls. See journal/sdk-batching.md.
 	minBatchingInFlight  = 8
@@ -41,12 +44,18 @@ type appendStream struct {
 	queue     callList
 	inFlight  inFlightTable
 	hasResult bool // A result has arrived since the last batch was taken.
+	isDrained bool // The node has answered the last request, so the socket's send buffer is empty.
 	isIdle    bool // The sender waits for wake, with no timer.
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
-	// writtenID is the last request that the transport accepted. Only the sender uses it.
-	writtenID uint64
+	// sendMutex protects the fields below, and orders the messages. The sender releases it only while it waits.
+	sendMutex sync.Mutex
+	encoder   batchEncoder
+	batch     []*call
+	sendTime  time.Duration
+	writtenID uint64 // The last request that the transport accepted.
+
 	// isRotating is set once the node has refused the stream's token, and the client has another one.
 	// The sender then closes its side, and the node answers every append before it ends the stream.
 	isRotating atomic.Bool
@@ -55,7 +64,8 @@ type appendStream struct {
 // openStream returns the node's stream, which it starts if there is none.
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
-		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), framedResult: make(chan struct{})}
+		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), framedResult: make(chan struct{}), sendTime: -never}
+		node.stream.sendMutex.Lock()
 		node.stream.ctx, node.stream.cancel = context.WithCancel(c.ctx)
 		c.streamCount++
 		go node.stream.runStream()
@@ -180,14 +190,10 @@ func (s *appendStream) isConnecting() bool {
 
 // sendBatches sends the queue until the stream ends.
 func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
-	var (
-		c        = s.client
-		encoder  batchEncoder
-		batch    []*call
-		sendTime = -never
-		timer    = time.NewTimer(never)
-	)
+	// Everything wakes the loop through one channel, because a select would lock each of its channels for each message.
+	c, timer := s.client, time.AfterFunc(never, s.wakeSender)
 	defer timer.Stop()
+	defer context.AfterFunc(ctx, s.wakeSender)()
 	for ctx.Err() == nil {
 		if s.isRotating.Load() {
 			_ = rpc.CloseSend()
@@ -200,44 +206,66 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			c.lock()
 		}
 		now := c.now
-		delay := s.getBatchDelay(now - sendTime)
-		if batch = batch[:0]; delay <= 0 {
-			if batch = s.takeBatch(batch); len(batch) > 0 {
-				s.hasResult = false
-				delay = s.getBatchDelay(0)
-			}
+		delay := s.getBatchDelay(now - s.sendTime)
+		if delay <= 0 && s.takeBatch() {
+			delay = s.getBatchDelay(0)
 		}
 		// Under load results and the timer drive the sender, so that no append pays for waking it.
-		isIdle, lastID := s.updateIdleState(delay <= 0 && s.queue.IsEmpty()), s.inFlight.lastID
+		isIdle := s.updateIdleState(delay <= 0 && s.queue.IsEmpty())
 		c.mutex.Unlock()
 
-		if len(batch) > 0 {
-			message := encoder.encodeBatch(batch, now)
-			clear(batch)
-			s.encodedID.Store(lastID)
-			err := rpc.SendMsg(message)
-			message.Free()
-			// gRPC accepts all of a message or none. Of a frame, the node may have received the first appends.
-			if err == nil || s.framed != nil {
-				s.writtenID, sendTime = lastID, now
-			}
-			if err != nil {
-				return
-			}
+		if s.writeBatch(rpc, now) != nil {
+			return
 		}
-		var timeout <-chan time.Time
 		if !isIdle {
 			if delay <= 0 {
 				continue
 			}
 			timer.Reset(delay)
-			timeout = timer.C
 		}
-		select {
-		case <-s.wake:
-		case <-timeout:
-		case <-ctx.Done():
+		s.sendMutex.Unlock()
+		if <-s.wake; !isIdle {
+			timer.Stop()
 		}
+		s.sendMutex.Lock()
+	}
+}
+
+// writeBatch sends s.batch, unless it is empty. It requires sendMutex, and not Client.mutex.
+func (s *appendStream) writeBatch(rpc messageStream, now time.Duration) error {
+	if len(s.batch) == 0 {
+		return nil
+	}
+	message, lastID := s.encoder.encodeBatch(s.batch, now), s.batch[len(s.batch)-1].requestID
+	clear(s.batch)
+	s.batch = s.batch[:0]
+	s.encodedID.Store(lastID)
+	err := rpc.SendMsg(message)
+	message.Free()
+	// gRPC accepts all of a message or none. Of a frame, the node may have received the first appends.
+	if err == nil || s.framed != nil {
+		s.writtenID, s.sendTime = lastID, now
+	}
+	return err
+}
+
+// unlockAndSend is unlockAndDeliver after dispatchCall. If added is alone on its stream, the calling goroutine writes it,
+// which saves waking the sender. That write cannot block, because the socket's send buffer is empty.
+func (c *Client) unlockAndSend(added *call) {
+	s := c.streamToWake
+	isAlone := s != nil && s.queue.GetFirst() == added && s.queue.SizeBytes <= maxDirectWriteBytes && s.inFlight.getCount() == 0
+	hasOtherWork := !c.finishedCalls.IsEmpty() || len(c.openedWindows) > 0
+	if !isAlone || hasOtherWork || !s.isDrained || s.framed == nil || s.isRotating.Load() || !s.sendMutex.TryLock() {
+		c.unlockAndDeliver()
+		return
+	}
+	defer s.sendMutex.Unlock()
+	s.takeBatch()
+	now := c.now
+	s.isIdle, c.streamToWake = true, nil
+	c.mutex.Unlock()
+	if s.writeBatch(s.framed, now) != nil {
+		s.cancel()
 	}
 }
 
@@ -267,8 +295,9 @@ func (s *appendStream) getBatchDelay(timeSinceSend time.Duration) time.Duration 
 	return cmp.Or(c.config.BatchInterval, defaultInterval) - timeSinceSend
 }
 
-// takeBatch moves up to about fullBatchBytes from the queue to inFlight, and appends those calls to batch.
-func (s *appendStream) takeBatch(batch []*call) []*call {
+// takeBatch moves up to about fullBatchBytes from the queue to inFlight and batch, and reports whether there were any.
+// It requires both mutexes.
+func (s *appendStream) takeBatch() bool {
 	for batchBytes := 0; !s.queue.IsEmpty() && batchBytes < fullBatchBytes; {
 		call := s.queue.GetFirst()
 		s.queue.removeCall(call)
@@ -278,10 +307,10 @@ func (s *appendStream) takeBatch(batch []*call) []*call {
 		call.state, call.stream = stateInFlight, s
 		call.sendDeadline = call.getDeadline()
 		s.inFlight.addCall(call)
-		batch = append(batch, call)
+		s.batch, s.hasResult, s.isDrained = append(s.batch, call), false, false
 		batchBytes += call.costBytes + len(call.request.Tenant) + len(call.request.Key) + len(call.request.AfterKey)
 	}
-	return batch
+	return len(s.batch) > 0
 }
 
 // receiveResults returns the error that ends the stream, which was opened with token.
@@ -304,6 +333,7 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 		}
 		s.prefetchCalls(batch.Results)
 		for _, result := range batch.Results {
+			s.isDrained = s.isDrained || result.RequestId == s.inFlight.lastID
 			// The result of an attempt that has timed out has no call.
 			if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
 				if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {

@@ -1,0 +1,49 @@
+package sdk
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCallerWritesAnAppendThatIsAloneOnItsStream(t *testing.T) {
+	c, node := startFramedNode(t).newClient(t, servedToken, time.Minute)
+	if _, err := c.Append(t.Context(), smallAppend); err != nil {
+		t.Fatal(err)
+	}
+	results := make(chan error, 1)
+	for expectedID := uint64(2); expectedID < 100; expectedID++ {
+		var stream *appendStream
+		waitUntil(c, func() bool {
+			stream = node.stream
+			return stream.isIdle && len(stream.wake) == 0 && stream.sendMutex.TryLock()
+		})
+		stream.sendMutex.Unlock()
+		c.AppendAsync(t.Context(), smallAppend, func(_ AppendResult, err error) { results <- err })
+		// Only the first append wakes the sender, which can still be starting its wait.
+		if actual := stream.encodedID.Load(); actual != expectedID && expectedID > 10 {
+			t.Fatalf("encodedID when AppendAsync returns = %d, expected %d", actual, expectedID)
+		}
+		if err := <-results; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAppendAsyncDoesNotBlockOnAFullSocket(t *testing.T) {
+	c, node := startFramedNode(t).newClient(t, stalledToken, time.Minute)
+	if _, err := c.Append(t.Context(), smallAppend); err != nil {
+		t.Fatal(err)
+	}
+	c.lock()
+	stream := node.stream
+	c.mutex.Unlock()
+	if err := stream.framed.plain.SetWriteBuffer(1); err != nil {
+		t.Fatal(err)
+	}
+	request := AppendRequest{Tenant: "a", Records: [][]byte{make([]byte, 3000)}, Retry: &RetryPolicy{Timeout: time.Millisecond, Attempts: 1}}
+	for range 300 { // Each times out, so the next is alone on the stream.
+		if _, err := c.Append(t.Context(), request); err == nil {
+			t.Fatal("error = nil, expected a timeout")
+		}
+	}
+}
