@@ -132,3 +132,23 @@ b95c6801 required a standing run queue for saturation, and 7babf13a halved the p
 
 The second build also had the new live tails, so the last row does not separate the two. The first row is a regression of isolation, which outranks one tenant's rate.
 The prices must be true before the factor can go: measure each kind of call, or charge measured processor time.
+
+## True prices
+
+Both changes are back, after the prices were compared with processor time. The call that exceeded its price was `GetRoutes`: each of its 300 names cost a formatted refusal beyond its decoding.
+With 1 µs more for each name, that check passes. Without it the node used 0.78 cores.
+
+`neighbor -node-cores 2 -tls -groups 6 -connections 64 -duration 2s` prints the leader's cores, which were 0.7 without a neighbor. A neighbor may add 0.5. One run each, with the new signal:
+
+| Added cores | Behaviors |
+|---|---|
+| 0 to 0.1 | `usage`, `read-since`, `tails-unread`, `tails-and-write` |
+| 0.2 to 0.3 | `read-small`, `routes`, `reflection`, `http-health`, `stream-1k`, `stream-empty`, `stream-denied`, `stream-mismatch` |
+| 0.4 | `append`, `lookup`, `resolve`, `trim`, `get-tenant`, `check-deletion` |
+| 0.5 | `http-append`, `append-and-resolve` |
+
+The payer's worst p99 was 18 ms beside `routes`, before its new price, and under 12 beside the others. The other 53 behaviors were not compared.
+Charging measured time was not built: a call runs on several goroutines, and Go has no clock for one.
+
+A stored unary append now pays for a whole call and gets half of it back, so no transport needs to know the method.
+On nodes that count 8 cores, `unary.yaml --variant one-tenant --tls` rose from 14,800 and 15,000 appends/s to 31,800 and 31,700.

@@ -169,7 +169,7 @@ A tenant may use a quarter of the cores, at estimated prices. `unary.yaml --vari
 |---|---|---|
 | With the token cache | 5,770, 6,190, 6,040 | 3,870 without the cache |
 | [Saturation needs a standing queue](processor-isolation.md#false-saturation) | 8,800, 8,830, 8,810 | |
-| `AppendCallWork` of 50 µs instead of 100. [Both were reverted](processor-isolation.md#both-changes-for-one-tenants-unary-rate-were-reverted) | 15,800, 15,770, 15,830 | 16,050 |
+| `AppendCallWork` of 50 µs instead of 100. [Both were reverted, and restored with true prices](processor-isolation.md#true-prices) | 15,800, 15,770, 15,830 | 16,050 |
 
 Both later rates are what the prices allow: 113 and 63 µs of one core. Nodes of 8 cores should therefore allow 31,600/s, which has not been run.
 With a connection for each call, an append is charged 88 µs by gRPC, and the profile has about 60 off the event loop. Only an append that is stored gets the lower price,
@@ -276,4 +276,4 @@ Steal time reached 17, 2 and 26% in the first's runs of `dense.yaml`, and 0, 20 
 | Tailed record | 21, 14, 48 | 20, 21, 29 |
 | `dense.yaml`: appends stored per second, of 250,000 | 22,800, 15,200, 27 | 120,600, 54,000, 53,000 |
 
-Both builds collapse on `dense.yaml`, also without steal time, and refuse over 500,000 payments. That was not traced.
+Both builds collapse on `dense.yaml`, also without steal time, and refuse over 500,000 payments. [many-clients.md](many-clients.md) has the causes.

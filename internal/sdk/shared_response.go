@@ -9,6 +9,7 @@ import (
 // A process can have thousands of clients, as in a gateway with one for each token. When it lacks processor time, each
 // of them sees a silent node, and their lookups and handshakes then sustain the overload. So a node that answers any
 // client of the process is not silent. probeLane still replaces a single connection that delivers nothing.
+// See journal/many-clients.md.
 
 // sharedResponseTimes has a *sharedResponseTime for each node address.
 var sharedResponseTimes sync.Map

@@ -21,7 +21,7 @@ import (
 )
 
 // storedAppendCallWork is the processor time of a unary or HTTP call that stores an append. The rest of
-// tenantlimit.CallWork, which covers a key's read or a forwarded call, is refunded. See journal/request-paths.md.
+// tenantlimit.CallWork, which covers a key's read or a forwarded call, is refunded. See journal/processor-isolation.md.
 const storedAppendCallWork = 50 * time.Microsecond
 
 const (
