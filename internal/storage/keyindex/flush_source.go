@@ -3,6 +3,8 @@ package keyindex
 import (
 	"maps"
 	"slices"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // flushSource sorts frozen memtables into the content of a run.
@@ -10,7 +12,8 @@ type flushSource struct {
 	memtables []*memtable
 	logs      [][]memtableLog // A copy of each memtable's logs, which the loop may still change.
 
-	grouped       []entry  // By section, and then by age.
+	// grouped has a number for each entry, by section and then by age: its memtable's index times maxMemtableKeys, plus its own.
+	grouped       []uint32
 	sectionStarts []uint32 // Index in grouped of each section, and len(grouped).
 
 	entries      []entry  // Of the current section.
@@ -27,39 +30,66 @@ func newFlushSource(memtables []*memtable) *flushSource {
 	return source
 }
 
-// planSections groups the entries by section. startSection then sorts each group while it is in the CPU's cache.
+// planSections groups the entries by section. startSection then copies and sorts each group in the CPU's cache.
 func (f *flushSource) planSections() ([]section, error) {
 	sections, sectionIndexes := f.listSections()
-	visitEntries := func(visit func(stored *memtableEntry, sectionIndex int)) {
-		for tableIndex, table := range f.memtables {
-			for entryIndex := range uint32(table.entryCount) {
-				stored := table.getEntry(entryIndex)
-				if index := sectionIndexes[tableIndex][stored.logIndex]; index >= 0 {
-					visit(stored, index)
-				}
+	f.sectionStarts = make([]uint32, len(sections)+1)
+	entrySections := make([][]int32, len(f.memtables))
+	for tableIndex, table := range f.memtables {
+		entrySections[tableIndex] = make([]int32, table.entryCount)
+		for entryIndex := range uint32(table.entryCount) {
+			stored := table.getEntry(entryIndex)
+			index := sectionIndexes[tableIndex][stored.logIndex]
+			if entrySections[tableIndex][entryIndex] = int32(index); index >= 0 {
+				value := stored.getValue()
+				sections[index].includeValue(&value)
+				sections[index].keyCount++
 			}
 		}
 	}
-	f.sectionStarts = make([]uint32, len(sections)+1)
-	visitEntries(func(_ *memtableEntry, sectionIndex int) { f.sectionStarts[sectionIndex+1]++ })
-	accumulateCounts(f.sectionStarts)
-	f.grouped = make([]entry, f.sectionStarts[len(sections)])
-	positions := slices.Clone(f.sectionStarts)
-	visitEntries(func(stored *memtableEntry, sectionIndex int) {
-		f.grouped[positions[sectionIndex]] = entry{stored.hash, stored.getValue()}
-		positions[sectionIndex]++
-	})
 	for index := range sections {
-		sections[index].keyCount = f.sectionStarts[index+1] - f.sectionStarts[index]
-		for position := f.sectionStarts[index]; position < f.sectionStarts[index+1]; position++ {
-			sections[index].includeValue(&f.grouped[position].value)
+		f.sectionStarts[index+1] = f.sectionStarts[index] + sections[index].keyCount
+	}
+	f.grouped = make([]uint32, f.sectionStarts[len(sections)])
+	positions := slices.Clone(f.sectionStarts)
+	for tableIndex, indexes := range entrySections {
+		for entryIndex, index := range indexes {
+			if index >= 0 {
+				f.grouped[positions[index]] = uint32(tableIndex*maxMemtableKeys + entryIndex)
+				positions[index]++
+			}
 		}
 	}
 	return sections, nil
 }
 
+func (f *flushSource) getEntry(number uint32) *memtableEntry {
+	return f.memtables[number/maxMemtableKeys].getEntry(number % maxMemtableKeys)
+}
+
+// copySection returns the entries of a section, which are valid until the next call.
+func (f *flushSource) copySection(sectionIndex int) []entry {
+	grouped := f.grouped[f.sectionStarts[sectionIndex]:f.sectionStarts[sectionIndex+1]]
+	f.entries = slices.Grow(f.entries[:0], len(grouped))
+	var prefetcher cpucache.Prefetcher
+	for numbers := range slices.Chunk(grouped, 4*cpucache.BatchSize) {
+		for _, number := range numbers {
+			cpucache.AddValue(&prefetcher, f.getEntry(number))
+		}
+		prefetcher.Run()
+		for _, number := range numbers {
+			stored := f.getEntry(number)
+			f.entries = append(f.entries, entry{stored.hash, stored.getValue()})
+		}
+	}
+	return f.entries
+}
+
 func (f *flushSource) getDistribution(sectionIndex int) distribution {
-	return measureDistribution(f.grouped[f.sectionStarts[sectionIndex]:f.sectionStarts[sectionIndex+1]])
+	if f.sectionStarts[sectionIndex+1]-f.sectionStarts[sectionIndex] <= minSkewKeys {
+		return nil
+	}
+	return measureDistribution(f.copySection(sectionIndex))
 }
 
 func accumulateCounts(counts []uint32) {
@@ -98,7 +128,7 @@ func (f *flushSource) listSections() ([]section, [][]int) {
 
 // startSection sorts by counting. With one bucket for each key, few share a bucket unless they are copied keys.
 func (f *flushSource) startSection(index int) error {
-	entries := f.grouped[f.sectionStarts[index]:f.sectionStarts[index+1]]
+	entries := f.copySection(index)
 	count := len(entries)
 	order, starts := slices.Grow(f.order[:0], count)[:count], slices.Grow(f.bucketStarts[:0], count+1)[:count+1]
 	clear(starts)
@@ -118,7 +148,7 @@ func (f *flushSource) startSection(index int) error {
 		}
 		bucketStart = bucketEnd
 	}
-	f.entries, f.order, f.bucketStarts, f.readCount = entries, order, starts, 0
+	f.order, f.bucketStarts, f.readCount = order, starts, 0
 	return nil
 }
 
