@@ -12,7 +12,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
@@ -194,17 +193,6 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 		}
 		clear(completed)
 		clear(refusals)
-	}
-}
-
-// prefetchCompleted overlaps the cache misses on what the reader and the event loop have written.
-func prefetchCompleted(completed []*streamAppend) {
-	for _, finished := range completed {
-		cpucache.PrefetchValue(finished)
-	}
-	for _, finished := range completed {
-		cpucache.PrefetchValue(finished.tenant)
-		finished.PrefetchReservation()
 	}
 }
 

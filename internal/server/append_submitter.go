@@ -83,6 +83,9 @@ func (s *appendSubmitter) submitAppends(appends []encodedAppend, message *pinned
 	defer s.mutex.Unlock()
 	batch := s.startSubmission(message)
 	s.evictIdleTenants(batch.now)
+	if len(appends) > 1 {
+		s.prefetchTenants(appends)
+	}
 	for index := range appends {
 		s.addAppend(&batch, &appends[index])
 	}

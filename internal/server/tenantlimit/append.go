@@ -8,7 +8,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (
@@ -168,9 +167,6 @@ func EstimateEngineWork(requests []*Append) (work time.Duration) {
 	}
 	return work
 }
-
-// PrefetchReservation starts to load what Finish writes.
-func (r *Append) PrefetchReservation() { cpucache.PrefetchValue(&r.account.holders[AppendBytes]) }
 
 // Finish releases the reservation of an append that has ended with failure, which may be nil.
 func (r *Append) Finish(failure *fairlogv1.Failure, now time.Duration) {
