@@ -3,7 +3,6 @@ package groupstate
 import (
 	"fmt"
 
-	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -70,35 +69,11 @@ func (d *Draft) insertChunk(chunk []byte) {
 	d.insertedBytes += len(chunk)
 }
 
-const (
-	prefetchedInsertionCount = 16
-	// prefetchedRecordBytes is the part of a record to prefetch. The processor detects the rest as a stream.
-	prefetchedRecordBytes = 1024
-)
-
-// prefetchInsertions prefetches the keys and records of requests, which another processor has received.
-func prefetchInsertions(insertions []insertion) {
-	cpucache.PrefetchSlice(insertions)
-	for index := range insertions {
-		cpucache.PrefetchSlice(insertions[index].key)
-		records := insertions[index].records
-		cpucache.PrefetchSlice(records[:min(len(records), 1)])
-	}
-	for index := range insertions {
-		if records := insertions[index].records; len(records) > 0 {
-			cpucache.PrefetchSlice(records[0][:min(len(records[0]), prefetchedRecordBytes)])
-		}
-	}
-}
-
 // FillBuffer implements bufferpool.Filler, for a buffer of GetSizeBytes.
 func (d *Draft) FillBuffer(data []byte) {
 	payload, appends := data[:0], d.Scan.appends
 	var copiedBytes uint32
 	for index := range d.insertions {
-		if index%prefetchedInsertionCount == 0 {
-			prefetchInsertions(d.insertions[index:min(index+prefetchedInsertionCount, len(d.insertions))])
-		}
 		inserted := &d.insertions[index]
 		payload, copiedBytes = append(payload, d.Commands[copiedBytes:inserted.commandsOffset]...), inserted.commandsOffset
 		if inserted.records == nil {
