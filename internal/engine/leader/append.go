@@ -104,7 +104,7 @@ func (op *operation) reportResult(result nodeapi.AppendResult) {
 		op.markIneffective()
 	}
 	if result.Failure == nil {
-		result.LogEpoch = metadata.GetClientLogEpoch(op.tenant.record)
+		result.LogEpoch = op.tenant.clientLogEpoch
 	}
 	result.QueueTime = max(op.queueTime-op.set.rounds.maxWait, 0)
 	if op.upload == nil {

@@ -39,6 +39,9 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 	for _, request := range requests {
 		cpucache.PrefetchValue(request)
 	}
+	for _, op := range s.idleOperations[max(len(s.idleOperations)-len(requests), 0):] {
+		cpucache.PrefetchValue(op)
+	}
 	var tenants [cpucache.BatchSize]*tenant
 	hasStreams := false
 	for index, request := range requests {
@@ -57,6 +60,11 @@ func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 			cpucache.PrefetchValue(t.applied)
 			cpucache.PrefetchValue(t.leadership.locks.getBucket(request.PreparedKey.Hash))
 			s.keys.PrefetchGet(t.logID, request.PreparedKey.Hash)
+		}
+	}
+	for _, t := range tenants[:len(requests)] {
+		if t != nil {
+			s.keys.PrefetchLog(t.logID)
 		}
 	}
 	if hasStreams {
@@ -88,5 +96,6 @@ func (leadership *Leadership) prefetchAdmissions() {
 	prefetchOperations(operations)
 	for _, op := range operations {
 		cpucache.PrefetchValue(op.tenant.share)
+		cpucache.PrefetchValue(op.tenant.applied)
 	}
 }

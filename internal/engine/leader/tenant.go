@@ -23,9 +23,10 @@ type tenant struct {
 	share      *admission.Tenant
 	closed     *fairlogv1.Failure // The answer to every request, once the tenant has left this leader.
 
-	applied      *groupstate.Log        // Cache of getApplied.
-	storageQuota uint64                 // A copy from record, which is seldom in the CPU cache.
-	keyHasher    *keyindex.TenantHasher // Set for a restored tenant.
+	applied        *groupstate.Log        // Cache of getApplied.
+	storageQuota   uint64                 // A copy from record, which is seldom in the CPU cache.
+	clientLogEpoch uint64                 // Likewise.
+	keyHasher      *keyindex.TenantHasher // Set for a restored tenant.
 
 	// The log as it will be once all proposals are applied.
 	exists    bool
@@ -72,7 +73,7 @@ func (leadership *Leadership) getTenant(record *metadatapb.Tenant, logID uint64)
 	} else {
 		t.share.SetShare(share)
 	}
-	t.record, t.storageQuota = record, record.StorageQuota
+	t.record, t.storageQuota, t.clientLogEpoch = record, record.StorageQuota, metadata.GetClientLogEpoch(record)
 	t.usage.meter.GuaranteedRate, t.usage.meter.GroupID = share.GuaranteedRate, t.set.selectCoveredGroup(leadership.groupID)
 	return t
 }

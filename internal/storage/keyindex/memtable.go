@@ -3,6 +3,8 @@ package keyindex
 import (
 	"math/bits"
 	"unsafe"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	bucketIndexMask = 2*maxMemtableKeys - 1
 	// chunkEntries is the unit of allocation, small enough not to pause the loop.
 	chunkEntries = 1 << 10
+	// prefetchedEntryDistance is how far ahead putEntry prefetches. Its writes are too far apart in time for the processor's prefetcher.
+	prefetchedEntryDistance = 8
 )
 
 // memtableEntry is an entry with its log, without padding.
@@ -58,9 +62,10 @@ func (m *memtable) getEntry(index uint32) *memtableEntry {
 	return &m.chunks[index/chunkEntries][index%chunkEntries]
 }
 
+func (m *memtable) getAllocatedCount() int { return min(len(m.chunks)*chunkEntries, len(m.buckets)/2) }
+
 func (m *memtable) getMemoryBytes() uint64 {
-	entryCount := min(len(m.chunks)*chunkEntries, len(m.buckets)/2)
-	return uint64(len(m.buckets)*4 + entryCount*int(unsafe.Sizeof(memtableEntry{})))
+	return uint64(len(m.buckets)*4 + m.getAllocatedCount()*int(unsafe.Sizeof(memtableEntry{})))
 }
 
 func (m *memtable) getBucket(hash Hash, probeCount uint64) *uint32 {
@@ -93,6 +98,9 @@ func (m *memtable) putEntry(logIndex uint32, hash Hash, value Value) {
 			m.chunks = append(m.chunks, make([]memtableEntry, min(chunkEntries, len(m.buckets)/2)))
 		}
 		destination = m.getEntry(uint32(m.entryCount))
+		if later := m.entryCount + prefetchedEntryDistance; later < m.getAllocatedCount() {
+			cpucache.PrefetchValue(m.getEntry(uint32(later)))
+		}
 		m.entryCount++
 		*bucket = uint32(hash[0])&^bucketIndexMask | uint32(m.entryCount)
 	} else if destination.commitTime >= value.CommitTime {

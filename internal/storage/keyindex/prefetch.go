@@ -2,9 +2,9 @@ package keyindex
 
 import "github.com/hollowmere/fairlog/internal/platform/cpucache"
 
-// PrefetchGet prefetches what Get reads for a key that a FilterSnapshot has marked.
+// PrefetchGet prefetches the buckets that Get reads, and what PrefetchLog reads.
 func (x *Index) PrefetchGet(logID uint64, hash Hash) {
-	x.PrefetchLog(logID)
+	cpucache.PrefetchValue(x.logs.GetHomeSlot(logID))
 	for _, table := range x.memtables {
 		cpucache.PrefetchValue(table.getBucket(hash, 0))
 	}
