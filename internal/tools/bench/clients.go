@@ -22,7 +22,7 @@ type clientFactory func(ctx context.Context, tenantNames []string, p *workload.P
 
 // clientSet is the clients that serve the same members of a population.
 type clientSet struct {
-	members []member
+	members []*member
 	clients []logClient
 }
 
@@ -41,8 +41,11 @@ func (g *generator) planClients(p *population) []clientSet {
 		if p.Tokens == workload.TokensPerTenant { // Shards divide the clients with their tenants.
 			clientCount = getPartSize(p.Clients, p.shardIndex+index*p.shardCount, p.Tenants)
 		}
-		members := p.members[index*len(p.members)/setCount : (index+1)*len(p.members)/setCount]
-		sets[index] = clientSet{members: members, clients: make([]logClient, clientCount)}
+		sets[index].clients = make([]logClient, clientCount)
+	}
+	for index := range p.members { // In turn, because the members are sorted by rate, and one goroutine handles a tail.
+		set := &sets[index%setCount]
+		set.members = append(set.members, &p.members[index])
 	}
 	return sets
 }
@@ -97,7 +100,7 @@ func (g *generator) assignFanOutLoad(p *population, sets []clientSet, seeds *ran
 	senderCount := max(1, int(math.Ceil(p.getRate()/maxFanOutRate)))
 	for index := range senderCount {
 		s := newSender(g, p, nil, index, senderCount, seeds)
-		s.members, s.rate = p.members, p.getRate()/float64(senderCount)
+		s.rate = p.getRate() / float64(senderCount)
 		g.senders = append(g.senders, s)
 	}
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -62,4 +63,17 @@ populations:
 			checkNear(t, "appends of "+name, appendCounts[name], expected, 0.06)
 		}
 	})
+}
+
+func TestTailsShareTheBusiestTenants(t *testing.T) {
+	g := newTestGenerator(t, `
+duration: 10s
+populations:
+  - {name: a, tenants: 8, rate: 100, skew: {zipf: 1}, record_bytes: 1}
+  - {name: b, same_tenants_as: a, class: tail, clients: 2}
+`, 0, 1, newFakeLog())
+	tails := g.populations[1].tails
+	if tails[0].cursors["p1-a-1"] == nil || tails[1].cursors["p1-a-2"] == nil {
+		t.Errorf("tenants of the first tail = %v, expected only one of the two busiest", slices.Sorted(maps.Keys(tails[0].cursors)))
+	}
 }

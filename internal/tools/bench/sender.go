@@ -30,7 +30,7 @@ type sender struct {
 	generator          *generator
 	population         *population
 	client             logClient // Nil if it uses member.clients.
-	members            []member  // All of the population, or the one whose token client has.
+	members            []*member // Those of client: all of the population, or the one whose token it has.
 	rate               float64   // Of an open loop.
 	index, senderCount int       // Among the senders of members.
 	random             *rand.Rand
@@ -136,7 +136,7 @@ func (s *sender) runOpenLoop(ctx context.Context) {
 
 func (s *sender) drawMember() *member {
 	if len(s.members) == 1 {
-		return &s.members[0]
+		return s.members[0]
 	}
 	return s.population.drawMember(s.random)
 }
@@ -149,7 +149,7 @@ func (s *sender) runClosedLoop(ctx context.Context) {
 	for round := range p.Concurrency {
 		for index := range s.members {
 			if (index*p.Concurrency+round)%s.senderCount == s.index {
-				s.ready <- s.getOperation(&s.members[index])
+				s.ready <- s.getOperation(s.members[index])
 			}
 		}
 	}

@@ -37,10 +37,9 @@ type tailCursor struct {
 	nextOffset atomic.Uint64 // A copy of observed.endOffset for measureCatchUp.
 }
 
-func newTail(g *generator, p *population, c logClient, members []member) *tail {
+func newTail(g *generator, p *population, c logClient, members []*member) *tail {
 	t := &tail{generator: g, population: p, client: c, cursors: map[string]*tailCursor{}}
-	for index := range members {
-		m := &members[index]
+	for _, m := range members {
 		t.cursors[m.name] = &tailCursor{member: m, observed: m.startObservedRange(0)}
 	}
 	return t
