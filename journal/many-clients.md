@@ -14,8 +14,8 @@ There, `perf record -g` was split by second and by call stack, and a temporary b
    and expired timers kept the queues full. So it sent on schedule and read results seconds late. Ten senders now serve all clients, with the same Poisson arrivals.
 2. **Late results made every client suspect its node.** After 150 ms a client asks another replica, on a new gRPC connection. On 8 cores those handshakes took up to 2.5 cores, and so kept the results late.
    A node that answers any client of the process now counts as answering all of them.
-3. **The processor gate had a second stable state.** A tenant in debt lost its live tail, whose reads cost 100 µs or more for each page instead of about 4 for each record.
-   [A false saturation](processor-isolation.md#true-prices) then multiplied the price by four, while the nodes used half of their cores. So a stall left the busiest tenants in debt for good.
+3. **The processor gate can sustain a debt.** This one follows from the prices, and its fix showed no gain in this workload. A tenant in debt lost its live tail, whose reads cost 100 µs or more for each page instead of about 4 for each record.
+   [A false saturation](processor-isolation.md#true-prices) could then multiply the price by four, while the nodes used half of their cores.
    A subscription now ends only at a debt of 250 ms. The tenant's appends wait for a smaller one, and they are what the subscription delivers.
 4. **Admission did not let the rate grow.** Each leader needs 105 MB/s, above `point_capacity`, and the in-share rate grows only while commits take under 8 ms. The median from a proposal to its tail was 10 ms.
    The balancer sees only admitted load, and made about 30 transfers in 14 s. This entry changes neither.
@@ -26,8 +26,13 @@ There, `perf record -g` was split by second and by call stack, and a temporary b
 | With the fix of cause 1 | fair | 87, 119, 102 | 800, 582, 817 | 78, 128, 156 | 87, 119, 102 |
 | 97e72d84 | none | 44, 107, 216 | 575, 232, 51 | 3,694, 5,801, 1,600 | 0, 9, 6 |
 | With those of 1 and 2, and of the next section | none | 218, 228, 217 | 34, 51, 72 | 226, 138, 69 | 207, 184, 171 |
+| That build, in a later series | none | 185, 237, 227 | 208, 40, 59 | 2,044, 95, 145 | 46, 190, 183 |
+| With that of 3, and the caller's write below | none | 218, 235, 218 | 56, 31, 81 | 346, 148, 97 | 156, 236, 173 |
 
-Steal time was up to 28% in the first two rows, up to 21% in the first run of the third, and under 6% otherwise. The 216 is a backlog that drained after 10 s with almost nothing stored.
+**The workload still fails.** Goodput levels off, but the median is 30 to 100 ms. The nodes use 16 cores, or 66 to 73 µs for each append with its tail, and the generator uses 10 to 11 of its 12 processors.
+Probably the busiest tenants then exceed what their windows carry at that latency. One of the generator's four tails also had the busiest quarter of the tenants, or 63% of the records; they now take the tenants in turn.
+
+Steal time was up to 28% in the first two rows, up to 21% in the first run of the third, up to 15% in the first runs of the last two, and under 7% otherwise. The 216 is a backlog that drained after 10 s with almost nothing stored.
 
 The wrong guesses were garbage collection, which took 2 to 4% of the nodes' time, and elections: no append ended with `LEADERSHIP_LOST`. An append allocates almost nothing. Most of a node's 30 MB/s is Raft's messages, for each round.
 
@@ -67,6 +72,9 @@ the tail (7%) and Go's scheduler (7%). Most of each is the kernel's TCP and cach
 | The caller writes an append that is alone on its stream, and the sender waits on one channel | At 50,000/s, sending took 1.13 cores instead of 1.27, which is 6% of the generator. The median fell from 22 and 23 ms to 16 and 19, and the send lag's p99 rose from 17 to 22 and 32 | Kept |
 | A client of one tenant spaces its messages by a quarter of its queueing delay above 10 ms (c1f64e87) | At 100,000/s, 53 and 54 µs on the nodes against 51 and 54, and the same generator | Failed. Backlogged sockets and run queues already batch |
 | A round waits up to 4 ms while several are uncommitted (ff49f270) | `cpu-overload` on nodes of one core: 18% fewer flushes, and 100,000 and 96,000/s against 102,000 and 94,000 | Failed |
+
+The target of 40 µs for an unbatched append is missed. `unary.yaml --variant sdk --tls` took 80 and 77 µs on these busy cores, against 87 and 84 at 97e72d84, with other changes of the same hour.
+Nothing here lowers the cost of a live tail on the nodes.
 
 ## Overload
 
