@@ -16,16 +16,17 @@ type callHeader struct {
 	clusterID, nodeID string // The expected recipient. Either can be empty.
 	authorization     string
 	source            *connection
-	isLogCall         bool // A method of LogService, or its HTTP route.
-	isMultiplexed     bool // Its connection can have other calls at the same time.
-	isUnbounded       bool // A stream outside fairlog's services, which can stay open for any time.
-	isReportCall      bool // It exchanges measurements between nodes, and acts for no client.
+	deadline          time.Time // Zero if the call has none, or its context has it.
+	isLogCall         bool      // A method of LogService, or its HTTP route.
+	isMultiplexed     bool      // Its connection can have other calls at the same time.
+	isUnbounded       bool      // A stream outside fairlog's services, which can stay open for any time.
+	isReportCall      bool      // It exchanges measurements between nodes, and acts for no client.
 
 	forwardedClient clientIdentity
 }
 
 // admitCall authenticates a call, waits for its account's processor time, and counts it until caller.finish.
-// The trackedStream of a multiplexed call calls that, and otherwise the caller of admitCall does.
+// The caller of admitCall calls that, or leaves it to a trackedStream.
 func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
 	c, failure := s.authenticateCall(header)
 	if failure != nil {
@@ -51,8 +52,11 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if c.NodeID != 0 {
 		c.connection.markPeer()
 	}
-	callContext, abort := context.WithCancel(ctx)
-	c.abort = abort
+	if header.deadline.IsZero() {
+		ctx, c.abort = context.WithCancel(ctx)
+	} else {
+		ctx, c.abort = context.WithDeadline(ctx, header.deadline)
+	}
 	if failure = c.connection.addCall(c); failure == nil {
 		failure = c.account.TryAcquire(tenantlimit.Calls, 1)
 	}
@@ -65,10 +69,7 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if failure == nil {
 		c.callHolder.Store(c.account)
 	}
-	if header.isMultiplexed {
-		c.connection.streams.Load().addStream(c)
-	}
-	return context.WithValue(c.addForwardedHeaders(callContext), callerKey{}, c), nil
+	return context.WithValue(c.addForwardedHeaders(ctx), callerKey{}, c), nil
 }
 
 // finish releases what admitCall has reserved for the call.

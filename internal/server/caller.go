@@ -33,9 +33,10 @@ type caller struct {
 	watchOnly  bool               // A node's Tail that only waits for records.
 	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
 
-	unpaidWork atomic.Int64                    // A time.Duration. See payForCall.
-	stream     *trackedStream                  // Nil unless it is a gRPC call.
-	receiver   atomic.Pointer[requestReceiver] // Nil unless a request is arriving. Otherwise it is &ownReceiver.
+	unpaidWork    atomic.Int64                    // A time.Duration. See payForCall.
+	stream        *trackedStream                  // Nil unless the gRPC library serves the call.
+	directRequest []byte                          // What no messageReader has read of a direct gRPC call.
+	receiver      atomic.Pointer[requestReceiver] // Nil unless a request is arriving. Otherwise it is &ownReceiver.
 
 	ownReceiver requestReceiver
 

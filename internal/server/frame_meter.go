@@ -1,47 +1,32 @@
 package server
 
 import (
-	"encoding/binary"
-	"math"
 	"net"
 	"time"
 
 	"golang.org/x/net/http2"
 
+	"github.com/hollowmere/fairlog/internal/server/http2frame"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
-const (
-	frameHeaderBytes = 9
-	// handshakeFrameCount is more than a client sends up to its first token.
-	handshakeFrameCount = 16
-)
-
-// frameHeader is the header of an HTTP/2 frame.
-type frameHeader [frameHeaderBytes]byte
-
-func (h *frameHeader) getLength() int { return int(h[0])<<16 | int(h[1])<<8 | int(h[2]) }
-
-func (h *frameHeader) getType() http2.FrameType { return http2.FrameType(h[3]) }
-
-func (h *frameHeader) hasFlag(flag http2.Flags) bool { return http2.Flags(h[4]).Has(flag) }
-
-func (h *frameHeader) getStreamID() uint32 { return binary.BigEndian.Uint32(h[5:]) & math.MaxInt32 }
+// handshakeFrameCount is more than a client sends up to its first token.
+const handshakeFrameCount = 16
 
 // frameScanner finds the frames in one direction of a connection.
 type frameScanner struct {
 	skippedBytes int // Until the next frame.
-	header       frameHeader
+	header       http2frame.Header
 	headerBytes  int // What has been read of header.
 }
 
 // scanFrames advances past data, and visits each header that ends in it.
-func (s *frameScanner) scanFrames(data []byte, visit func(*frameHeader)) {
+func (s *frameScanner) scanFrames(data []byte, visit func(*http2frame.Header)) {
 	for s.skippedBytes < len(data) {
 		byteCount := copy(s.header[s.headerBytes:], data[s.skippedBytes:])
 		data, s.skippedBytes = data[s.skippedBytes+byteCount:], 0
-		if s.headerBytes += byteCount; s.headerBytes == frameHeaderBytes {
-			s.skippedBytes, s.headerBytes = s.header.getLength(), 0
+		if s.headerBytes += byteCount; s.headerBytes == http2frame.HeaderBytes {
+			s.skippedBytes, s.headerBytes = s.header.GetLength(), 0
 			visit(&s.header)
 		}
 	}
@@ -49,7 +34,7 @@ func (s *frameScanner) scanFrames(data []byte, visit func(*frameHeader)) {
 }
 
 func (s *frameScanner) countFrames(data []byte) (frameCount int) {
-	s.scanFrames(data, func(*frameHeader) { frameCount++ })
+	s.scanFrames(data, func(*http2frame.Header) { frameCount++ })
 	return frameCount
 }
 

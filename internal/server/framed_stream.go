@@ -42,13 +42,9 @@ func (d dispatchingCredentials) ServerHandshake(socket net.Conn) (net.Conn, cred
 	}
 	if string(preface) != framed.Preface {
 		rewound := &rewoundConnection{secured, io.MultiReader(bytes.NewReader(preface), secured)}
-		bufferBytes := readBufferBytes
-		if d.server.options.ServerTLS != nil {
-			bufferBytes = tlsReadBufferBytes
-		}
-		return newStreamTable(newFrameMeter(rewound, d.server.limiter.GetFrameAccount()), bufferBytes), information, nil
+		return d.server.newGRPCSocket(rewound), information, nil
 	}
-	d.server.framedStreams.Go(func() { d.server.serveFramedStream(framed.NewConnection(secured)) })
+	d.server.ownHandlers.Go(func() { d.server.serveFramedStream(framed.NewConnection(secured)) })
 	return nil, nil, credentials.ErrConnDispatched
 }
 

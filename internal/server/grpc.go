@@ -31,8 +31,8 @@ const (
 	tlsReadBufferBytes = 2 << 10
 	writeBufferBytes   = 64 << 10
 
-	// streamWorkerCount goroutines keep their grown stacks between calls. A call that finds none idle gets a new goroutine.
-	streamWorkerCount = 512
+	// idleWorkerCount goroutines keep their grown stacks between direct calls. A call that finds none idle gets a new goroutine.
+	idleWorkerCount = 512
 
 	maxRequestBytes  = 2 << 20 // Of every message but an AppendRequest.
 	maxHeaderBytes   = 16 << 10
@@ -54,9 +54,8 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.InTapHandle(s.admitGRPCCall),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(0), // The streamTable has the buffer.
+		grpc.ReadBufferSize(0), // The directgrpc.Connection has the buffer.
 		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(uint32(s.limiter.DescribePools()[tenantlimit.Calls].Capacity)),
@@ -88,20 +87,34 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 		return ""
 	}
 	remote, _ := peer.FromContext(ctx)
+	source := remote.LocalAddr.(connectionAddress).connection
+	admitted, failure := s.admitMultiplexedCall(ctx, source, call.FullMethodName, time.Time{}, getHeader)
+	if failure != nil {
+		return ctx, newStatusError(failure)
+	}
+	source.streams.Load().addStream(getCaller(admitted))
+	return admitted, nil
+}
+
+// admitMultiplexedCall is admitCall for a gRPC call of the method path.
+func (s *Server) admitMultiplexedCall(
+	ctx context.Context, source *connection, path string, deadline time.Time, getHeader func(name string) string,
+) (context.Context, *fairlogv1.Failure) {
 	admitted, failure := s.admitCall(ctx, callHeader{
 		authorization: getHeader("authorization"),
 		clusterID:     getHeader(sdk.ClusterIDHeader),
 		nodeID:        getHeader(sdk.NodeIDHeader),
-		source:        remote.LocalAddr.(connectionAddress).connection,
-		isLogCall:     strings.Contains(call.FullMethodName, fairlogv1.LogService_ServiceDesc.ServiceName),
+		source:        source,
+		deadline:      deadline,
+		isLogCall:     strings.Contains(path, fairlogv1.LogService_ServiceDesc.ServiceName),
 		isMultiplexed: true,
-		isUnbounded:   strings.HasPrefix(call.FullMethodName, "/grpc.") && call.FullMethodName != grpc_health_v1.Health_Check_FullMethodName,
-		isReportCall:  slices.Contains(reportMethods, call.FullMethodName),
+		isUnbounded:   strings.HasPrefix(path, "/grpc.") && path != grpc_health_v1.Health_Check_FullMethodName,
+		isReportCall:  slices.Contains(reportMethods, path),
 
 		forwardedClient: decodeClientIdentity(getHeader),
 	})
 	if failure != nil {
-		return ctx, newStatusError(failure)
+		return nil, failure
 	}
 	c := getCaller(admitted)
 	c.mayForward = c.mayForward && getHeader(sdk.NoForwardHeader) != "1"

@@ -16,9 +16,9 @@ import (
 // messageReader reads the messages of a gRPC call in two steps, unlike RecvMsg, so that a handler
 // can check a message's size and reserve its memory before it is buffered.
 type messageReader struct {
-	stream  transportStream
-	tracked *trackedStream
-	header  [5]byte // Compression flag, and big-endian size.
+	stream transportStream // Nil for a direct call.
+	caller *caller
+	header [5]byte // Compression flag, and big-endian size.
 }
 
 // transportStream is implemented by grpc-go's grpc.ServerTransportStream.
@@ -32,19 +32,35 @@ var errNoTransportStream = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_
 	"the server stream of grpc-go %s lacks ReadMessageHeader or Read", grpc.Version))
 
 func newMessageReader(ctx context.Context) *messageReader {
-	stream, _ := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	return &messageReader{stream: stream, tracked: getCaller(ctx).stream}
+	reader := &messageReader{caller: getCaller(ctx)}
+	if reader.caller.stream != nil {
+		reader.stream, _ = grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	}
+	return reader
+}
+
+func (r *messageReader) readHeader() error {
+	switch {
+	case r.caller.stream == nil && len(r.caller.directRequest) == 0:
+		return io.EOF
+	case r.caller.stream == nil:
+		_, err := r.Read(r.header[:])
+		return err
+	case r.stream == nil:
+		return errNoTransportStream
+	}
+	err := r.stream.ReadMessageHeader(r.header[:])
+	if err == nil {
+		r.caller.stream.recordRead(len(r.header))
+	}
+	return err
 }
 
 // readSize returns the size of the next message, or io.EOF after the last one.
 func (r *messageReader) readSize(maxBytes int) (int, error) {
-	if r.stream == nil {
-		return 0, errNoTransportStream
-	}
-	if err := r.stream.ReadMessageHeader(r.header[:]); err != nil {
+	if err := r.readHeader(); err != nil {
 		return 0, err
 	}
-	r.tracked.recordRead(len(r.header))
 	if r.header[0] != 0 {
 		return 0, newStatusError(newInvalidArgument("compressed messages are not supported"))
 	}
@@ -57,6 +73,13 @@ func (r *messageReader) readSize(maxBytes int) (int, error) {
 
 // Read fills buffer with the next bytes of the message, which must have that many.
 func (r *messageReader) Read(buffer []byte) (int, error) {
+	if c := r.caller; c.stream == nil {
+		if len(buffer) > len(c.directRequest) {
+			return 0, io.ErrUnexpectedEOF
+		}
+		c.directRequest = c.directRequest[copy(buffer, c.directRequest):]
+		return len(buffer), nil
+	}
 	for piece := range slices.Chunk(buffer, pieceBytes) {
 		frames, err := r.stream.Read(len(piece))
 		if err == io.EOF { //nolint:errorlint // The transport returns it unwrapped.
@@ -66,7 +89,7 @@ func (r *messageReader) Read(buffer []byte) (int, error) {
 		}
 		frames.CopyTo(piece)
 		frames.Free()
-		r.tracked.recordRead(len(piece))
+		r.caller.stream.recordRead(len(piece))
 	}
 	return len(buffer), nil
 }

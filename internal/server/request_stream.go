@@ -52,10 +52,12 @@ func (r streamRegistrar) RegisterService(service *grpc.ServiceDesc, implementati
 func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 	return func(implementation any, stream grpc.ServerStream) error {
 		c := getCaller(stream.Context())
-		if !c.stream.startHandler() {
-			return context.Canceled
+		if c.stream != nil {
+			if !c.stream.startHandler() {
+				return context.Canceled
+			}
+			defer c.stream.endHandler()
 		}
-		defer c.stream.endHandler()
 		c.awaitUnpaidWork(stream.Context())
 		wrapped := &requestStream{ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams}
 		defer wrapped.finishCall()

@@ -22,6 +22,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
+	"github.com/hollowmere/fairlog/internal/platform/workerpool"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
@@ -105,14 +106,18 @@ type Server struct {
 		checkTime time.Time
 	}
 
-	grpcServer    *grpc.Server
-	httpServer    *http.Server
-	draining      atomic.Bool
-	stopping      context.Context // Canceled when streams must end.
-	stop          context.CancelFunc
-	stopped       context.Context // Canceled when the connections of framed streams must close.
-	markStopped   context.CancelFunc
-	framedStreams sync.WaitGroup
+	grpcServer  *grpc.Server
+	httpServer  *http.Server
+	draining    atomic.Bool
+	stopping    context.Context // Canceled when streams must end.
+	stop        context.CancelFunc
+	stopped     context.Context // Canceled when the connections of framed streams must close.
+	markStopped context.CancelFunc
+	ownHandlers sync.WaitGroup // Of the framed streams and direct calls, for which no library waits.
+
+	workers         *workerpool.Pool
+	directHandlers  map[string]grpc.StreamHandler // By path.
+	directCallCount atomic.Uint64
 }
 
 // New returns a Server that is not yet listening.
@@ -146,6 +151,7 @@ func New(options Options) (*Server, error) {
 	s.relays = relayTable{peers: s.peers.clone(), byNodeID: map[uint32]*relayClient{}}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
+	s.workers, s.directHandlers = workerpool.New(idleWorkerCount), s.listDirectHandlers()
 	s.grpcServer = s.newGRPCServer()
 	s.httpServer = s.newHTTPServer()
 	go s.runSweeps()
@@ -183,7 +189,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	grpcStopped := make(chan struct{})
 	go func() {
 		s.grpcServer.GracefulStop()
-		s.framedStreams.Wait()
+		s.ownHandlers.Wait()
 		close(grpcStopped)
 	}()
 	if s.httpServer.Shutdown(ctx) != nil {
@@ -205,6 +211,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 	}
 	s.markStopped()
 	s.auditOmittedDenials(time.Now())
+	s.workers.Close()
 	s.peers.close()
 	s.largePagePeers.close()
 	s.relays.peers.close()

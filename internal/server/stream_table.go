@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/http2frame"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -38,7 +39,6 @@ type streamTable struct {
 	reader         *bufio.Reader
 	remainingBytes int    // Of the current frame.
 	lastHeadersID  uint32 // The stream of the last HEADERS frame.
-	endsHeaders    bool   // The current frame is the last of a call's headers.
 
 	headersStartTime atomic.Pointer[time.Time] // Set while headers are unfinished that precede a valid token.
 
@@ -65,13 +65,26 @@ type trackedStream struct {
 	windowBytes   int // Reserved by reserveWindow.
 }
 
-func newStreamTable(meter *frameMeter, bufferBytes int) *streamTable {
+func newStreamTable(source *connection) *streamTable {
 	table := &streamTable{
-		Conn: meter, source: meter.source, wakeup: make(chan struct{}, 1), streams: map[uint32]*trackedStream{},
-		reader: bufio.NewReaderSize(meter, bufferBytes), remainingBytes: len(http2.ClientPreface),
+		source: source, wakeup: make(chan struct{}, 1), streams: map[uint32]*trackedStream{}, remainingBytes: len(http2.ClientPreface),
 	}
-	meter.source.streams.Store(table)
+	source.streams.Store(table)
 	return table
+}
+
+// setSocket takes a socket with a buffer of its own.
+func (t *streamTable) setSocket(socket net.Conn) {
+	t.Conn, t.reader = socket, bufio.NewReaderSize(socket, http2frame.HeaderBytes+1)
+}
+
+// recordHeaderBlock implements directgrpc.Config.ReportHeaderBlock.
+func (t *streamTable) recordHeaderBlock(isUnfinished bool) {
+	if t.source.payer.Load() == nil && isUnfinished { // A payer's debt can stop the reads for longer than handshakeTimeout.
+		t.headersStartTime.Store(new(time.Now()))
+	} else if t.headersStartTime.Load() != nil {
+		t.headersStartTime.Store(nil)
+	}
 }
 
 func (t *streamTable) Read(buffer []byte) (int, error) {
@@ -81,37 +94,31 @@ func (t *streamTable) Read(buffer []byte) (int, error) {
 		}
 	}
 	byteCount, err := t.reader.Read(buffer[:min(len(buffer), t.remainingBytes)])
-	if t.remainingBytes -= byteCount; t.remainingBytes == 0 && t.endsHeaders {
-		t.headersStartTime.Store(nil)
-	}
+	t.remainingBytes -= byteCount
 	return byteCount, err
 }
 
 func (t *streamTable) startFrame() error {
-	peeked, err := t.reader.Peek(frameHeaderBytes)
+	peeked, err := t.reader.Peek(http2frame.HeaderBytes)
 	if err != nil {
 		return err
 	}
-	header := frameHeader(peeked)
-	dataBytes := header.getLength()
-	t.remainingBytes = frameHeaderBytes + dataBytes
-	t.endsHeaders = header.hasFlag(http2.FlagHeadersEndHeaders) // Only CONTINUATION, which has the same flag, can follow unfinished headers.
-	switch header.getType() {
+	header := http2frame.Header(peeked)
+	dataBytes := header.GetLength()
+	t.remainingBytes = http2frame.HeaderBytes + dataBytes
+	switch header.GetType() {
 	case http2.FrameHeaders:
-		t.lastHeadersID = header.getStreamID()
-		if t.source.payer.Load() == nil { // A payer's debt can stop the reads for longer than handshakeTimeout.
-			t.headersStartTime.Store(new(time.Now()))
-		}
+		t.lastHeadersID = header.GetStreamID()
 	case http2.FrameRSTStream:
-		t.closeStream(header.getStreamID())
+		t.closeStream(header.GetStreamID())
 	case http2.FrameData:
-		if header.hasFlag(http2.FlagDataPadded) && dataBytes > 0 {
-			if peeked, err = t.reader.Peek(frameHeaderBytes + 1); err != nil {
+		if header.HasFlag(http2.FlagDataPadded) && dataBytes > 0 {
+			if peeked, err = t.reader.Peek(http2frame.HeaderBytes + 1); err != nil {
 				return err
 			}
-			dataBytes -= 1 + int(peeked[frameHeaderBytes])
+			dataBytes -= 1 + int(peeked[http2frame.HeaderBytes])
 		}
-		return t.awaitRoom(header.getStreamID(), max(dataBytes, 0))
+		return t.awaitRoom(header.GetStreamID(), max(dataBytes, 0))
 	default:
 	}
 	return nil
@@ -157,10 +164,10 @@ func (t *streamTable) addData(streamID uint32, dataBytes int) (blocked *trackedS
 
 // Write ends a stream before its client can see that, so that the client's next call finds the reservations free.
 func (t *streamTable) Write(data []byte) (int, error) {
-	t.written.scanFrames(data, func(header *frameHeader) {
-		isTrailer := header.getType() == http2.FrameHeaders && header.hasFlag(http2.FlagHeadersEndStream)
-		if isTrailer || header.getType() == http2.FrameRSTStream {
-			t.closeStream(header.getStreamID())
+	t.written.scanFrames(data, func(header *http2frame.Header) {
+		isTrailer := header.GetType() == http2.FrameHeaders && header.HasFlag(http2.FlagHeadersEndStream)
+		if isTrailer || header.GetType() == http2.FrameRSTStream {
+			t.closeStream(header.GetStreamID())
 		}
 	})
 	return t.Conn.Write(data)
@@ -253,7 +260,7 @@ func (s *trackedStream) recordRead(byteCount int) {
 }
 
 // reserveWindow lets the handler wait while windowBytes arrive, without stopping the connection's other calls.
-// s is nil for a call that gRPC does not serve.
+// s is nil for a call that the gRPC library does not serve.
 func (s *trackedStream) reserveWindow(account *tenantlimit.Account, windowBytes int) (release func(), failure *fairlogv1.Failure) {
 	if s == nil {
 		return func() { account.Release(tenantlimit.UnreadBytes, windowBytes) }, account.TryAcquire(tenantlimit.UnreadBytes, windowBytes)

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/directgrpc"
+	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
+)
+
+// holdTimeout is how long a direct path waits for the rest of a request, before the library gets it.
+const holdTimeout = 5 * time.Millisecond
+
+// listDirectHandlers returns the handlers of the unary methods of LogService by their paths.
+func (s *Server) listDirectHandlers() map[string]grpc.StreamHandler {
+	handlers, service := map[string]grpc.StreamHandler{}, s.describeLogService()
+	for _, method := range service.Streams {
+		if !method.ClientStreams && !method.ServerStreams {
+			handlers["/"+service.ServiceName+"/"+method.StreamName] = wrapHandler(method)
+		}
+	}
+	return handlers
+}
+
+// newGRPCSocket returns what gRPC gets of a connection from which http2.ClientPreface is read next.
+func (s *Server) newGRPCSocket(socket net.Conn) net.Conn {
+	meter := newFrameMeter(socket, s.limiter.GetFrameAccount())
+	table := newStreamTable(meter.source)
+	config := directgrpc.Config{
+		ReadBufferBytes: readBufferBytes, MaxHeaderBytes: maxHeaderBytes, HoldTimeout: holdTimeout, SendTimeout: sendTimeout,
+		IsDirect:          s.isDirectCall,
+		StartCall:         func(call *directgrpc.Call, header directgrpc.Header) { s.startDirectCall(meter.source, call, header) },
+		ReportHeaderBlock: table.recordHeaderBlock,
+		Go:                s.workers.Go,
+	}
+	if s.options.ServerTLS != nil {
+		config.ReadBufferBytes = tlsReadBufferBytes
+	}
+	table.setSocket(directgrpc.NewConnection(meter, config))
+	return table
+}
+
+// isDirectCall excludes the calls with a header that needs gRPC's metadata or its decoding of binary values.
+func (s *Server) isDirectCall(header directgrpc.Header) bool {
+	return s.directHandlers[header.GetValue(":path")] != nil && header.GetValue(sdk.ImportIDHeader) == "" && header.GetValue(forwardedSubjectHeader) == ""
+}
+
+// startDirectCall runs on the goroutine that reads the connection, as admitGRPCCall does.
+func (s *Server) startDirectCall(source *connection, call *directgrpc.Call, header directgrpc.Header) {
+	s.directCallCount.Add(1)
+	path := header.GetValue(":path")
+	ctx, failure := s.admitMultiplexedCall(context.Background(), source, path, call.Deadline, header.GetValue)
+	if failure != nil {
+		call.End(newStatusError(failure), func() {})
+		return
+	}
+	c := getCaller(ctx)
+	c.directRequest = call.Request
+	call.SetCancel(c.abort)
+	s.ownHandlers.Add(1)
+	s.workers.Go(func() {
+		defer s.ownHandlers.Done()
+		call.End(s.directHandlers[path](nil, &directStream{ctx: ctx, call: call}), c.finish)
+	})
+}
+
+// directStream is the part of grpc.ServerStream that a unary handler uses. A messageReader reads its request.
+type directStream struct {
+	grpc.ServerStream
+	ctx  context.Context
+	call *directgrpc.Call
+}
+
+func (s *directStream) Context() context.Context { return s.ctx }
+
+func (s *directStream) SendMsg(message any) error {
+	encoded, err := serverCodec{grpccodec.Codec{}}.Marshal(message)
+	if err != nil {
+		return newStatusError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "encode the response: %v", err))
+	}
+	defer encoded.Free()
+	return s.call.SendMessage(s.ctx, encoded)
+}

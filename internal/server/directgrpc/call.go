@@ -1,0 +1,195 @@
+package directgrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"io"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// messagePrefixBytes is the size of the compression flag and the length that precede a message.
+const messagePrefixBytes = 5
+
+// Header has the header fields of a call.
+type Header []hpack.HeaderField
+
+// GetValue returns the first value of the field name, or "". It does not decode a binary value.
+func (h Header) GetValue(name string) string {
+	for index := range h {
+		if h[index].Name == name {
+			return h[index].Value
+		}
+	}
+	return ""
+}
+
+// Call is a direct call. Its methods may have one caller at a time.
+type Call struct {
+	Request  []byte    // All DATA of the call, unchecked.
+	Deadline time.Time // Zero without grpc-timeout.
+
+	connection *Connection
+	streamID   uint32
+	header     Header // Nil unless it is held.
+	hasEnded   bool   // The client has ended the stream.
+
+	// Protected by connection.mutex.
+	cancel            context.CancelFunc
+	isReset           bool // It may send nothing more.
+	windowOffsetBytes int  // Its send window, less Connection.streamWindowBytes.
+	hasSentHeaders    bool
+	unsentBytes       int // Of a message that has started.
+}
+
+// parseHeader sets c.Deadline. It returns false for an unusual call, which the library then serves or refuses.
+func (c *Call) parseHeader() bool {
+	contentType, encoding := c.header.GetValue("content-type"), c.header.GetValue("grpc-encoding")
+	if text := c.header.GetValue("grpc-timeout"); text != "" {
+		timeout := parseTimeout(text)
+		if timeout == 0 {
+			return false
+		}
+		c.Deadline = time.Now().Add(timeout)
+	}
+	return c.header.GetValue(":method") == "POST" && c.header.GetValue(":authority") != "" &&
+		(contentType == "application/grpc" || contentType == "application/grpc+proto") && (encoding == "" || encoding == "identity")
+}
+
+// parseTimeout returns 0 unless text, which is not empty, is a grpc-timeout that fits in a time.Duration.
+func parseTimeout(text string) time.Duration {
+	const maxDigitCount = 8
+	digits, unitIndex := text[:len(text)-1], strings.IndexByte("numSMH", text[len(text)-1])
+	count, err := strconv.ParseUint(digits, 10, 32)
+	if err != nil || unitIndex < 0 || len(digits) > maxDigitCount {
+		return 0
+	}
+	unit := [...]time.Duration{time.Nanosecond, time.Microsecond, time.Millisecond, time.Second, time.Minute, time.Hour}[unitIndex]
+	if timeout := time.Duration(count) * unit; timeout/unit == time.Duration(count) {
+		return timeout
+	}
+	return 0
+}
+
+// SetCancel registers what a reset of the stream or the end of the connection calls, even if that has happened already.
+func (c *Call) SetCancel(cancel context.CancelFunc) {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if c.cancel = cancel; c.isReset {
+		cancel()
+	}
+}
+
+// reset requires connection.mutex.
+func (c *Call) reset() {
+	if c.isReset = true; c.cancel != nil {
+		c.cancel()
+	}
+}
+
+// encodeFields returns a header block without a reference to the dynamic table, or a change of it.
+func encodeFields(fields ...hpack.HeaderField) []byte {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range fields {
+		field.Sensitive = true
+		_ = encoder.WriteField(field)
+	}
+	return block.Bytes()
+}
+
+var (
+	responseHeaders = encodeFields(hpack.HeaderField{Name: ":status", Value: "200"}, hpack.HeaderField{Name: "content-type", Value: "application/grpc"})
+	successTrailers = encodeFields(hpack.HeaderField{Name: "grpc-status", Value: "0"})
+)
+
+// SendMessage copies the response to the connection's queue as the windows permit, or fails when ctx ends.
+func (c *Call) SendMessage(ctx context.Context, message mem.BufferSlice) error {
+	connection, reader := c.connection, message.Reader()
+	defer func() { _ = reader.Close() }()
+	getSendableBytes := func() int {
+		return min(c.unsentBytes, maxFrameBytes, connection.windowBytes, connection.streamWindowBytes+c.windowOffsetBytes)
+	}
+	isReady := func() bool { return c.isReset || getSendableBytes() > 0 && connection.hasRoom(c.unsentBytes) }
+	var prefixBuffer [messagePrefixBytes]byte
+	prefix := binary.BigEndian.AppendUint32(prefixBuffer[:1], uint32(reader.Remaining()))
+
+	connection.mutex.Lock()
+	defer connection.unlock()
+	for c.unsentBytes = len(prefix) + reader.Remaining(); c.unsentBytes > 0; {
+		if err := connection.await(ctx, connection.config.SendTimeout, isReady); err != nil {
+			return err
+		} else if c.isReset {
+			return context.Canceled
+		}
+		output, sizeBytes := ensureBuffer(&connection.output), getSendableBytes()
+		if !c.hasSentHeaders {
+			output.writeHeaderBlock(c.streamID, responseHeaders, false)
+			c.hasSentHeaders = true
+		}
+		output.payload = slices.Grow(output.payload[:0], sizeBytes)[:sizeBytes]
+		prefixBytes := copy(output.payload, prefix)
+		prefix = prefix[prefixBytes:]
+		_, _ = io.ReadFull(reader, output.payload[prefixBytes:])
+		_ = output.framer.WriteData(c.streamID, false, output.payload)
+		c.unsentBytes, c.windowOffsetBytes = c.unsentBytes-sizeBytes, c.windowOffsetBytes-sizeBytes
+		connection.windowBytes, connection.withheldBytes = connection.windowBytes-sizeBytes, connection.withheldBytes+sizeBytes
+	}
+	return nil
+}
+
+// End queues the status of err, which is nil after a response. Unless the client has stopped reading, release runs
+// before the client can see the status. End can block on the socket afterwards.
+func (c *Call) End(err error, release func()) {
+	trailers := successTrailers
+	if err != nil {
+		trailers = encodeStatus(err)
+	}
+	connection := c.connection
+	connection.mutex.Lock()
+	_ = connection.await(context.Background(), connection.config.SendTimeout, func() bool { return c.isReset || connection.hasRoom(0) })
+	connection.unlock()
+	release()
+
+	connection.mutex.Lock()
+	switch {
+	case c.isReset:
+	case c.unsentBytes > 0:
+		_ = ensureBuffer(&connection.output).framer.WriteRSTStream(c.streamID, http2.ErrCodeCancel)
+	case c.hasSentHeaders:
+		ensureBuffer(&connection.output).writeHeaderBlock(c.streamID, trailers, true)
+	default:
+		ensureBuffer(&connection.output).writeHeaderBlock(c.streamID, slices.Concat(responseHeaders, trailers), true)
+	}
+	delete(connection.calls, c.streamID)
+	connection.unlock()
+	connection.Flush()
+}
+
+// encodeStatus converts err as the library converts the error of a handler.
+func encodeStatus(err error) []byte {
+	converted, ok := status.FromError(err)
+	if !ok {
+		converted = status.FromContextError(err)
+	}
+	fields := []hpack.HeaderField{
+		{Name: "grpc-status", Value: strconv.Itoa(int(converted.Code()))},
+		{Name: "grpc-message", Value: url.PathEscape(converted.Message())},
+	}
+	if details, err := proto.Marshal(converted.Proto()); err == nil && converted.Code() != codes.OK {
+		fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(details)})
+	}
+	return encodeFields(fields...)
+}

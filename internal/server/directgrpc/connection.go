@@ -1,0 +1,157 @@
+// Package directgrpc serves small unary calls of an HTTP/2 connection without the gRPC library, which keeps the
+// connection and all other calls. A direct call needs no stream, queue or writing goroutine of the library.
+//
+// A [Connection] is the socket that the library sees. The state that both sides need is shared as follows:
+//
+//   - HPACK. Connection decodes each header block of the client, and encodes those that it passes on again.
+//     Its own responses use no dynamic table.
+//   - Stream IDs. The library requires ascending ones, so a call is held only until its request is complete or
+//     another frame goes to the library. A GOAWAY of the library is raised to the last direct call.
+//   - The receive window. Each side returns the bytes that it has received.
+//   - The send window. Connection counts the DATA of both sides, and withholds its own bytes from the client's
+//     WINDOW_UPDATE frames. A frame of the library waits if direct responses have taken its part of the window.
+//   - PING. The library permits frequent ones only after its own responses, so Connection answers after a direct call.
+//
+// See journal/direct-path.md.
+package directgrpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// The defaults of RFC 9113. The library announces no other frame size or table size.
+const (
+	defaultWindowBytes = 65535
+	maxFrameBytes      = 16 << 10
+	headerTableBytes   = 4096
+)
+
+// Config configures a Connection. Its functions run on the goroutine that reads, unless stated.
+type Config struct {
+	ReadBufferBytes int
+	MaxHeaderBytes  int // The library's limit of a header list.
+	// HoldTimeout is how long a call waits for its next frame before the library gets it.
+	HoldTimeout time.Duration
+	// SendTimeout closes a connection whose client accepts no part of a direct response for that long.
+	SendTimeout time.Duration
+
+	// IsDirect reports whether a call may be direct.
+	IsDirect func(Header) bool
+	// StartCall takes a call whose request is complete. It must lead to one call of Call.End, and must not retain the Header.
+	StartCall func(*Call, Header)
+	// ReportHeaderBlock is called with true before a header block is read, and with false afterwards.
+	ReportHeaderBlock func(isUnfinished bool)
+	// Go runs a task on another goroutine. Any goroutine may call it.
+	Go func(task func())
+}
+
+// Connection is a socket without its direct calls. Read and Write may each have one caller at a time.
+type Connection struct {
+	net.Conn
+	config Config
+	input
+	unframed  *frameBuffer // The incomplete end of the library's last Write, or nil.
+	flushTask func()       // Flush.
+
+	mutex      sync.Mutex
+	err        error // Set once the connection has failed.
+	calls      map[uint32]*Call
+	lastCallID uint32
+	isDisabled bool // No further call is direct.
+	isDraining bool // The library has sent a GOAWAY without an error.
+	output     *frameBuffer
+	isFlushing bool
+	waiters    []*waiter
+
+	windowBytes       int   // The send window, after output.
+	withheldBytes     int   // What the library's view of that window exceeds it by.
+	streamWindowBytes int   // The acknowledged SETTINGS_INITIAL_WINDOW_SIZE.
+	pendingWindows    []int // Its value in each SETTINGS frame that is not acknowledged yet, or -1.
+}
+
+// NewConnection wraps a socket from which http2.ClientPreface is read next.
+func NewConnection(socket net.Conn, config Config) *Connection {
+	c := &Connection{
+		Conn: socket, config: config, calls: map[uint32]*Call{}, windowBytes: defaultWindowBytes, streamWindowBytes: defaultWindowBytes,
+	}
+	c.flushTask = c.Flush
+	c.reader, c.passedBytes = bufio.NewReaderSize(socket, config.ReadBufferBytes), len(http2.ClientPreface)
+	c.framer = http2.NewFramer(nil, c.reader)
+	c.framer.SetMaxReadFrameSize(maxFrameBytes)
+	c.framer.SetReuseFrames()
+	c.decoder, c.encoder = hpack.NewDecoder(headerTableBytes, c.addField), hpack.NewEncoder(&c.block)
+	c.decoder.SetMaxStringLength(config.MaxHeaderBytes)
+	return c
+}
+
+// Close cancels the direct calls. After a graceful GOAWAY it first waits for their responses, or for the socket to fail.
+func (c *Connection) Close() error {
+	c.mutex.Lock()
+	if c.isDraining {
+		_ = c.await(context.Background(), 0, func() bool { return len(c.calls) == 0 && c.output == nil && !c.isFlushing })
+	}
+	c.unlock()
+	c.fail(net.ErrClosed)
+	return c.Conn.Close()
+}
+
+// fail cancels the direct calls, and ends each wait.
+func (c *Connection) fail(err error) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.err == nil {
+		c.err = err
+		for _, call := range c.calls {
+			call.reset()
+		}
+	}
+}
+
+// frameBuffer has encoded frames. Connections hold one only while it is not empty. Its framer cannot fail for valid arguments.
+type frameBuffer struct {
+	bytes.Buffer
+	framer  *http2.Framer
+	payload []byte // For the DATA frame that is being encoded.
+}
+
+var frameBufferPool = sync.Pool{New: func() any {
+	buffer := new(frameBuffer)
+	buffer.framer = http2.NewFramer(&buffer.Buffer, nil)
+	return buffer
+}}
+
+// ensureBuffer sets *field if it is nil, and returns it.
+func ensureBuffer(field **frameBuffer) *frameBuffer {
+	if *field == nil {
+		*field = frameBufferPool.Get().(*frameBuffer)
+	}
+	return *field
+}
+
+// releaseBuffer sets *field to nil.
+func releaseBuffer(field **frameBuffer) {
+	if buffer := *field; buffer != nil {
+		buffer.Reset()
+		frameBufferPool.Put(buffer)
+		*field = nil
+	}
+}
+
+func (b *frameBuffer) writeHeaderBlock(streamID uint32, block []byte, endsStream bool) {
+	sizeBytes := min(len(block), maxFrameBytes)
+	_ = b.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: streamID, BlockFragment: block[:sizeBytes], EndStream: endsStream, EndHeaders: sizeBytes == len(block),
+	})
+	for block = block[sizeBytes:]; len(block) > 0; block = block[sizeBytes:] {
+		sizeBytes = min(len(block), maxFrameBytes)
+		_ = b.framer.WriteContinuation(streamID, sizeBytes == len(block), block[:sizeBytes])
+	}
+}
