@@ -20,6 +20,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/directhttp"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -41,7 +42,7 @@ var noForwardHeaderKey = http.CanonicalHeaderKey(sdk.NoForwardHeader)
 // httpHandler serves an authenticated request. It writes the response, or returns a failure.
 type httpHandler func(http.ResponseWriter, *http.Request) *fairlogv1.Failure
 
-func (s *Server) newHTTPServer() *http.Server {
+func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 	cluster, mux := clusterService{Server: s}, http.NewServeMux()
 	for pattern, handler := range map[string]httpHandler{
 		"POST /v1/tenants/{tenant}/records":      s.handleAppend,
@@ -94,13 +95,25 @@ func (s *Server) newHTTPServer() *http.Server {
 	if s.options.StatusPage != nil {
 		mux.Handle("/", s.meterAnonymously(s.options.StatusPage.ServeHTTP))
 	}
+	errorLog := slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug)
+	direct := directhttp.NewServer(directhttp.Config{
+		Handler: mux, IsDirect: func(request *http.Request) bool { return isLogPath(request.URL.Path) },
+		HoldTimeout: holdTimeout, IdleTimeout: idleTimeout, SendTimeout: sendTimeout, ErrorLog: errorLog,
+	})
 	return &http.Server{
-		Handler:        mux,
+		Handler:        direct,
 		ReadTimeout:    handshakeTimeout, // For the headers, and for a body without a valid token.
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes - 4096, // net/http adds the size of its buffer.
-		ErrorLog:       slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
-	}
+		ErrorLog:       errorLog,
+	}, direct
+}
+
+// isLogPath reports whether a path or a pattern belongs to a route of LogService.
+func isLogPath(path string) bool {
+	rest, ok := strings.CutPrefix(path[max(strings.IndexByte(path, '/'), 0):], "/v1/tenants/")
+	_, rest, _ = strings.Cut(rest, "/")
+	return ok && (strings.HasPrefix(rest, "records") || strings.HasPrefix(rest, "keys") || strings.HasPrefix(rest, "streams"))
 }
 
 func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
@@ -109,7 +122,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 		ctx, failure := s.admitCall(request.Context(), callHeader{
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
-			isLogCall:     strings.Contains(request.Pattern, "/records") || strings.Contains(request.Pattern, "/keys") || strings.Contains(request.Pattern, "/streams"),
+			isLogCall:     isLogPath(request.Pattern),
 		})
 		if source.payer.Load() != nil {
 			defer source.payer.Store(s.limiter.GetAccount(0)) // Behind a proxy, the next request can be another tenant's.

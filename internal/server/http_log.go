@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -87,11 +88,10 @@ func writePage(writer http.ResponseWriter, request *http.Request, result *page, 
 	defer result.release()
 	receiver := getCaller(request.Context()).connection
 	defer result.watchForEviction(receiver, base64.StdEncoding.EncodedLen(min(result.reservedBytes, maxResponseBytes)))()
-	startJSON(writer, http.StatusOK)
 	_ = writeRecordsJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result.Records, members)
 }
 
-// meteredWriter waits for the caller's processor time before each write but the first.
+// meteredWriter sends the pieces of a page. It waits for the caller's processor time before each write but the first.
 // Each write has sendTimeout, so that a slow client can read the largest append.
 type meteredWriter struct {
 	http.ResponseWriter
@@ -103,6 +103,11 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 	if w.hasWritten {
 		awaitWork(w.ctx, time.Duration(len(data))*tenantlimit.ByteWork/2)
 		extendWriteDeadline(w.ResponseWriter)
+	} else {
+		if len(data) < jsonPieceBytes { // It is the only piece.
+			w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		}
+		startJSON(w.ResponseWriter, http.StatusOK)
 	}
 	w.hasWritten = true
 	return w.ResponseWriter.Write(data)

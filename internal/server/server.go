@@ -25,6 +25,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/workerpool"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
+	"github.com/hollowmere/fairlog/internal/server/directhttp"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/server/usagehistory"
 )
@@ -108,6 +109,7 @@ type Server struct {
 
 	grpcServer  *grpc.Server
 	httpServer  *http.Server
+	directHTTP  *directhttp.Server
 	draining    atomic.Bool
 	stopping    context.Context // Canceled when streams must end.
 	stop        context.CancelFunc
@@ -153,7 +155,8 @@ func New(options Options) (*Server, error) {
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.workers, s.directHandlers = workerpool.New(idleWorkerCount), s.listDirectHandlers()
 	s.grpcServer = s.newGRPCServer()
-	s.httpServer = s.newHTTPServer()
+	s.httpServer, s.directHTTP = s.newHTTPServer()
+	go func() { _ = s.httpServer.Serve(s.directHTTP) }() // It ends with Shutdown.
 	go s.runSweeps()
 	return s, nil
 }
@@ -186,17 +189,22 @@ func (s *Server) StartDraining() { s.draining.Store(true) }
 func (s *Server) Shutdown(ctx context.Context) {
 	s.StartDraining()
 	s.stop()
-	grpcStopped := make(chan struct{})
-	go func() {
+	var servers sync.WaitGroup
+	servers.Go(func() {
 		s.grpcServer.GracefulStop()
 		s.ownHandlers.Wait()
-		close(grpcStopped)
-	}()
+	})
 	if s.httpServer.Shutdown(ctx) != nil {
 		_ = s.httpServer.Close()
 	}
+	servers.Go(s.directHTTP.Wait)
+	ended := make(chan struct{})
+	go func() {
+		servers.Wait()
+		close(ended)
+	}()
 	select {
-	case <-grpcStopped:
+	case <-ended:
 	case <-ctx.Done():
 		// Stop waits for each handshake, and for each handler.
 		for _, remaining := range s.connections.listConnections() {
@@ -205,7 +213,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 		go s.grpcServer.Stop()
 		s.markStopped()
 		select {
-		case <-grpcStopped:
+		case <-ended:
 		case <-time.After(MaxShutdownOverrun):
 		}
 	}

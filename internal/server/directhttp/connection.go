@@ -1,0 +1,176 @@
+package directhttp
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A direct request has at most maxHeadBytes before its body, and maxBodyBytes in it.
+	maxHeadBytes = 4 << 10
+	maxBodyBytes = 8 << 10
+	// watchDelay is how long a request runs before the end of its connection cancels it.
+	watchDelay = 100 * time.Millisecond
+	// deadlineSlackDivisor gives the part of a timeout by which a deadline may be early, so that most requests set none.
+	deadlineSlackDivisor = 64
+)
+
+var headEnd = []byte("\r\n\r\n")
+
+// connection is used by one goroutine, unless stated.
+type connection struct {
+	server   *Server
+	socket   *rewoundSocket
+	reader   *bufio.Reader
+	ctx      context.Context
+	cancel   context.CancelFunc
+	parser   parser
+	body     bufferedBody
+	response response
+
+	readDeadline, writeDeadline time.Time // Zero if the socket may have another.
+
+	watchTimer *time.Timer // Runs watchClient.
+	watchEnded chan struct{}
+	isAnswered atomic.Bool // watchClient must end.
+}
+
+type bufferedBody struct{ bytes.Reader }
+
+func (*bufferedBody) Close() error { return nil }
+
+func newConnection(server *Server, socket *rewoundSocket) *connection {
+	c := &connection{server: server, socket: socket, reader: bufio.NewReaderSize(socket, maxHeadBytes+maxBodyBytes), watchEnded: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), http.LocalAddrContextKey, socket.LocalAddr()))
+	c.response = response{connection: c, header: http.Header{}}
+	c.watchTimer = time.AfterFunc(time.Hour, c.watchClient)
+	c.watchTimer.Stop()
+	return c
+}
+
+// serveRequests returns true at a request that is not direct, and false when the connection must be closed.
+func (c *connection) serveRequests() (isReturned bool) {
+	defer c.cancel()
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.config.ErrorLog.Printf("panic serving %v: %v\n%s", c.socket.RemoteAddr(), cause, debug.Stack())
+		}
+	}()
+	for c.awaitRequest() {
+		request := c.readRequest()
+		if request == nil {
+			return true
+		}
+		c.watchTimer.Reset(watchDelay)
+		c.server.config.Handler.ServeHTTP(&c.response, request)
+		c.stopWatch()
+		if c.response.finish() != nil {
+			break
+		}
+	}
+	return false
+}
+
+// awaitRequest reports whether a request has started to arrive.
+func (c *connection) awaitRequest() bool {
+	renewDeadline(&c.readDeadline, c.server.config.IdleTimeout, c.socket.SetReadDeadline)
+	if c.server.isClosed.Load() { // Otherwise Close interrupts the read.
+		return false
+	}
+	_, err := c.reader.Peek(1)
+	return err == nil
+}
+
+// renewDeadline ignores an error of set, which the socket's next use reports too.
+func renewDeadline(deadline *time.Time, timeout time.Duration, set func(time.Time) error) {
+	if time.Until(*deadline) < timeout-timeout/deadlineSlackDivisor {
+		*deadline = time.Now().Add(timeout)
+		_ = set(*deadline)
+	}
+}
+
+// readRequest consumes a direct request. For any other it consumes nothing, and returns nil.
+func (c *connection) readRequest() *http.Request {
+	hasDeadline := false
+	peek := func(sizeBytes int) []byte {
+		if c.reader.Buffered() < sizeBytes && !hasDeadline {
+			hasDeadline, c.readDeadline = true, time.Time{}
+			_ = c.socket.SetReadDeadline(time.Now().Add(c.server.config.HoldTimeout))
+		}
+		if _, err := c.reader.Peek(sizeBytes); err != nil {
+			return nil
+		}
+		data, _ := c.reader.Peek(c.reader.Buffered())
+		return data
+	}
+	data := peek(1)
+	endIndex := bytes.Index(data, headEnd)
+	for ; endIndex < 0 && data != nil && len(data) < maxHeadBytes; endIndex = bytes.Index(data, headEnd) {
+		data = peek(len(data) + 1)
+	}
+	headBytes := endIndex + len(headEnd)
+	if endIndex < 0 || headBytes > maxHeadBytes {
+		return nil
+	}
+	request := c.parser.parseHead(c.ctx, data[:headBytes])
+	if request == nil || !c.server.isDirect(request) {
+		return nil
+	}
+	sizeBytes := headBytes + int(request.ContentLength)
+	if data = peek(sizeBytes); data == nil {
+		return nil
+	}
+	c.body.Reset(data[headBytes:sizeBytes]) // It stays valid until the next Peek.
+	request.Body = &c.body
+	_, _ = c.reader.Discard(sizeBytes)
+	return request
+}
+
+// watchClient runs on its own goroutine, and cancels the request if its connection ends. It does not use c.reader.
+func (c *connection) watchClient() {
+	defer func() { c.watchEnded <- struct{}{} }()
+	if _ = c.socket.SetReadDeadline(time.Time{}); c.isAnswered.Load() { // Otherwise stopWatch interrupts the read.
+		return
+	}
+	var next [1]byte
+	if _, err := io.ReadFull(c.socket.Conn, next[:]); err == nil {
+		c.socket.unread = append(c.socket.unread, next[0])
+	} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.cancel()
+	}
+}
+
+func (c *connection) stopWatch() {
+	if !c.watchTimer.Stop() {
+		c.isAnswered.Store(true)
+		c.interruptRead()
+		<-c.watchEnded
+		c.isAnswered.Store(false)
+		c.readDeadline = time.Time{}
+	}
+}
+
+// interruptRead is safe for concurrent use.
+func (c *connection) interruptRead() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) }
+
+// detachSocket returns the socket with the bytes that no request has consumed.
+func (c *connection) detachSocket() net.Conn {
+	_ = c.socket.SetDeadline(time.Time{})
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	return rewindSocket(c.socket, buffered)
+}
+
+// Write sends a part of a response.
+func (c *connection) Write(data []byte) (int, error) {
+	renewDeadline(&c.writeDeadline, c.server.config.SendTimeout, c.socket.SetWriteDeadline)
+	return c.socket.Write(data)
+}
