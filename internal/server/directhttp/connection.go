@@ -33,7 +33,7 @@ type connection struct {
 	reader   *bufio.Reader
 	ctx      context.Context
 	cancel   context.CancelFunc
-	parser   parser
+	parser   *parser
 	body     bufferedBody
 	response response
 
@@ -51,6 +51,7 @@ func (*bufferedBody) Close() error { return nil }
 func newConnection(server *Server, socket *rewoundSocket) *connection {
 	c := &connection{server: server, socket: socket, reader: bufio.NewReaderSize(socket, maxHeadBytes+maxBodyBytes), watchEnded: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), http.LocalAddrContextKey, socket.LocalAddr()))
+	c.parser = newParser(c.ctx)
 	c.response = response{connection: c, header: http.Header{}}
 	c.watchTimer = time.AfterFunc(time.Hour, c.watchClient)
 	c.watchTimer.Stop()
@@ -121,7 +122,7 @@ func (c *connection) readRequest() *http.Request {
 	if endIndex < 0 || headBytes > maxHeadBytes {
 		return nil
 	}
-	request := c.parser.parseHead(c.ctx, data[:headBytes])
+	request := c.parser.parseHead(string(data[:headBytes]))
 	if request == nil || !c.server.isDirect(request) {
 		return nil
 	}
