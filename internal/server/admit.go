@@ -16,11 +16,12 @@ type callHeader struct {
 	clusterID, nodeID string // The expected recipient. Either can be empty.
 	authorization     string
 	source            *connection
-	deadline          time.Time // Zero if the call has none, or its context has it.
-	isLogCall         bool      // A method of LogService, or its HTTP route.
-	isMultiplexed     bool      // Its connection can have other calls at the same time.
-	isUnbounded       bool      // A stream outside fairlog's services, which can stay open for any time.
-	isReportCall      bool      // It exchanges measurements between nodes, and acts for no client.
+	// getDeadline runs once the call is paid for. It may be nil, or return the zero time.
+	getDeadline   func() time.Time
+	isLogCall     bool // A method of LogService, or its HTTP route.
+	isMultiplexed bool // Its connection can have other calls at the same time.
+	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
+	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
 
 	forwardedClient clientIdentity
 }
@@ -52,10 +53,14 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if c.NodeID != 0 {
 		c.connection.markPeer()
 	}
-	if header.deadline.IsZero() {
+	var deadline time.Time
+	if header.getDeadline != nil {
+		deadline = header.getDeadline()
+	}
+	if deadline.IsZero() {
 		ctx, c.abort = context.WithCancel(ctx)
 	} else {
-		ctx, c.abort = context.WithDeadline(ctx, header.deadline)
+		ctx, c.abort = context.WithDeadline(ctx, deadline)
 	}
 	if failure = c.connection.addCall(c); failure == nil {
 		failure = c.account.TryAcquire(tenantlimit.Calls, 1)

@@ -105,7 +105,7 @@ func (s *Server) admitMultiplexedCall(
 		clusterID:     getHeader(sdk.ClusterIDHeader),
 		nodeID:        getHeader(sdk.NodeIDHeader),
 		source:        source,
-		deadline:      deadline,
+		getDeadline:   func() time.Time { return deadline },
 		isLogCall:     strings.Contains(path, fairlogv1.LogService_ServiceDesc.ServiceName),
 		isMultiplexed: true,
 		isUnbounded:   strings.HasPrefix(path, "/grpc.") && path != grpc_health_v1.Health_Check_FullMethodName,

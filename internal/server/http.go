@@ -119,7 +119,12 @@ func isLogPath(path string) bool {
 func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		source := getHTTPConnection(request)
+		var timeoutFailure *fairlogv1.Failure
 		ctx, failure := s.admitCall(request.Context(), callHeader{
+			getDeadline: func() (deadline time.Time) {
+				deadline, timeoutFailure = parseDeadline(request)
+				return deadline
+			},
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
 			isLogCall:     isLogPath(request.Pattern),
@@ -133,18 +138,12 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 		}
 		c := getCaller(ctx)
 		defer c.finish()
+		directhttp.SetCancel(writer, c.abort)
 		awaitWork(ctx, estimateHeaderWork(request))
 		c.mayForward = c.mayForward && request.Header.Get(noForwardHeaderKey) != "1"
-		query, _ := parseQuery(request) // decodeRequest reports the error.
-		if text := query.Get(timeoutParameter); text != "" {
-			timeout, err := time.ParseDuration(text)
-			if err != nil || timeout <= 0 || timeout > maxHTTPTimeout {
-				writeFailure(writer, newInvalidArgument("timeout is %.32q: expected a duration such as 500ms, of at most %v", text, maxHTTPTimeout))
-				return
-			}
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, timeout)
-			defer cancel()
+		if timeoutFailure != nil {
+			writeFailure(writer, timeoutFailure)
+			return
 		}
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // startHTTPReceive has its own timeout.
 		request = request.WithContext(ctx)
@@ -158,6 +157,20 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			writeFailure(writer, failure)
 		}
 	}
+}
+
+// parseDeadline returns the zero time for a request without timeoutParameter.
+func parseDeadline(request *http.Request) (time.Time, *fairlogv1.Failure) {
+	query, _ := parseQuery(request) // decodeRequest reports the error.
+	text := query.Get(timeoutParameter)
+	if text == "" {
+		return time.Time{}, nil
+	}
+	timeout, err := time.ParseDuration(text)
+	if err != nil || timeout <= 0 || timeout > maxHTTPTimeout {
+		return time.Time{}, newInvalidArgument("timeout is %.32q: expected a duration such as 500ms, of at most %v", text, maxHTTPTimeout)
+	}
+	return time.Now().Add(timeout), nil
 }
 
 // parseQuery parses a valid query only once, and keeps it in request.Form.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,8 +32,6 @@ type connection struct {
 	server   *Server
 	socket   *rewoundSocket
 	reader   *bufio.Reader
-	ctx      context.Context
-	cancel   context.CancelFunc
 	parser   *parser
 	body     bufferedBody
 	response response
@@ -42,6 +41,10 @@ type connection struct {
 	watchTimer *time.Timer // Runs watchClient.
 	watchEnded chan struct{}
 	isAnswered atomic.Bool // watchClient must end.
+
+	mutex    sync.Mutex
+	cancel   context.CancelFunc // Of the last request.
+	hasEnded bool               // watchClient has seen the end of the connection.
 }
 
 type bufferedBody struct{ bytes.Reader }
@@ -50,8 +53,7 @@ func (*bufferedBody) Close() error { return nil }
 
 func newConnection(server *Server, socket *rewoundSocket) *connection {
 	c := &connection{server: server, socket: socket, reader: bufio.NewReaderSize(socket, maxHeadBytes+maxBodyBytes), watchEnded: make(chan struct{}, 1)}
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), http.LocalAddrContextKey, socket.LocalAddr()))
-	c.parser = newParser(c.ctx)
+	c.parser = newParser(context.WithValue(context.Background(), http.LocalAddrContextKey, socket.LocalAddr()))
 	c.response = response{connection: c, header: http.Header{}}
 	c.watchTimer = time.AfterFunc(time.Hour, c.watchClient)
 	c.watchTimer.Stop()
@@ -60,7 +62,6 @@ func newConnection(server *Server, socket *rewoundSocket) *connection {
 
 // serveRequests returns true at a request that is not direct, and false when the connection must be closed.
 func (c *connection) serveRequests() (isReturned bool) {
-	defer c.cancel()
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.config.ErrorLog.Printf("panic serving %v: %v\n%s", c.socket.RemoteAddr(), cause, debug.Stack())
@@ -146,7 +147,24 @@ func (c *connection) watchClient() {
 	if _, err := io.ReadFull(c.socket.Conn, next[:]); err == nil {
 		c.socket.unread = append(c.socket.unread, next[0])
 	} else if !errors.Is(err, os.ErrDeadlineExceeded) {
-		c.cancel()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.hasEnded = true; c.cancel != nil {
+			c.cancel()
+		}
+	}
+}
+
+// SetCancel registers what the end of a direct request's connection calls, even if that has happened already.
+// The context of such a request is never canceled. For the writer of any other request, it has no effect.
+func SetCancel(writer http.ResponseWriter, cancel context.CancelFunc) {
+	if direct, ok := writer.(*response); ok {
+		c := direct.connection
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.cancel = cancel; c.hasEnded {
+			cancel()
+		}
 	}
 }
 
