@@ -350,6 +350,9 @@ func decodeRequest(request *http.Request, body []byte, message proto.Message) *f
 func unmarshalJSON(ctx context.Context, body []byte, message proto.Message) error {
 	unmarshal := func(text []byte, message proto.Message) error {
 		awaitWork(ctx, time.Duration(len(text))*tenantlimit.TextByteWork)
+		if unmarshalPlainKey(text, message) {
+			return nil
+		}
 		return protojson.Unmarshal(text, message)
 	}
 	if request, ok := message.(*fairlogv1.AppendRequest); ok {
