@@ -52,7 +52,7 @@ func (s *Server) isDirectCall(header directgrpc.Header) bool {
 
 // startDirectCall runs on the goroutine that reads the connection, as admitGRPCCall does.
 func (s *Server) startDirectCall(source *connection, call *directgrpc.Call, header directgrpc.Header) {
-	s.directCallCount.Add(1)
+	s.counters.directGRPCCalls.Inc()
 	path := header.GetValue(":path")
 	ctx, failure := s.admitMultiplexedCall(context.Background(), source, path, call.Deadline, header.GetValue)
 	if failure != nil {

@@ -138,7 +138,9 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 		}
 		c := getCaller(ctx)
 		defer c.finish()
-		directhttp.SetCancel(writer, c.abort)
+		if directhttp.SetCancel(writer, c.abort) {
+			s.counters.directHTTPCalls.Inc()
+		}
 		awaitWork(ctx, estimateHeaderWork(request))
 		c.mayForward = c.mayForward && request.Header.Get(noForwardHeaderKey) != "1"
 		if timeoutFailure != nil {

@@ -21,8 +21,9 @@ const (
 
 // counters are the measurements of the server itself.
 type counters struct {
-	authenticationFailures prometheus.Counter
-	forwardedRequests      prometheus.Counter
+	authenticationFailures           prometheus.Counter
+	forwardedRequests                prometheus.Counter
+	directGRPCCalls, directHTTPCalls prometheus.Counter
 }
 
 func newCounters() *counters {
@@ -32,6 +33,8 @@ func newCounters() *counters {
 	return &counters{
 		authenticationFailures: newCounter("authentication_failures_total", "Calls with a missing, invalid, expired or revoked token."),
 		forwardedRequests:      newCounter("forwarded_requests_total", "Requests forwarded to a leader."),
+		directGRPCCalls:        newCounter("direct_grpc_calls_total", "Unary gRPC calls served on the direct path."),
+		directHTTPCalls:        newCounter("direct_http_calls_total", "HTTP requests served on the direct path."),
 	}
 }
 
@@ -39,7 +42,8 @@ func (s *Server) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		s.counters.authenticationFailures, s.counters.forwardedRequests, reportCollector{s},
+		s.counters.authenticationFailures, s.counters.forwardedRequests, s.counters.directGRPCCalls, s.counters.directHTTPCalls,
+		reportCollector{s},
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount, ErrorHandling: promhttp.ContinueOnError})
 }

@@ -117,9 +117,8 @@ type Server struct {
 	markStopped context.CancelFunc
 	ownHandlers sync.WaitGroup // Of the framed streams and direct calls, for which no library waits.
 
-	workers         *workerpool.Pool
-	directHandlers  map[string]grpc.StreamHandler // By path.
-	directCallCount atomic.Uint64
+	workers        *workerpool.Pool
+	directHandlers map[string]grpc.StreamHandler // By path.
 }
 
 // New returns a Server that is not yet listening.
@@ -194,6 +193,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 		s.grpcServer.GracefulStop()
 		s.ownHandlers.Wait()
 	})
+	_ = s.directHTTP.Close()
 	if s.httpServer.Shutdown(ctx) != nil {
 		_ = s.httpServer.Close()
 	}

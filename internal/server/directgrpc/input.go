@@ -3,7 +3,6 @@ package directgrpc
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -78,7 +77,7 @@ func (c *Connection) handleFrame() error {
 	}
 	peeked, err := c.reader.Peek(http2frame.HeaderBytes)
 	if hasDeadline {
-		if _ = c.SetReadDeadline(time.Time{}); errors.Is(err, os.ErrDeadlineExceeded) {
+		if _ = c.SetReadDeadline(time.Time{}); os.IsTimeout(err) {
 			c.passHeldCalls()
 			return nil
 		}

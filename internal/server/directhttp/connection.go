@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -61,17 +60,18 @@ func newConnection(server *Server, socket *rewoundSocket) *connection {
 }
 
 // serveRequests returns true at a request that is not direct, and false when the connection must be closed.
-func (c *connection) serveRequests() (isReturned bool) {
+func (c *connection) serveRequests(lastMethod string) (isReturned bool) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.config.ErrorLog.Printf("panic serving %v: %v\n%s", c.socket.RemoteAddr(), cause, debug.Stack())
 		}
 	}()
-	for c.awaitRequest() {
+	for c.awaitRequest(lastMethod) {
 		request := c.readRequest()
 		if request == nil {
 			return true
 		}
+		lastMethod = request.Method
 		c.watchTimer.Reset(watchDelay)
 		c.server.config.Handler.ServeHTTP(&c.response, request)
 		c.stopWatch()
@@ -82,14 +82,20 @@ func (c *connection) serveRequests() (isReturned bool) {
 	return false
 }
 
-// awaitRequest reports whether a request has started to arrive.
-func (c *connection) awaitRequest() bool {
+// awaitRequest reports whether a request has started to arrive. Like the http.Server, it skips the line
+// breaks that some clients send after the body of a POST.
+func (c *connection) awaitRequest(lastMethod string) bool {
 	renewDeadline(&c.readDeadline, c.server.config.IdleTimeout, c.socket.SetReadDeadline)
 	if c.server.isClosed.Load() { // Otherwise Close interrupts the read.
 		return false
 	}
-	_, err := c.reader.Peek(1)
-	return err == nil
+	for skippedBytes := 0; ; skippedBytes++ {
+		next, err := c.reader.Peek(1)
+		if err != nil || lastMethod != http.MethodPost || skippedBytes == len(headEnd) || next[0] != '\r' && next[0] != '\n' {
+			return err == nil
+		}
+		_, _ = c.reader.Discard(1)
+	}
 }
 
 // renewDeadline ignores an error of set, which the socket's next use reports too.
@@ -146,7 +152,7 @@ func (c *connection) watchClient() {
 	var next [1]byte
 	if _, err := io.ReadFull(c.socket.Conn, next[:]); err == nil {
 		c.socket.unread = append(c.socket.unread, next[0])
-	} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+	} else if !os.IsTimeout(err) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.hasEnded = true; c.cancel != nil {
@@ -156,9 +162,10 @@ func (c *connection) watchClient() {
 }
 
 // SetCancel registers what the end of a direct request's connection calls, even if that has happened already.
-// The context of such a request is never canceled. For the writer of any other request, it has no effect.
-func SetCancel(writer http.ResponseWriter, cancel context.CancelFunc) {
-	if direct, ok := writer.(*response); ok {
+// The context of such a request is never canceled. For the writer of any other request, it only returns false.
+func SetCancel(writer http.ResponseWriter, cancel context.CancelFunc) (isDirect bool) {
+	direct, isDirect := writer.(*response)
+	if isDirect {
 		c := direct.connection
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -166,6 +173,7 @@ func SetCancel(writer http.ResponseWriter, cancel context.CancelFunc) {
 			cancel()
 		}
 	}
+	return isDirect
 }
 
 func (c *connection) stopWatch() {

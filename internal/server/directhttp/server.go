@@ -64,7 +64,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered())
-	s.startConnection(rewindSocket(socket, pipelined))
+	s.startConnection(rewindSocket(socket, pipelined), request.Method)
 }
 
 // countedBody is a request's body that counts its unread bytes.
@@ -79,13 +79,17 @@ func (s *Server) isDirect(request *http.Request) bool {
 		request.ContentLength >= 0 && request.ContentLength <= maxBodyBytes && s.config.IsDirect(request)
 }
 
-func (s *Server) startConnection(socket *rewoundSocket) {
+func (s *Server) startConnection(socket *rewoundSocket, lastMethod string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isClosed.Load() {
+		go func() { _ = socket.Close() }() // The closure of TLS can block.
+		return
+	}
 	c := newConnection(s, socket)
 	s.connections[c] = struct{}{}
 	s.running.Go(func() {
-		isReturned := c.serveRequests()
+		isReturned := c.serveRequests(lastMethod)
 		s.mutex.Lock()
 		delete(s.connections, c)
 		s.mutex.Unlock()
@@ -131,7 +135,7 @@ func (s *Server) Close() error {
 	return nil
 }
 
-// Wait returns when all connections have ended. It must follow the shutdown of the http.Server.
+// Wait returns when all connections have ended. It must follow Close.
 func (s *Server) Wait() { s.running.Wait() }
 
 // rewoundSocket returns bytes that were already read once more.
