@@ -139,7 +139,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 			T: t, unblock: make(chan struct{}), frames: make(chan func(), 1<<14), streams: map[uint32]*clientStream{}, nextStreamID: 1,
 			windowBytes: defaultWindowBytes, streamWindowBytes: defaultWindowBytes,
 		}
-		f.server = grpc.NewServer(grpc.ForceServerCodecV2(rawCodec{}), grpc.ReadBufferSize(0), grpc.WriteBufferSize(5000), grpc.SharedWriteBuffer(false),
+		f.server = grpc.NewServer(grpc.ForceServerCodecV2(rawCodec{}), grpc.ReadBufferSize(0), grpc.WriteBufferSize(5000),
 			grpc.MaxHeaderListSize(testMaxHeaderBytes), grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<24),
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 			grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {

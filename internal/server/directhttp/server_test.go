@@ -100,6 +100,7 @@ func (f *fixture) readResponse() string {
 		return ""
 	}
 	body, _ := io.ReadAll(response.Body)
+	_ = response.Body.Close()
 	return fmt.Sprintf("%s close=%t %s", response.Status, response.Close, body)
 }
 
@@ -158,7 +159,12 @@ func FuzzParserAgreesWithServer(f *testing.F) {
 			return
 		}
 		expected, _ := recordResponses(t, false, input, len(input)+1, 0)
-		if actual, _ := recordResponses(t, true, input, len(input)+1, 0); !slices.Equal(actual, expected) {
+		actual, _ := recordResponses(t, true, input, len(input)+1, 0)
+		// A request that stops within its first four bytes gets status 400 only if it is the first of an http.Server's connection.
+		if len(actual) == len(expected)+1 && strings.HasPrefix(actual[len(expected)], "400 ") {
+			actual = actual[:len(expected)]
+		}
+		if !slices.Equal(actual, expected) {
 			t.Errorf("responses = %.300q, expected %.300q", actual, expected)
 		}
 	})
