@@ -41,6 +41,31 @@ func DivideGrant(totalRate float64, demands []Demand) []Grant {
 	return grants
 }
 
+// Add returns the demand of the schedulers of d and other together.
+func (d Demand) Add(other Demand) Demand {
+	return Demand{PointWeight: d.PointWeight + other.PointWeight, BulkWeight: d.BulkWeight + other.BulkWeight, Rate: d.Rate + other.Rate}
+}
+
+// DivideNodeGrant sets the Grant of the windows that the schedulers of one node have for one disk. grant is the disk's
+// answer to the sum of their demands.
+func DivideNodeGrant(now time.Duration, grant Grant, windows []*Window) {
+	var total Demand
+	for _, w := range windows {
+		total = total.Add(w.GetDemand(now))
+	}
+	count := float64(len(windows))
+	getFraction := func(weight, totalWeight float64) float64 {
+		return max((weight+idleWeight)/(totalWeight+count*idleWeight), idleGrantFraction/count)
+	}
+	for _, w := range windows {
+		demand := w.GetDemand(now)
+		w.Grant = Grant{
+			PointRate: grant.PointRate * getFraction(demand.PointWeight, total.PointWeight),
+			BulkRate:  grant.BulkRate * getFraction(demand.BulkWeight, total.BulkWeight),
+		}
+	}
+}
+
 // grantPacer holds one band's work for one disk to its part of the Grant.
 type grantPacer struct {
 	bucket       Bucket

@@ -287,9 +287,9 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
-		return minWindowBytes
+		return minWindowBytes / float64(g.scheduler.shardCount)
 	case g.starvesCatchUp: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
-		return min(minWindowBytes, w.minBytes)
+		return min(minWindowBytes/float64(g.scheduler.shardCount), w.minBytes)
 	case g.path.isCatchingUp:
 		return w.minBytes
 	default:

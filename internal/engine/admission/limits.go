@@ -31,8 +31,8 @@ func (t *Tenant) MayRefusePoint(tenantBytes int) bool {
 }
 
 // CheckPoint decides whether a point append may wait behind tenantBytes of its tenant's appends that are not yet proposed.
-// nodeBytes is the sum of those over all tenants.
-func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, nodeBytes int) Refusal {
+// shardBytes is the sum of those over all tenants of the scheduler. Each other shard is assumed to have as much.
+func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, shardBytes int) Refusal {
 	if t.limitRate > 0 {
 		t.pointLimit.refill(now, t.limitRate)
 		if delay := t.estimateLimitDelay(tenantBytes); delay > maxExpectedWait {
@@ -49,7 +49,7 @@ func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, nodeBytes int) Refus
 	}
 	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > minWaitTime
 	isTooSlow := hasWaited && t.estimateDrainTime(now, tenantBytes) > maxExpectedWait
-	if isTooSlow || tenantBytes > (maxNodeQueueBytes-nodeBytes)/8 {
+	if isTooSlow || tenantBytes > (maxNodeQueueBytes-shardBytes*t.group.scheduler.shardCount)/8 {
 		return Refusal{"the tenant is over its share, and its queue is full", t.EstimateRetryDelay(now, tenantBytes)}
 	}
 	return Refusal{}

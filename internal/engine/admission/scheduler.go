@@ -55,6 +55,7 @@ const unlimitedRate = 1e18
 type Scheduler struct {
 	timing
 	policy        Policy
+	shardCount    int
 	pointCapacity float64 // From the last Share.
 	groups        []*Group
 	paths         []*path
@@ -107,13 +108,16 @@ type fairRateMeter struct {
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
-		policy: policy, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, bulkRate: bulkRateMeter{factor: 1},
+		policy: policy, shardCount: 1, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, bulkRate: bulkRateMeter{factor: 1},
 		announcedShares: map[uint64]announcedShare{},
 	}
 }
 
 // SetLatencyTarget changes the commit latency from which the delay limits and the other times derive.
 func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) { s.latencyTarget = latencyTarget }
+
+// SetShardCount makes the scheduler one of shardCount that share the memory of a node's queues and uploads.
+func (s *Scheduler) SetShardCount(shardCount int) { s.shardCount = shardCount }
 
 // AddGroup adds a group whose log is committed up to its last index.
 func (s *Scheduler) AddGroup(source Source, lastIndex uint64) *Group {

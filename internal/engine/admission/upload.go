@@ -71,7 +71,7 @@ func (t *Tenant) scheduleUploads() {
 
 // StartUpload returns the next upload that may send its chunks, or nil.
 func (s *Scheduler) StartUpload() *Upload {
-	t, maxQueuedBytes := s.findNextTenant(firstUploadQueue), firstUploadQueueBytes
+	t, maxQueuedBytes := s.findNextTenant(firstUploadQueue), max(firstUploadQueueBytes/s.shardCount, 2*furtherUploadQueueBytes)
 	if t == nil {
 		t, maxQueuedBytes = s.findNextTenant(furtherUploadQueue), furtherUploadQueueBytes
 	}
@@ -110,7 +110,7 @@ func (s *Scheduler) countQueuedChunkBytes() (queuedBytes int) {
 // GetGrantBytes returns how far a started upload may send ahead of its proposals. It is at least two chunks,
 // so that one remains after rounding to a chunk boundary.
 func (s *Scheduler) GetGrantBytes() int {
-	return min(max(totalGrantBytes/(s.uploads.startedCount+1), 2*maxPointBytes), maxGrantBytes)
+	return min(max(totalGrantBytes/(s.uploads.startedCount*s.shardCount+1), 2*maxPointBytes), maxGrantBytes)
 }
 
 // EnqueueChunk is Tenant.EnqueueChunk for a chunk of a started upload.

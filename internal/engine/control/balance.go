@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/balance"
@@ -68,8 +69,11 @@ func (n *Node) updateView(now time.Duration) {
 	s, view := n.getMetadataShard(), &n.balance.view
 	view.Nodes, view.Groups = view.Nodes[:0], view.Groups[:0]
 	view.Self = s.AddToView(now, view, n.id)
-	view.IsFallingBehind, view.IsBacklogged = s.IsDiskFallingBehind(), s.IsWriteBacklogged()
+	view.IsFallingBehind, view.IsBacklogged = s.IsDiskFallingBehind(), slices.ContainsFunc(n.shards, (*shard.Shard).IsWriteBacklogged)
 	for _, g := range n.groups {
 		g.AddToView(now, view)
+	}
+	for _, other := range n.shards { // The shard that has added a node can lack samples of the path.
+		other.RaisePathDelays(now, view)
 	}
 }

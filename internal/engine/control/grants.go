@@ -23,7 +23,7 @@ func (n *Node) divideGrant(now time.Duration) {
 	}
 	n.grantRate = n.store.GetIOScheduler().GetGrant(elasticRate)
 	for index, grant := range admission.DivideGrant(n.grantRate, demands) {
-		writers[index].SetGrant(grant)
+		writers[index].SetGrant(now, grant)
 	}
 }
 

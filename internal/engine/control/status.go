@@ -53,7 +53,7 @@ func (n *Node) announceChanges(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel, status.SpaceNearlyLow = uint32(n.store.GetSpace().Level), n.store.GetSpace().IsNearlyLow
-	status.FairRate, status.BulkRate = n.getMetadataShard().Scheduler.GetFairRate(), n.getMetadataShard().Scheduler.GetBulkRate()
+	status.FairRate, status.BulkRate = shard.ExchangeRates(n.shards)
 	status.CatchUpStarved = false
 	for _, s := range n.shards {
 		status.CatchUpStarved = s.DetectStarvedCatchUp(now) || status.CatchUpStarved

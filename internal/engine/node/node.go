@@ -100,7 +100,7 @@ func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shar
 		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: store.WAL, Disk: store, Peers: peers,
 		Metadata: config.Metadata, Clock: n.GetClock(), Logger: config.Logger, Observer: config.Observer,
 		Indexes: own.Indexes, Random: own.Random, Admission: config.Admission,
-		MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
+		ShardCount: len(config.Loops), MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {
 			return logcopy.NewService(logcopy.Config{
 				NodeID: config.NodeID, Loop: own.Loop, Store: store, Metadata: config.Metadata, Random: own.Random,

@@ -34,7 +34,7 @@ func (s *Set) SendStatus(p *Peer, needsReply bool) {
 func (s *Set) handleStatus(p *Peer, status *peerpb.Status) {
 	previous := p.Status
 	p.Status, p.heardAt = status, max(s.config.Loop.Now(), 1)
-	p.applyGrant()
+	p.applyGrant(p.heardAt)
 	change, err := s.config.Marks.HandleStatus(p.ID, status)
 	if err != nil {
 		s.config.Host.HandleFatalError(err)

@@ -45,6 +45,15 @@ func (s *Shard) AddToView(now time.Duration, view *balance.View, nodeID uint32) 
 	return node
 }
 
+// RaisePathDelays raises the PathDelay of each running node of view to the one that this shard has measured.
+func (s *Shard) RaisePathDelays(now time.Duration, view *balance.View) {
+	for _, node := range view.Nodes {
+		if s.peers.GetPeer(node.NodeID).IsHeard(now, MaxStatusAge) {
+			node.PathDelay = max(node.PathDelay, s.getPathDelay(now, node.NodeID))
+		}
+	}
+}
+
 func (s *Shard) describeNode(now time.Duration, nodeID uint32) *balance.Node {
 	node := &balance.Node{NodeLoad: placement.NodeLoad{NodeID: nodeID}}
 	if p := s.peers.GetPeer(nodeID); p.IsHeard(now, MaxStatusAge) {

@@ -50,6 +50,8 @@ type Config struct {
 	NewCopies   func(logcopy.Host) *logcopy.Service
 	NewArchiver func(archiver.Host) *archiver.Service
 
+	// ShardCount is the number of the node's shards.
+	ShardCount int
 	// MaxLogMemoryBytes limits the result of GetLogMemoryBytes.
 	MaxLogMemoryBytes int
 }
@@ -93,6 +95,8 @@ type Shard struct {
 	prefix              []byte // Scratch space of encodePrefix.
 	catchUpStarvedUntil time.Duration
 	largeLog            largeLogThreshold
+
+	siblingFairRate, siblingBulkRate float64 // See ExchangeRates.
 }
 
 var _ nodeapi.Shard = (*Shard)(nil)
@@ -107,6 +111,7 @@ func New(config Config) *Shard {
 		maxLogMemoryBytes: config.MaxLogMemoryBytes,
 		groupsByID:        map[uint32]*Group{},
 	}
+	s.Scheduler.SetShardCount(config.ShardCount)
 	s.Copies, s.Archiver = config.NewCopies(s), config.NewArchiver(s)
 	s.leaders = leader.NewSet(leader.Config{
 		NodeID: s.nodeID, Host: s, Loop: s.loop, Clock: s.clock, Metadata: s.metadata, Scheduler: s.Scheduler,

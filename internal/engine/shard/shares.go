@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -9,9 +10,28 @@ import (
 
 func (s *Shard) tickScheduler(now time.Duration) {
 	s.Scheduler.SetLatencyTarget(s.metadata.GetLatencyTarget())
-	s.Scheduler.SetNeighborBulkRate(s.findNeighborRate(now, (*peerpb.Status).GetBulkRate))
-	s.Scheduler.Tick(now, s.findNeighborRate(now, (*peerpb.Status).GetFairRate))
+	s.Scheduler.SetNeighborBulkRate(findLowerRate(s.siblingBulkRate, s.findNeighborRate(now, (*peerpb.Status).GetBulkRate)))
+	s.Scheduler.Tick(now, findLowerRate(s.siblingFairRate, s.findNeighborRate(now, (*peerpb.Status).GetFairRate)))
 }
+
+// ExchangeRates makes the schedulers of a node's shards neighbors, and returns the rates for the node's status.
+// Their loops must be paused.
+func ExchangeRates(shards []*Shard) (fairRate, bulkRate float64) {
+	for _, s := range shards {
+		s.siblingFairRate, s.siblingBulkRate = 0, 0
+		for _, other := range shards {
+			if other != s {
+				s.siblingFairRate = findLowerRate(s.siblingFairRate, other.Scheduler.GetFairRate())
+				s.siblingBulkRate = findLowerRate(s.siblingBulkRate, other.Scheduler.GetBulkRate())
+			}
+		}
+		fairRate, bulkRate = findLowerRate(fairRate, s.Scheduler.GetFairRate()), findLowerRate(bulkRate, s.Scheduler.GetBulkRate())
+	}
+	return fairRate, bulkRate
+}
+
+// findLowerRate ignores a rate of 0.
+func findLowerRate(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // HandlePeerStatus passes the scheduler its part of another node's status.
 func (s *Shard) HandlePeerStatus(status *peerpb.Status) {

@@ -242,7 +242,11 @@ func (s *script) startPayments(interval time.Duration) *load {
 
 // startWriters keeps writerCount writes of a new tenant in flight, until finishRun.
 func (s *script) startWriters(writerCount, recordCount, recordBytes int) *load {
-	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: 4 << 20})
+	return s.startGroupWriters(scriptGroupID, writerCount, recordCount, recordBytes)
+}
+
+func (s *script) startGroupWriters(groupID uint32, writerCount, recordCount, recordBytes int) *load {
+	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID, RetentionBytes: 4 << 20})
 	s.workload.isRunning = true
 	var sendNext func()
 	sendNext = func() {
