@@ -91,6 +91,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.StringVar(&config.ArchiveURL, "archive-url", "", "s3://BUCKET/PREFIX or file:///DIRECTORY of the archive, the same on every node")
 	flags.DurationVar(&config.ArchiveInterval, "archive-interval", archiver.DefaultInterval, "age at which a change is uploaded to the archive")
 	flags.Var((*longDurationValue)(&config.ArchiveLocalAge), "archive-local-age", "age up to which archived records also stay on the disks")
+	flags.IntVar(&config.ShardCount, "shards", 1, "number of event loops among which the node divides its groups")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
 	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")

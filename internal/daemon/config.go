@@ -36,6 +36,8 @@ type Config struct {
 	TLSDirectory string
 	Insecure     bool
 
+	// ShardCount is the number of event loops. See journal/shards.md for what more than 1 gains and costs.
+	ShardCount       int
 	MemoryLimitBytes uint64
 	DiskLimits       ioscheduler.Limits
 
@@ -58,6 +60,9 @@ type Config struct {
 
 	Logger *slog.Logger
 }
+
+// maxShardCount is well above the loops that one WAL can serve.
+const maxShardCount = 16
 
 // A lower limit of a disk would stall the node, and is most likely a number without its unit.
 const (
@@ -87,6 +92,8 @@ func (c *Config) Validate() error {
 		return errors.New("--insecure and --tls-dir exclude each other")
 	case c.MaxConnections < 1 || c.MaxCalls < 1:
 		return fmt.Errorf("--max-connections is %d and --max-calls is %d: expected at least 1", c.MaxConnections, c.MaxCalls)
+	case c.ShardCount < 1 || c.ShardCount > maxShardCount:
+		return fmt.Errorf("--shards is %d: expected 1 to %d", c.ShardCount, maxShardCount)
 	case c.MemoryLimitBytes < memorylimit.MinBytes || c.MemoryLimitBytes > math.MaxInt:
 		return fmt.Errorf("--memory-limit is %d bytes: expected %d MiB to 8 EiB", c.MemoryLimitBytes, memorylimit.MinBytes>>20)
 	case c.ArchiveURL != "" && (c.ArchiveInterval < minArchiveInterval || c.ArchiveInterval > maxArchiveInterval):

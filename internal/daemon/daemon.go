@@ -53,7 +53,8 @@ type daemon struct {
 	certificates *certs.Store // Nil without TLS.
 	faulty       *vfs.Faulty  // Nil without fault injection.
 	bucketFaults bucketFaults
-	loop         *eventloop.Runner
+	loop         *eventloop.Runner   // The control loop.
+	runners      []*eventloop.Runner // By shard index. The first is loop.
 	metadata     *metadata.State
 	store        *storage.Store
 	transport    *transport.TCP
@@ -75,6 +76,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	d := &daemon{config: config, loop: eventloop.NewRunner(), metadata: metadata.NewState(), fatalErrors: make(chan error, 1)}
 	d.loop.InjectClockOffset(config.ClockOffset)
+	for d.runners = append(d.runners, d.loop); len(d.runners) < config.ShardCount; {
+		d.runners = append(d.runners, d.loop.NewSibling())
+	}
 	err := d.run(ctx)
 	if !errors.Is(err, vfs.ErrCorrupt) || d.store == nil {
 		return err
@@ -122,16 +126,25 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		return err
 	}
 	d.flushUsage = d.startUsageHistory(background)
-	go d.loop.Run(background)
+	for _, runner := range d.runners {
+		go runner.Run(background)
+	}
 	go d.server.LogProblems(ctx)
 	d.config.Logger.Info("node started", "grpc_address", d.config.GRPCAddress, "http_address", d.config.HTTPAddress,
-		"peer_address", d.config.PeerAddress, "tls", d.certificates != nil, "fault_injection", d.faulty != nil, "startup_time", time.Since(startTime))
+		"peer_address", d.config.PeerAddress, "shards", len(d.runners), "tls", d.certificates != nil, "fault_injection", d.faulty != nil, "startup_time", time.Since(startTime))
 	select {
 	case err := <-d.fatalErrors:
 		return err
 	case <-ctx.Done():
 		return d.shutDown()
 	}
+}
+
+func (d *daemon) listLoops() (loops []eventloop.Loop) {
+	for _, runner := range d.runners {
+		loops = append(loops, runner)
+	}
+	return loops
 }
 
 // reportFatal ends Run with the first error.
@@ -162,6 +175,7 @@ func (d *daemon) openStore(ctx context.Context) (err error) {
 		Random: newRandom(), Logger: d.config.Logger, OnFatal: d.reportFatal, Interrupt: ctx.Done(), ScrubPeriod: d.config.ScrubPeriod,
 		Keys: keyindex.Options{MemoryBudgetBytes: uint64(d.config.PlanMemory().KeyIndexBytes)},
 	}
+	options.ShardLoops = d.listLoops()
 	options.DiskLimits = d.config.DiskLimits
 	options.IndexBacklogBytes = d.config.PlanMemory().ReplicationBytes
 	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
@@ -191,7 +205,7 @@ func (d *daemon) openTransport() error {
 		return fmt.Errorf("--peer-address: %w", err)
 	}
 	options := transport.Options{
-		Loops: []eventloop.Loop{d.loop}, NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
+		Loops: d.listLoops(), NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
 		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger, OnDuplicate: d.reportFatal,
 		MaxQueueBytes: d.config.PlanMemory().ReplicationBytes,
 	}
@@ -252,14 +266,20 @@ func (d *daemon) setFaults(request *fairlogv1.SetFaultsRequest) {
 	d.bucketFaults.isUnreliable.Store(request.ArchiveErrors)
 	d.loop.InjectClockOffset(request.ClockOffset.AsDuration())
 	d.transport.SetPartition(request.Partition, request.PartitionNodeIds)
-	keyCounts := map[uint64]uint64{}
+	keyCounts := make([]map[uint64]uint64, len(d.runners)) // By shard index and log ID.
 	for name, keyCount := range request.SyntheticKeys {
 		if tenant := d.metadata.GetTenantByName(name); tenant != nil {
-			keyCounts[tenant.LogId] = keyCount
+			index := d.engine.GetShardIndex(tenant.GroupId)
+			if keyCounts[index] == nil {
+				keyCounts[index] = map[uint64]uint64{}
+			}
+			keyCounts[index][tenant.LogId] = keyCount
 		}
 	}
-	if len(keyCounts) > 0 {
-		d.loop.Post(func() { d.store.Shards[0].Keys.AddSyntheticKeys(keyCounts) })
+	for index, counts := range keyCounts {
+		if len(counts) > 0 {
+			d.runners[index].Post(func() { d.store.Shards[index].Keys.AddSyntheticKeys(counts) })
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"github.com/hollowmere/fairlog/internal/engine/node"
-	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
 // newEngine replays the WAL and returns the node's engine.
@@ -17,7 +16,7 @@ func (d *daemon) newEngine() (*node.Node, error) {
 	// The server exists before the loop runs.
 	archive.AwaitDownload = func(tenantID uint64, decodedBytes int) { d.server.AwaitDownload(tenantID, decodedBytes) }
 	engine, err := node.New(node.Config{
-		NodeID: d.config.NodeID, Loops: []eventloop.Loop{d.loop}, Store: d.store, Transport: d.transport, Metadata: d.metadata,
+		NodeID: d.config.NodeID, Loops: d.listLoops(), Store: d.store, Transport: d.transport, Metadata: d.metadata,
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,

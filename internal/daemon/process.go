@@ -19,6 +19,9 @@ func (d *daemon) getProcessReport() *fairlogv1.ProcessReport {
 		DiskWriteBytes: uint64(usage.Oublock) * rusageBlockBytes,
 		DiskReadBytes:  uint64(usage.Inblock) * rusageBlockBytes,
 	}
+	pauses := d.loop.GetPauseStats()
+	report.ShardCount, report.ShardPauseCount = uint32(len(d.runners)), uint64(pauses.Count)
+	report.ShardPauseWaitSeconds, report.ShardPauseSeconds = pauses.WaitTime.Seconds(), pauses.PausedTime.Seconds()
 	if d.faulty != nil {
 		disk := d.faulty.GetUsage()
 		report.DiskWriteBytes, report.DiskWriteOperationCount = disk.WrittenBytes, disk.WriteOperationCount

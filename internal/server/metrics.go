@@ -114,6 +114,10 @@ func (m metricWriter) addNode(report *fairlogv1.NodeReport) {
 	m.addCounter("append_bytes_total", "Bytes stored by this node's leaders.", float64(report.PointBytes), "class", "point")
 	m.addCounter("append_bytes_total", "Bytes stored by this node's leaders.", float64(report.BulkBytes), "class", "bulk")
 	m.addCounter("elections_total", "Elections on this node.", float64(report.ElectionCount))
+	m.addGauge("shards", "Event loops of this node.", float64(report.Process.GetShardCount()))
+	m.addCounter("shard_pauses_total", "Pauses of all shards for the control plane.", float64(report.Process.GetShardPauseCount()))
+	m.addCounter("shard_pause_wait_seconds_total", "Time in which a pause has waited for a shard's running event.", report.Process.GetShardPauseWaitSeconds())
+	m.addCounter("shard_pause_seconds_total", "Time in which all shards were paused.", report.Process.GetShardPauseSeconds())
 	for reason, count := range report.RefusalCounts {
 		m.addCounter("refusals_total", "Refused appends.", float64(count), "reason", reason)
 	}

@@ -1112,8 +1112,15 @@ type ProcessReport struct {
 	DiskReadOperationCount  uint64 `protobuf:"varint,6,opt,name=disk_read_operation_count,json=diskReadOperationCount,proto3" json:"disk_read_operation_count,omitempty"`
 	DiskWriteOperationCount uint64 `protobuf:"varint,7,opt,name=disk_write_operation_count,json=diskWriteOperationCount,proto3" json:"disk_write_operation_count,omitempty"`
 	DiskFlushCount          uint64 `protobuf:"varint,8,opt,name=disk_flush_count,json=diskFlushCount,proto3" json:"disk_flush_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The number of event loops.
+	ShardCount uint32 `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// How often the control plane has paused the shards, how long it has waited for their running events, and how
+	// long it has then kept them paused. All are 0 with one shard.
+	ShardPauseCount       uint64  `protobuf:"varint,10,opt,name=shard_pause_count,json=shardPauseCount,proto3" json:"shard_pause_count,omitempty"`
+	ShardPauseWaitSeconds float64 `protobuf:"fixed64,11,opt,name=shard_pause_wait_seconds,json=shardPauseWaitSeconds,proto3" json:"shard_pause_wait_seconds,omitempty"`
+	ShardPauseSeconds     float64 `protobuf:"fixed64,12,opt,name=shard_pause_seconds,json=shardPauseSeconds,proto3" json:"shard_pause_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ProcessReport) Reset() {
@@ -1198,6 +1205,34 @@ func (x *ProcessReport) GetDiskWriteOperationCount() uint64 {
 func (x *ProcessReport) GetDiskFlushCount() uint64 {
 	if x != nil {
 		return x.DiskFlushCount
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetShardPauseCount() uint64 {
+	if x != nil {
+		return x.ShardPauseCount
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetShardPauseWaitSeconds() float64 {
+	if x != nil {
+		return x.ShardPauseWaitSeconds
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetShardPauseSeconds() float64 {
+	if x != nil {
+		return x.ShardPauseSeconds
 	}
 	return 0
 }
@@ -2333,7 +2368,7 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x14wal_bytes_per_second\x18\x04 \x01(\x04R\x11walBytesPerSecond\x12=\n" +
 	"\x1bbackground_bytes_per_second\x18\x05 \x01(\x04R\x18backgroundBytesPerSecond\x12;\n" +
 	"\x1aused_operations_per_second\x18\x06 \x01(\x04R\x17usedOperationsPerSecond\x123\n" +
-	"\x16grant_bytes_per_second\x18\a \x01(\x04R\x13grantBytesPerSecond\"\x81\x03\n" +
+	"\x16grant_bytes_per_second\x18\a \x01(\x04R\x13grantBytesPerSecond\"\xb7\x04\n" +
 	"\rProcessReport\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +
@@ -2343,7 +2378,13 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0fdisk_read_bytes\x18\x05 \x01(\x04R\rdiskReadBytes\x129\n" +
 	"\x19disk_read_operation_count\x18\x06 \x01(\x04R\x16diskReadOperationCount\x12;\n" +
 	"\x1adisk_write_operation_count\x18\a \x01(\x04R\x17diskWriteOperationCount\x12(\n" +
-	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\"\xdc\x03\n" +
+	"\x10disk_flush_count\x18\b \x01(\x04R\x0ediskFlushCount\x12\x1f\n" +
+	"\vshard_count\x18\t \x01(\rR\n" +
+	"shardCount\x12*\n" +
+	"\x11shard_pause_count\x18\n" +
+	" \x01(\x04R\x0fshardPauseCount\x127\n" +
+	"\x18shard_pause_wait_seconds\x18\v \x01(\x01R\x15shardPauseWaitSeconds\x12.\n" +
+	"\x13shard_pause_seconds\x18\f \x01(\x01R\x11shardPauseSeconds\"\xdc\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

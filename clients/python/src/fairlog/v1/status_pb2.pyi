@@ -234,7 +234,7 @@ class DiskBudgetReport(_message.Message):
     def __init__(self, source: _Optional[str] = ..., bytes_per_second: _Optional[int] = ..., operations_per_second: _Optional[int] = ..., wal_bytes_per_second: _Optional[int] = ..., background_bytes_per_second: _Optional[int] = ..., used_operations_per_second: _Optional[int] = ..., grant_bytes_per_second: _Optional[int] = ...) -> None: ...
 
 class ProcessReport(_message.Message):
-    __slots__ = ("cpu_seconds", "peak_rss_bytes", "disk_write_bytes", "uninjected_fsync_p99_ms", "disk_read_bytes", "disk_read_operation_count", "disk_write_operation_count", "disk_flush_count")
+    __slots__ = ("cpu_seconds", "peak_rss_bytes", "disk_write_bytes", "uninjected_fsync_p99_ms", "disk_read_bytes", "disk_read_operation_count", "disk_write_operation_count", "disk_flush_count", "shard_count", "shard_pause_count", "shard_pause_wait_seconds", "shard_pause_seconds")
     CPU_SECONDS_FIELD_NUMBER: _ClassVar[int]
     PEAK_RSS_BYTES_FIELD_NUMBER: _ClassVar[int]
     DISK_WRITE_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -243,6 +243,10 @@ class ProcessReport(_message.Message):
     DISK_READ_OPERATION_COUNT_FIELD_NUMBER: _ClassVar[int]
     DISK_WRITE_OPERATION_COUNT_FIELD_NUMBER: _ClassVar[int]
     DISK_FLUSH_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SHARD_PAUSE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SHARD_PAUSE_WAIT_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_PAUSE_SECONDS_FIELD_NUMBER: _ClassVar[int]
     cpu_seconds: float
     peak_rss_bytes: int
     disk_write_bytes: int
@@ -251,7 +255,11 @@ class ProcessReport(_message.Message):
     disk_read_operation_count: int
     disk_write_operation_count: int
     disk_flush_count: int
-    def __init__(self, cpu_seconds: _Optional[float] = ..., peak_rss_bytes: _Optional[int] = ..., disk_write_bytes: _Optional[int] = ..., uninjected_fsync_p99_ms: _Optional[float] = ..., disk_read_bytes: _Optional[int] = ..., disk_read_operation_count: _Optional[int] = ..., disk_write_operation_count: _Optional[int] = ..., disk_flush_count: _Optional[int] = ...) -> None: ...
+    shard_count: int
+    shard_pause_count: int
+    shard_pause_wait_seconds: float
+    shard_pause_seconds: float
+    def __init__(self, cpu_seconds: _Optional[float] = ..., peak_rss_bytes: _Optional[int] = ..., disk_write_bytes: _Optional[int] = ..., uninjected_fsync_p99_ms: _Optional[float] = ..., disk_read_bytes: _Optional[int] = ..., disk_read_operation_count: _Optional[int] = ..., disk_write_operation_count: _Optional[int] = ..., disk_flush_count: _Optional[int] = ..., shard_count: _Optional[int] = ..., shard_pause_count: _Optional[int] = ..., shard_pause_wait_seconds: _Optional[float] = ..., shard_pause_seconds: _Optional[float] = ...) -> None: ...
 
 class ReplicaReport(_message.Message):
     __slots__ = ("group_id", "replica_id", "role", "leader_node_id", "term", "applied_index", "progress", "outstanding_bytes", "last_term", "last_index", "voters", "outgoing_voters", "rolled_back", "read_only")
