@@ -3,11 +3,11 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"math"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/crc32c"
 )
 
 const (
@@ -18,18 +18,15 @@ const (
 	signalBit = 1 << 31
 )
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	errRetired      = errors.New("the connection was closed because it was idle")
-)
+var errRetired = errors.New("the connection was closed because it was idle")
 
 func appendFrameHeader(buffer []byte, size uint32, parts [][]byte) []byte {
 	var checksum uint32
 	for _, part := range parts {
-		checksum = crc32.Update(checksum, castagnoliTable, part)
+		checksum = crc32c.Update(checksum, part)
 	}
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, size), checksum)
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-8:], castagnoliTable))
+	return binary.LittleEndian.AppendUint32(buffer, crc32c.Checksum(buffer[len(buffer)-8:]))
 }
 
 type frameHeader struct {
@@ -42,7 +39,7 @@ func parseFrameHeader(encoded []byte) (header frameHeader, err error) {
 	encodedSize := binary.LittleEndian.Uint32(encoded)
 	header = frameHeader{int(encodedSize &^ signalBit), binary.LittleEndian.Uint32(encoded[4:]), encodedSize&signalBit != 0}
 	switch {
-	case crc32.Checksum(encoded[:8], castagnoliTable) != binary.LittleEndian.Uint32(encoded[8:]):
+	case crc32c.Checksum(encoded[:8]) != binary.LittleEndian.Uint32(encoded[8:]):
 		err = newProtocolError("a frame header has an invalid checksum")
 	case encodedSize == closeMarker:
 		err = errRetired
@@ -122,7 +119,7 @@ func (r *frameReader) parseFrame(mayBlock bool) (frame *bufferpool.Buffer, isSig
 	default:
 		return nil, false, nil
 	}
-	if crc32.Checksum(frame.Data, castagnoliTable) != header.checksum {
+	if crc32c.Checksum(frame.Data) != header.checksum {
 		return nil, false, newProtocolError("a frame of %d bytes has an invalid checksum", header.size)
 	}
 	return frame, header.isSignal, nil
