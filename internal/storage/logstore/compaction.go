@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -272,6 +273,15 @@ func (w *window) planReads(lengths []uint32, sizeBytes int) {
 	}
 }
 
+// prefetchEntry prefetches the start of the append with index, if the window has one.
+func (w *window) prefetchEntry(index int) {
+	const maxPrefetchedBytes = 2 << 10 // The processor detects the rest as a stream.
+	if index < len(w.entries) {
+		part := w.parts[w.entries[index].firstPart]
+		cpucache.PrefetchSlice(part[:min(len(part), maxPrefetchedBytes)])
+	}
+}
+
 func (c *compaction) readBatch() error {
 	w := &c.window
 	hasUnreadable, err := readAroundBadSectors(c.walReader, &c.files, w.batches[0].fragments, w.buffer)
@@ -312,7 +322,8 @@ func (c *compaction) takeNextAppends() error {
 		}
 	}
 	skippedBytes := 0
-	for _, next := range w.entries[first:w.doneCount] {
+	for index, next := range w.entries[first:w.doneCount] {
+		w.prefetchEntry(w.doneCount + index) // Its misses overlap with the checksums.
 		stored := w.scratch[skippedBytes:][:next.end.Byte-next.start.Byte]
 		c.damages = c.files.directory.restoreAppend(c.damages, next.log.id, next.start, next.end, stored)
 		if err := c.addEntry(&next.log.output, next.start, next.end, skippedBytes); err != nil {
