@@ -20,7 +20,7 @@ No entry says which version is current. An exponential search finds it, in which
 
 Rejected:
 
-- One mutable entry for each stream. Keys are copied ahead of records, so after a recovery from an unfinished copy it could name a lost record, and its earlier value would be gone. It also cannot serve `ReadStream` without a chain through the records, which reads a stream forward in reverse.
+- One mutable entry for each stream. Keys are copied ahead of records, so after a recovery from an unfinished copy it could name a lost record, and its earlier value would be gone. `ReadStream` would also need back pointers in the records, so a forward read would start at the newest one.
 - Entries that never expire. They leak with retention, and the archive could never delete or redact a segment.
 - The log's own ID. Random hashes would widen the prefix ranges that make time-ordered keys free, and both would share a horizon.
 - Adjacent hashes for consecutive versions. A long stream would fill one block of a run, and break its interpolation search.
@@ -70,6 +70,16 @@ The script for `DiscardKeysFrom` was written, and the one for the horizon length
 | First version: a map of pins, and one bucket in the cache | 95,000 |
 | A hash table of pins, and prefetches for each batch | 123,000 |
 | A second bucket. The cache had lost 7% of its entries while it grew, and a miss costs the loop about 14 µs | 147,000, 134,000 |
-| The probable version is cached at the pin, so the unpin need not touch the cache. The generator prefetches its own versions | 167,000 |
+| The probable version is cached at the pin, so the unpin need not touch the cache. The generator prefetches its own versions | 167,000, 166,000, 152,000 |
 
-Not tried: huge pages for the cache, and hashing the names for the index before the loop.
+Not tried: huge pages for the cache, and hashing the names for the index before the loop. [A cold cache](bugs/cold-stream-cache-misses-latency.md) is the open problem.
+
+Payments without streams ran in a closed loop of 2,700 tenants (`three-nodes.yaml`), on the same cores, with one generator binary. The runs alternated, and lasted 12 s.
+
+| Nodes | Appends/s | CPU for each, µs |
+|---|---|---|
+| The parent of the first commit of streams | 210,000, 232,000, 242,000 | 22.7, 21.5, 20.5 |
+| That, with streams | 204,000, 233,000, 246,000 | 23.2, 21.5, 20.4 |
+| 97e72d84 | 250,000, 224,000, 272,000 | 20.7, 21.6, 19.0 |
+
+The first runs of the first two rows had up to 13% and 7% of steal time. The higher mean of 97e72d84 was not traced.
