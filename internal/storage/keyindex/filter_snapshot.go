@@ -59,21 +59,32 @@ func MarkAbsentKeys(snapshots []*FilterSnapshot, keys []*Key) {
 			cpucache.PrefetchSlice(summary.sections)
 		}
 	}
-	var buffer [8 * MaxMarkedKeyCount]selectedProbe
+	for doneCount := 0; doneCount < len(keys); {
+		doneCount += markFirstKeys(summaries[doneCount:], keys[doneCount:])
+	}
+}
+
+// markFirstKeys checks the filters for as many keys as the CPU cache holds the rows of, and returns their number.
+func markFirstKeys(summaries []*runSummary, keys []*Key) (keyCount int) {
+	var buffer [64]selectedProbe
 	var starts [MaxMarkedKeyCount + 1]int // Of each key's part of selected.
 	selected := buffer[:0]
-	for index, key := range keys {
-		if summary := summaries[index]; summary != nil {
-			selected = summary.selectProbes(selected, key)
+	for ; keyCount < len(keys); keyCount++ {
+		if summary := summaries[keyCount]; summary != nil {
+			if keyCount > 0 && len(selected)+len(summary.probes) > len(buffer) {
+				break
+			}
+			selected = summary.selectProbes(selected, keys[keyCount])
 		}
-		starts[index+1] = len(selected)
+		starts[keyCount+1] = len(selected)
 	}
 	prefetchFilters(selected)
-	for index, key := range keys {
+	for index, key := range keys[:keyCount] {
 		if summaries[index] != nil && len(keepMatches(selected[starts[index]:starts[index+1]], key.Hash)) == 0 {
 			key.absentFrom = summaries[index]
 		}
 	}
+	return keyCount
 }
 
 func (s *runSummary) selectProbes(selected []selectedProbe, key *Key) []selectedProbe {

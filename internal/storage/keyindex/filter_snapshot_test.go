@@ -55,9 +55,14 @@ func TestOutdatedMarkHidesNoKey(t *testing.T) {
 }
 
 func TestKeysOfOneBatchAreMarkedIndependently(t *testing.T) {
-	f := newFixture(t, Options{})
-	for logID := range uint64(2) {
-		f.putKeys(logID, int(logID)*100, int(logID)*100+100)
+	f := newFixture(t, Options{MergeFanout: 64})
+	for runIndex := range 20 { // The batch then needs more probes than one pass takes.
+		for logID := range 2 {
+			for number := logID*100 + runIndex; number < logID*100+100; number += 20 {
+				f.putKeys(uint64(logID), number, number+1)
+			}
+			f.putKeys(uint64(logID), 1000*(runIndex+1), 1000*(runIndex+1)+50)
+		}
 		f.checkpointAndMerge()
 	}
 	var snapshots []*FilterSnapshot
@@ -71,7 +76,9 @@ func TestKeysOfOneBatchAreMarkedIndependently(t *testing.T) {
 		}
 		snapshots, actual, expected = append(snapshots, snapshot), append(actual, new(makeTestKey(number))), append(expected, marked)
 	}
-	MarkAbsentKeys(snapshots, actual)
+	if allocationCount := testing.AllocsPerRun(1, func() { MarkAbsentKeys(snapshots, actual) }); allocationCount > 0 {
+		t.Errorf("MarkAbsentKeys makes %v allocations, expected none", allocationCount)
+	}
 	for index := range expected {
 		if *actual[index] != expected[index] {
 			t.Errorf("key %d of the batch = %+v, expected %+v", index, *actual[index], expected[index])
