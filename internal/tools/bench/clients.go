@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSenderRate is the open-loop rate above which a client gets another sender.
-	maxSenderRate = 250_000
+	// maxSenderRate is the open-loop rate above which a client gets another sender. An append takes a sender up to 4 µs.
+	maxSenderRate = 100_000
 	// maxFanOutRate is the same limit for a sender that serves many clients, whose appends are not batched.
 	maxFanOutRate      = 25_000
 	connectConcurrency = 8
