@@ -24,6 +24,10 @@ const (
 type uploadSet struct {
 	byRequest map[*nodeapi.Append]*operation
 	active    []*operation // Have a grant.
+
+	deferred    []*operation   // Have a slot and no grant. Sorted by finishTag.
+	virtualTime float64        // The finishTag of the last one that has left deferred for active.
+	stagingRate admission.Rate // In bytes of the bodies.
 }
 
 // upload is the progress of a bulk append. Its chunks are entries of their own, between which point
@@ -31,6 +35,7 @@ type uploadSet struct {
 type upload struct {
 	id                                       uint64 // 0 until it has a grant.
 	slot                                     admission.Upload
+	finishTag                                float64
 	grantedBytes, receivedBytes, stagedBytes uint32
 	partial                                  []byte // Received, and less than a whole chunk.
 	chunks                                   []*chunk
@@ -56,11 +61,25 @@ type chunk struct {
 // startUploads grants credit to the next bulk appends, in weighted fair order.
 func (s *Set) startUploads(now time.Duration) {
 	for slot := s.scheduler.StartUpload(); slot != nil; slot = s.scheduler.StartUpload() {
-		op := slot.Owner.(*operation)
-		op.upload.id = op.tenant.leadership.next.allocateUploadID()
-		s.uploads.active = append(s.uploads.active, op)
-		op.recordUploadProgress(now)
+		if op := slot.Owner.(*operation); int(op.request.BodyBytes) > s.scheduler.GetGrantBytes() {
+			s.uploads.deferUpload(op)
+		} else {
+			op.activateUpload(now)
+		}
 	}
+	s.activateDeferredUploads(now)
+}
+
+func (s *Set) activateDeferredUploads(now time.Duration) {
+	for op := s.uploads.takeDeferred(now); op != nil; op = s.uploads.takeDeferred(now) {
+		op.activateUpload(now)
+	}
+}
+
+func (op *operation) activateUpload(now time.Duration) {
+	op.upload.id = op.tenant.leadership.next.allocateUploadID()
+	op.set.uploads.active = append(op.set.uploads.active, op)
+	op.recordUploadProgress(now)
 }
 
 // recordUploadProgress extends the upload's deadline and its grant.
@@ -126,6 +145,7 @@ func (c *chunk) addToBatch() bool {
 		return false
 	}
 	u.stagedBytes += uint32(len(c.data))
+	op.set.uploads.stagingRate.Add(op.set.loop.Now(), len(c.data))
 	leadership.next.draft.StageChunk(u.id, c.data)
 	leadership.next.chunkBuffers = append(leadership.next.chunkBuffers, c.buffer)
 	if !isLast {
@@ -147,14 +167,16 @@ func (op *operation) releaseUpload() {
 	}
 	u.chunks, u.partial = nil, nil
 	set.active = slices.DeleteFunc(set.active, func(other *operation) bool { return other == op })
+	set.deferred = slices.DeleteFunc(set.deferred, func(other *operation) bool { return other == op })
 	if op.stage != stageProposed && u.stagedBytes > 0 {
 		leadership := op.tenant.leadership
 		leadership.next.draft.Commands = leadership.next.draft.Commands.AbortUpload(u.id)
 	}
 }
 
-// TickUploads ends the uploads that have stalled or no longer fit.
+// TickUploads ends the uploads that have stalled or no longer fit. It also continues the deferred ones, which start no round.
 func (s *Set) TickUploads(now time.Duration) {
+	s.activateDeferredUploads(now)
 	for _, op := range slices.Clone(s.uploads.active) {
 		// Its first chunk keeps all later WAL segments from being reclaimed.
 		if failure := op.tenant.checkSpace(op); failure != nil {
