@@ -31,6 +31,15 @@ There, `perf record -g` was split by second and by call stack, and a temporary b
 
 **The workload still fails.** Goodput levels off, but the median is 30 to 100 ms. The nodes use 16 cores, or 66 to 73 µs for each append with its tail, and the generator uses 10 to 11 of its 12 processors.
 Probably the busiest tenants then exceed what their windows carry at that latency. One of the generator's four tails also had the busiest quarter of the tenants, or 63% of the records; they now take the tenants in turn.
+That change alone, at 200,000/s without admission:
+
+| Tails | The payments' p50, ms | Their p99, ms | Refused |
+|---|---|---|---|
+| Consecutive tenants | 338, 11.6, 13.0 | Infinite, 76, 72 | 43,274, 0, 0 |
+| In turn | 8.4, 8.3, 8.5 | 58, 61, 61 | 0, 0, 0 |
+
+The first run was the machine's first, so it touched its memory for the first time. It also had 67 transfers away from slow nodes, so it is no measure of the change.
+The p99 of single seconds ranges from 17 to 88 ms. Those spikes were not traced; checkpoints and sorts are the first suspects.
 
 Steal time was up to 28% in the first two rows, up to 21% in the first run of the third, up to 15% in the first runs of the last two, and under 7% otherwise. The 216 is a backlog that drained after 10 s with almost nothing stored.
 
