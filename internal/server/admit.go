@@ -74,7 +74,8 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if failure == nil {
 		c.callHolder.Store(c.account)
 	}
-	return context.WithValue(c.addForwardedHeaders(ctx), callerKey{}, c), nil
+	c.context.Context, c.context.caller = ctx, c
+	return &c.context, nil
 }
 
 // finish releases what admitCall has reserved for the call.

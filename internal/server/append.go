@@ -122,6 +122,9 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 
 	result := runAttempt(ctx, local, request.Records, memory)
 	if result.Failure == nil {
+		if !isBulk {
+			local.recycle()
+		}
 		if !result.Duplicate {
 			getCaller(ctx).account.ChargeWork(storedAppendCallWork - tenantlimit.CallWork)
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,9 +28,17 @@ type attempt struct {
 }
 
 func (s *Server) newAttempt() *attempt {
-	created := &attempt{server: s, completion: make(chan nodeapi.AppendResult, 1)}
-	created.Sink, created.Key = created, created.keyBuffer[:0]
+	created := attemptPool.Get().(*attempt)
+	created.server, created.Sink, created.Key = s, created, created.keyBuffer[:0]
 	return created
+}
+
+var attemptPool = sync.Pool{New: func() any { return &attempt{completion: make(chan nodeapi.AppendResult, 1)} }}
+
+// recycle ends the use of a point append whose result has been received.
+func (a *attempt) recycle() {
+	*a = attempt{completion: a.completion}
+	attemptPool.Put(a)
 }
 
 func (a *attempt) getRequest() *nodeapi.Append { return &a.Append.Append }

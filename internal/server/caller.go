@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ type caller struct {
 	account *tenantlimit.Account
 	// callHolder has the call's reservation of tenantlimit.Calls, if there is one.
 	callHolder atomic.Pointer[tenantlimit.Account]
+	listIndex  int // In connection.calls, whose mutex protects it.
 	mayForward bool
 	watchOnly  bool               // A node's Tail that only waits for records.
 	abort      context.CancelFunc // Cancels the call's context, and with it a blocked receive or send.
@@ -39,6 +41,7 @@ type caller struct {
 	receiver      atomic.Pointer[requestReceiver] // Nil unless a request is arriving. Otherwise it is &ownReceiver.
 
 	ownReceiver requestReceiver
+	context     callContext
 
 	forwardedClient clientIdentity // The client for which a node calls. Empty for other callers.
 	isReportCall    bool           // As in callHeader.
@@ -55,6 +58,23 @@ func (c *caller) hasHeadroom() bool {
 }
 
 type callerKey struct{}
+
+// callContext is the context of an admitted call. Few calls are forwarded, so it adds their headers only on demand.
+type callContext struct {
+	context.Context
+	caller *caller
+
+	once        sync.Once
+	withHeaders context.Context
+}
+
+func (c *callContext) Value(key any) any {
+	if _, ok := key.(callerKey); ok {
+		return c.caller
+	}
+	c.once.Do(func() { c.withHeaders = c.caller.addForwardedHeaders(c.Context) })
+	return c.withHeaders.Value(key)
+}
 
 // getCaller returns the caller that admitCall put in ctx.
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
-	"maps"
 	"net"
 	"os"
 	"slices"
@@ -67,7 +66,7 @@ func (t *connectionTable) addConnection(socket net.Conn, oldestOfSource *list.El
 		t.removeConnection(evicted)
 		_ = evicted.Conn.Close()
 	}
-	added := &connection{Conn: socket, table: t, closed: make(chan struct{}), calls: map[*caller]*tenantlimit.Account{}}
+	added := &connection{Conn: socket, table: t, closed: make(chan struct{})}
 	added.moveToList(&t.pending)
 	added.tableElement = t.all.PushBack(added)
 	return added
@@ -108,14 +107,19 @@ type connection struct {
 	// Protected by table.mutex.
 	list         *list.List // Nil once the connection cannot be replaced.
 	element      *list.Element
-	owner        *tenantlimit.Account             // Holds the connection's reservation.
-	ownerClaims  *auth.Claims                     // The last token of owner.
-	payerClaims  *auth.Claims                     // The last token.
-	calls        map[*caller]*tenantlimit.Account // With the account of each one's token.
+	owner        *tenantlimit.Account // Holds the connection's reservation.
+	ownerClaims  *auth.Claims         // The last token of owner.
+	payerClaims  *auth.Claims         // The last token.
+	calls        []listedCall         // In no order.
 	tableElement *list.Element
 	isRemoved    bool
 	queue        *sourceQueue // Nil once the handshake has started.
 	queueElement *list.Element
+}
+
+type listedCall struct {
+	*caller
+	tokenAccount *tenantlimit.Account
 }
 
 // connectionAddress lets a handler find its connection, of which gRPC exposes only the addresses.
@@ -179,7 +183,8 @@ func (c *connection) addCall(call *caller) *fairlogv1.Failure {
 	if c.isRemoved {
 		return newUnavailable("the connection is closed")
 	}
-	c.calls[call], c.payerClaims = call.account, call.Claims
+	call.listIndex, c.payerClaims = len(c.calls), call.Claims
+	c.calls = append(c.calls, listedCall{call, call.account})
 	c.payer.CompareAndSwap(nil, call.account) // releaseEndedTokens can have cleared it since payForCall.
 	return c.reserveFor(call.account, call.Claims)
 }
@@ -187,13 +192,20 @@ func (c *connection) addCall(call *caller) *fairlogv1.Failure {
 func (c *connection) removeCall(call *caller) {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
-	delete(c.calls, call)
+	if index, lastIndex := call.listIndex, len(c.calls)-1; index <= lastIndex && c.calls[index].caller == call {
+		c.calls[index] = c.calls[lastIndex]
+		c.calls[index].listIndex = index
+		c.calls = slices.Delete(c.calls, lastIndex, lastIndex+1)
+	}
 }
 
-func (c *connection) listCalls() []*caller {
+func (c *connection) listCalls() (calls []*caller) {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
-	return slices.Collect(maps.Keys(c.calls))
+	for _, listed := range c.calls {
+		calls = append(calls, listed.caller)
+	}
+	return calls
 }
 
 // reserveFor requires table.mutex.
@@ -234,9 +246,9 @@ func (c *connection) releaseEndedTokens(isValid func(*auth.Claims) bool) {
 	if c.owner != nil && isValid(c.ownerClaims) {
 		account, claims = c.owner, c.ownerClaims
 	}
-	for call, tokenAccount := range c.calls {
+	for _, call := range c.calls {
 		if account == nil && isValid(call.Claims) {
-			account, claims = tokenAccount, call.Claims
+			account, claims = call.tokenAccount, call.Claims
 		}
 	}
 	if account == nil && len(c.calls) > 0 { // sweepCall is ending them.

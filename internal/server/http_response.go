@@ -44,8 +44,9 @@ func writeMessage(writer http.ResponseWriter, statusCode int, message proto.Mess
 func encodeJSON(message proto.Message) []byte {
 	switch response := message.(type) { // The reflection of jsonEncoder took 3% of these calls.
 	case *fairlogv1.AppendResponse:
-		return fmt.Appendf(make([]byte, 0, shortResponseBytes), `{"firstOffset":"%d","recordCount":%d,"duplicate":%t}`+"\n",
-			response.FirstOffset, response.RecordCount, response.Duplicate)
+		body := strconv.AppendUint(append(make([]byte, 0, shortResponseBytes), `{"firstOffset":"`...), response.FirstOffset, 10)
+		body = strconv.AppendUint(append(body, `","recordCount":`...), uint64(response.RecordCount), 10)
+		return append(strconv.AppendBool(append(body, `,"duplicate":`...), response.Duplicate), "}\n"...)
 	case *fairlogv1.KeyResponse:
 		if state, isKnown := fairlogv1.KeyResponse_State_name[int32(response.State)]; isKnown {
 			return fmt.Appendf(make([]byte, 0, shortResponseBytes), `{"state":"%s","firstOffset":"%d","recordCount":%d,"fenceToken":"%d"}`+"\n",
@@ -64,7 +65,7 @@ func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
 		statusCode = http.StatusInternalServerError
 		body = encodeJSON(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "the response has no JSON encoding"))
 	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	startJSON(writer, statusCode)
 	_, _ = writer.Write(body)
 }

@@ -93,6 +93,9 @@ func decodeBase64Elements(text []byte) (records [][]byte, rest []byte, ok bool) 
 
 // cutToken skips whitespace, and then token if it is next.
 func cutToken(text []byte, token byte) (rest []byte, ok bool) {
+	if len(text) > 0 && text[0] == token {
+		return text[1:], true
+	}
 	return bytes.CutPrefix(bytes.TrimLeft(text, jsonWhitespace), []byte{token})
 }
 

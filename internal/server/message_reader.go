@@ -71,14 +71,22 @@ func (r *messageReader) readSize(maxBytes int) (int, error) {
 	return sizeBytes, nil
 }
 
+// Len implements arrivedSource. It returns 0 unless the call is direct.
+func (r *messageReader) Len() int { return len(r.caller.directRequest) }
+
+// Next implements arrivedSource.
+func (r *messageReader) Next(byteCount int) (data []byte) {
+	data, r.caller.directRequest = r.caller.directRequest[:byteCount:byteCount], r.caller.directRequest[byteCount:]
+	return data
+}
+
 // Read fills buffer with the next bytes of the message, which must have that many.
 func (r *messageReader) Read(buffer []byte) (int, error) {
-	if c := r.caller; c.stream == nil {
-		if len(buffer) > len(c.directRequest) {
+	if r.caller.stream == nil {
+		if len(buffer) > r.Len() {
 			return 0, io.ErrUnexpectedEOF
 		}
-		c.directRequest = c.directRequest[copy(buffer, c.directRequest):]
-		return len(buffer), nil
+		return copy(buffer, r.Next(len(buffer))), nil
 	}
 	for piece := range slices.Chunk(buffer, pieceBytes) {
 		frames, err := r.stream.Read(len(piece))

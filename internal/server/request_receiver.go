@@ -178,6 +178,13 @@ func (r *requestReceiver) updateExemption(now time.Time, exemptBytes int) int {
 	return r.memory.sizeBytes
 }
 
+// arrivedSource is the request of a direct call, with the methods of bytes.Buffer. The bytes of an HTTP body are valid only
+// until its handler returns, and its JSON decoding copies them.
+type arrivedSource interface {
+	Len() int
+	Next(byteCount int) []byte
+}
+
 // receiveBytes reads source up to maxBytes or io.EOF. Unless it fails, memory then has its full size. memory may be nil.
 func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *requestMemory) ([]byte, *fairlogv1.Failure) {
 	r.mutex.Lock()
@@ -198,13 +205,18 @@ func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *r
 			return nil, failure
 		}
 		var piece []byte
-		if maxBytes <= pieceBytes {
+		var byteCount int
+		var err error
+		if arrived, ok := source.(arrivedSource); ok && maxBytes <= min(pieceBytes, arrived.Len()) {
+			piece, byteCount = arrived.Next(sizeBytes), sizeBytes
+		} else if maxBytes <= pieceBytes {
 			piece = make([]byte, sizeBytes)
+			byteCount, err = fillBuffer(source, piece)
 		} else {
 			pieces = append(pieces, grpccodec.Pool.Get(sizeBytes))
 			piece = *pieces[len(pieces)-1]
+			byteCount, err = fillBuffer(source, piece)
 		}
-		byteCount, err := fillBuffer(source, piece)
 		if isEnded = errors.Is(err, io.EOF); err != nil && !isEnded {
 			return nil, convertReceiveError(err)
 		}

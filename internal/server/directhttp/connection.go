@@ -46,7 +46,7 @@ type connection struct {
 	hasEnded bool               // watchClient has seen the end of the connection.
 }
 
-type bufferedBody struct{ bytes.Reader }
+type bufferedBody struct{ bytes.Buffer }
 
 func (*bufferedBody) Close() error { return nil }
 
@@ -137,7 +137,7 @@ func (c *connection) readRequest() *http.Request {
 	if data = peek(sizeBytes); data == nil {
 		return nil
 	}
-	c.body.Reset(data[headBytes:sizeBytes]) // It stays valid until the next Peek.
+	c.body.Buffer = *bytes.NewBuffer(data[headBytes:sizeBytes:sizeBytes]) // It stays valid until the next Peek.
 	request.Body = &c.body
 	_, _ = c.reader.Discard(sizeBytes)
 	return request
