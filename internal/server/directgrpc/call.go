@@ -175,7 +175,7 @@ func (c *Call) End(err error, release func()) {
 	}
 	delete(connection.calls, c.streamID)
 	connection.unlock()
-	connection.Flush()
+	connection.flush()
 }
 
 // encodeStatus converts err as the library converts the error of a handler.

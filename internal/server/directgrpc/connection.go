@@ -59,17 +59,18 @@ type Connection struct {
 	config Config
 	input
 	unframed  *frameBuffer // The incomplete end of the library's last Write, or nil.
-	flushTask func()       // Flush.
+	flushTask func()       // flush.
 
-	mutex      sync.Mutex
-	err        error // Set once the connection has failed.
-	calls      map[uint32]*Call
-	lastCallID uint32
-	isDisabled bool // No further call is direct.
-	isDraining bool // The library has sent a GOAWAY without an error.
-	output     *frameBuffer
-	isFlushing bool
-	waiters    []*waiter
+	mutex         sync.Mutex
+	err           error // Set once the connection has failed.
+	calls         map[uint32]*Call
+	lastCallID    uint32
+	isDisabled    bool // No further call is direct.
+	isDraining    bool // The library has sent a GOAWAY without an error.
+	output        *frameBuffer
+	isFlushing    bool
+	isFlushPosted bool // Config.Go has flushTask.
+	waiters       []*waiter
 
 	windowBytes       int   // The send window, after output.
 	withheldBytes     int   // What the library's view of that window exceeds it by.
@@ -82,7 +83,7 @@ func NewConnection(socket net.Conn, config Config) *Connection {
 	c := &Connection{
 		Conn: socket, config: config, calls: map[uint32]*Call{}, windowBytes: defaultWindowBytes, streamWindowBytes: defaultWindowBytes,
 	}
-	c.flushTask = c.Flush
+	c.flushTask = c.flush
 	c.reader, c.passedBytes = bufio.NewReaderSize(socket, config.ReadBufferBytes), len(http2.ClientPreface)
 	c.framer = http2.NewFramer(nil, c.reader)
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)

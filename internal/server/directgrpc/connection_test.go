@@ -325,6 +325,15 @@ func runMixedCalls(f *fixture, random *rand.Rand) {
 	}
 }
 
+func TestLibraryGetsNoWindowThatDirectResponsesHaveUsed(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.setStreamWindow(1 << 20)
+		f.settle()
+		f.growWindow(0, len(f.call(directPath, 30000).response))
+		expectEqual(f, "bytes of the library's response", len(f.call(libraryPath, 1<<19).response), defaultWindowBytes)
+	})
+}
+
 func TestDirectRequestsAreReturnedToTheReceiveWindow(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		for range 100 {

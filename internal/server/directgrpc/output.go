@@ -82,15 +82,16 @@ func (c *Connection) hasRoom(sizeBytes int) bool {
 
 // startFlush makes another goroutine write the queued frames. It requires c.mutex.
 func (c *Connection) startFlush() {
-	if c.output != nil && !c.isFlushing {
+	if c.output != nil && !c.isFlushing && !c.isFlushPosted {
+		c.isFlushPosted = true
 		c.config.Go(c.flushTask)
 	}
 }
 
-// Flush writes the queued frames, unless another goroutine is writing and will pass them on.
-func (c *Connection) Flush() {
+// flush writes the queued frames, unless another goroutine is writing and will pass them on.
+func (c *Connection) flush() {
 	c.mutex.Lock()
-	if c.output == nil || c.isFlushing {
+	if c.isFlushPosted = false; c.output == nil || c.isFlushing {
 		c.mutex.Unlock()
 		return
 	}
@@ -137,7 +138,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 		_, _ = ensureBuffer(&c.unframed).Write(rest)
 	}
 	releaseBuffer(&previous)
-	c.Flush()
+	c.flush()
 	return len(data), nil
 }
 
