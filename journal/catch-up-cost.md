@@ -98,3 +98,25 @@ At 55,000 appends/s of 8 KB with a zone that was slow for 22 s, the host had 3 t
 | After | 0, 0, 0 | 29, 8, 7 | 2, 0, 0 | 1,122, 64, 36 |
 
 No run of real processes has reached 600,000 appends/s beside a slow zone.
+
+## Simultaneous imports
+
+300 tenants each import 8 MB at a time, beside payments and floods, with a retention of 10 s. Admission started about 35 uploads on each node and served them equally, so all ended late.
+Meanwhile they pinned the WAL, and a change of leader discarded them. These are single runs of 80 s, three at a time on 8 cores without other work.
+
+| | Disks of 30 MB/s: imports, MB/s | Most disk use, GB | Disks of 100 MB/s: imports, MB/s | In the first 20 s | Most disk use, GB |
+|---|---|---|---|---|---|
+| Before | 0 | 1.6 | 36 | None | 4.4 |
+| No upload starts while the active ones need over 2 s | 6.3 | 1.0 | 40 | 79 | 2.6 |
+| **Only one that exceeds a grant waits** | 4.4 | 1.2 | 40 | 79 | 2.5 |
+
+The runs at 30 MB/s had 12, 35 and 57 handoffs, which were not traced, and payments had a p99 of 23, 24 and 57 ms. In the simulator, 100 imports with a handoff every 10 s stored none in 30 s before, and 29 with the first variant.
+
+The first variant was not kept, because a bulk append of 128 KiB beside 18 importers then had a p99 of 10.8 s instead of 0.5 s. It now has 0.2 s, in a quieter run, and weights of 3 and 1 get 2.9 to 1.
+
+| Not built | Why |
+|---|---|
+| Order the chunks by the end of their upload | It needs no limit, but the last round of a move would wait behind whole uploads |
+| Resume an upload at the next leader | It changes the replicated state and the protocol, and frees no WAL |
+
+A handoff still discards the active uploads: 2 s of work, or two uploads. The deferred ones have an order of their own, which belongs in admission's queue of uploads.
