@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 // The simulator interleaves whole batches of the loops, so it finds no data race. With -race, the nodes of this test
@@ -24,6 +26,39 @@ func TestShardsPassTheCheckUnderLoadWithoutADataRace(t *testing.T) {
 			t.Errorf("%s lacks shards=3, or reports a data race: %.5000s", path, report)
 		}
 	}
+}
+
+func (c *processCluster) waitForCheckpoint(nodeID uint32) {
+	readCheckpoint := func() string {
+		content, err := os.ReadFile(filepath.Join(c.describeNode(nodeID).DataDirectory, "checkpoint"))
+		c.requireNoError(err)
+		return string(content)
+	}
+	previous := readCheckpoint()
+	c.waitUntil(c.newContext(), "a checkpoint", func() bool { return readCheckpoint() != previous })
+}
+
+func TestNodeChangesItsShardCountUnderLoad(t *testing.T) {
+	wrapper := filepath.Join(t.TempDir(), "add-shards")
+	setShardCount := func(count string) {
+		if err := os.WriteFile(wrapper, []byte(`exec "$@" --shards=`+count), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	setShardCount("1")
+	c := startProcessCluster(t, localcluster.Options{GroupCount: 2, NodeWrapper: "sh " + wrapper})
+	c.checkCommand("tenant create payments --group 1", "", 0, "")
+	stopAppends := c.startAppends("payments")
+	for _, step := range []struct{ count, expectedLog string }{{"2", "group=1 shard=1"}, {"1", "group=1 shard=0"}} {
+		// A replay assigns the groups that no checkpoint has, and so moves nothing. The first checkpoint may be running.
+		c.waitForCheckpoint(1)
+		c.waitForCheckpoint(1)
+		setShardCount(step.count)
+		c.applyToNodes(c.Kill, 1)
+		c.applyToNodes(c.Restart, 1)
+		c.waitForLog(1, step.expectedLog)
+	}
+	stopAppends()
 }
 
 func TestServeRefusesAnInvalidShardCount(t *testing.T) {

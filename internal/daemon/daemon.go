@@ -76,7 +76,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	d := &daemon{config: config, loop: eventloop.NewRunner(), metadata: metadata.NewState(), fatalErrors: make(chan error, 1)}
 	d.loop.InjectClockOffset(config.ClockOffset)
-	for d.runners = append(d.runners, d.loop); len(d.runners) < config.ShardCount; {
+	loopCount := max(config.ShardCount, storage.CountShards(vfs.NewOS(), config.DataDirectory))
+	for d.runners = append(d.runners, d.loop); len(d.runners) < loopCount; {
 		d.runners = append(d.runners, d.loop.NewSibling())
 	}
 	err := d.run(ctx)

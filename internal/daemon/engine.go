@@ -20,9 +20,10 @@ func (d *daemon) newEngine() (*node.Node, error) {
 		HashSecret: d.key.GetHashSecret(), Random: newRandom(), Logger: d.config.Logger,
 		Admission: d.config.Admission, Archive: archive, OnFatal: d.reportFatal,
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
-		MarkLocation:     d.continuityFile.FindLocation(d.continuityFile.ReadMachine(), d.store.GetMarkLocation()),
-		MaxTenantCount:   d.config.PlanMemory().GetMaxTenantCount(),
-		ReplicationBytes: d.config.PlanMemory().ReplicationBytes,
+		MarkLocation:      d.continuityFile.FindLocation(d.continuityFile.ReadMachine(), d.store.GetMarkLocation()),
+		SurplusShardCount: len(d.runners) - d.config.ShardCount,
+		MaxTenantCount:    d.config.PlanMemory().GetMaxTenantCount(),
+		ReplicationBytes:  d.config.PlanMemory().ReplicationBytes,
 	})
 	if err == nil {
 		engine.SetSeeds(d.config.Join)

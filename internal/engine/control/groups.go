@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/engine/shard"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
@@ -81,7 +82,7 @@ func (n *Node) addGroup(groupID uint32) *group {
 }
 
 // chooseShard returns the shard that may retain logs of the group, or else that with the fewest data groups. Ties go to
-// groupID modulo the shard count, so that nodes agree. A replay may choose another shard, because the choice becomes
+// getPreferredShard, so that nodes agree. A replay may choose another shard, because the choice becomes
 // durable in the first checkpoint that has any of the group's logs.
 func (n *Node) chooseShard(groupID uint32) int {
 	if groupID == metadata.GroupID {
@@ -96,11 +97,21 @@ func (n *Node) chooseShard(groupID uint32) int {
 // findEmptiestShard takes the result of countDataGroups.
 func (n *Node) findEmptiestShard(groupID uint32, counts []int) int {
 	counts = counts[:n.activeShardCount]
-	for step, fewest := int(groupID), slices.Min(counts); ; step++ {
+	for step, fewest := n.getPreferredShard(groupID), slices.Min(counts); ; step++ {
 		if counts[step%len(counts)] == fewest {
 			return step % len(counts)
 		}
 	}
+}
+
+// getPreferredShard rotates over the shards. Leaders rotate over a group's replicas, so with a multiple of that period
+// each round is shifted by one. Otherwise a node would lead only in some of its shards.
+func (n *Node) getPreferredShard(groupID uint32) int {
+	position := int(groupID)
+	if n.activeShardCount%placement.ReplicaCount == 0 {
+		position += (position - 1) / n.activeShardCount
+	}
+	return position % n.activeShardCount
 }
 
 // countDataGroups returns the number of groups by shard index.

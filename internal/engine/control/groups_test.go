@@ -19,13 +19,25 @@ func newShardedNode(shardCount int) *Node {
 func TestNewGroupGoesToTheShardWithTheFewestGroups(t *testing.T) {
 	n := newShardedNode(3)
 	var actual []int
-	for _, groupID := range []uint32{0, 1, 4, 7, 8, 11, 14} {
+	for _, groupID := range []uint32{0, 1, 6, 8, 10, 15, 17} {
 		actual = append(actual, n.chooseShard(groupID))
 		n.shardIndexes[groupID].Store(int32(actual[len(actual)-1]))
 		n.groups = append(n.groups, &group{Group: &shard.Group{ID: groupID}})
 	}
-	if expected := []int{0, 1, 2, 0, 2, 0, 1}; !slices.Equal(actual, expected) {
+	if expected := []int{0, 1, 2, 0, 1, 2, 0}; !slices.Equal(actual, expected) {
 		t.Errorf("shards = %v, expected %v", actual, expected)
+	}
+}
+
+func TestEveryThirdGroupReachesEveryShard(t *testing.T) {
+	for shardCount := 1; shardCount <= 12; shardCount++ {
+		n, counts := newShardedNode(shardCount), make([]int, shardCount)
+		for step := range uint32(6 * shardCount) {
+			counts[n.getPreferredShard(1+3*step)]++
+		}
+		if slices.Max(counts) > 2*slices.Min(counts) {
+			t.Errorf("groups by shard = %v, expected about 6 in each", counts)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func (n *Node) listUnbalancedGroups() []*group {
 			!n.mayReassign(g) || !g.CanBeReassigned() {
 			continue
 		}
-		if unbalanced = append(unbalanced, g); targetIndex == int(g.ID)%n.activeShardCount {
+		if unbalanced = append(unbalanced, g); targetIndex == n.getPreferredShard(g.ID) {
 			preferred = append(preferred, g)
 		}
 	}

@@ -128,7 +128,7 @@ func (i *injector) deleteFile(_ context.Context, nodeID uint32) (func() error, e
 }
 
 // damagePatterns make the few large files as likely a target as the many small ones.
-var damagePatterns = []string{"wal/*", "wal/*", "offset-index/*", "key-index/*", "*"}
+var damagePatterns = []string{"wal/*", "wal/*", "offset-index*/*", "key-index*/*", "*"}
 
 // makeFileDamage applies damage to a random file of a node that has a nonzero byte.
 func (i *injector) makeFileDamage(nodeID uint32, damage func(path string, data []byte) error) func() error {

@@ -78,9 +78,9 @@ func TestUpgradedNodesSpreadTheirGroupsUnderLoad(t *testing.T) {
 					}
 					for _, m := range s.machines {
 						s.waitForShardLogs(m, 2, 2, 2)
-						for groupID := range uint32(reassignedGroupCount + 1) {
-							actual := m.process.engine.GetShardIndex(groupID)
-							s.assertTrue(actual == int(groupID%3), "node %d has group %d in shard %d", m.id, groupID, actual)
+						for groupID, expected := range []int{0, 1, 2, 0, 2, 0, 1} {
+							actual := m.process.engine.GetShardIndex(uint32(groupID))
+							s.assertTrue(actual == expected, "node %d has group %d in shard %d", m.id, groupID, actual)
 						}
 					}
 					s.assertTrue(s.counts[failedReassignments] == 0, "%d reassignments have failed", s.counts[failedReassignments])
