@@ -175,32 +175,7 @@ Both later rates are what the prices allow: 113 and 63 µs of one core. Nodes of
 With a connection for each call, an append is charged 88 µs by gRPC, and the profile has about 60 off the event loop. Only an append that is stored gets the lower price,
 because its share limits it too, and the other calls were not all measured again.
 
-### The direct path, not built
-
-A prototype that bypassed both libraries, and omitted forwarding, deadlines, failure details and all other methods, took 54 µs by gRPC beside 50 for the SDK's protocol, and halved HTTP.
-Against today's code that is a gain of about 45% for gRPC and 40% for HTTP, and 85 to 90% of the unbatched rate. It is the only known way to the target.
-The gain comes from having no goroutine, context, timer or map entry for a call, so the design must not create one for an append that succeeds.
-
-1. **One fallback.** The direct path takes only a complete point append with a cached token of one tenant, at the node that leads it. Everything else, and every error of syntax, goes unchanged to the library.
-   A call that was taken and then needs to wait or to be forwarded gets a goroutine, which runs `appendRecords`. So limits, messages and outcomes keep one implementation.
-2. **Submission.** A connection gets an `appendStream` for its token at the first such call, with `admitCall` once, as a framed stream has. `appendSubmitter` already checks the token for each message.
-   Give it an entry for one decoded append, with the HTTP/2 stream ID as `RequestID` and nine tenths of the call's timeout as `Timeout`. Replace `messageSink` by an interface that takes results, because the prototype encoded and decoded each.
-   Count each append in `Calls`. The stream must end when it is idle, or it holds a call for each connection. A stream's key checks wait less than a unary append's, so `THROTTLED` without the lookup takes the fallback too.
-3. **gRPC input.** `streamTable` already sees each frame. It must own the connection's `hpack.Decoder`, since every header block changes the dynamic table, and encode the blocks that it passes on again, without indexing.
-   It holds a `HEADERS` frame of `Append` only while the rest of the call is in its read buffer, and otherwise passes it on: grpc-go refuses a stream ID below an earlier one, so a held call cannot be passed on after a later one.
-   Measure first how often real clients send headers and data in one segment. If it is rare, hold the call until the next `HEADERS` frame.
-4. **gRPC flow control.** Diverted `DATA` uses the connection's receive window, so the table sends its own `WINDOW_UPDATE`. Responses use the client's connection window, of which grpc-go does not know:
-   withhold a few KiB from the client's `WINDOW_UPDATE` frames as the table's own credit, and divert nothing while that or `SETTINGS_INITIAL_WINDOW_SIZE` is too small for a response.
-5. **gRPC output.** Write headers, data and trailers in one buffer, under a mutex shared with `streamTable.Write`, and only between grpc-go's frames and header blocks, which `frameScanner` knows. Use no dynamic table.
-   Take failures from `newStatusError`. Drop the result after `RST_STREAM`. grpc-go's `GOAWAY` names its own last stream, so a client would repeat a diverted call above it as unprocessed: raise that ID, and stop diverting.
-   `Shutdown` must wait for diverted calls, as for framed streams. The engine answers by the timeout, and a client ends a call at its own deadline, so no timer is needed.
-6. **HTTP.** Wrap the connection below `net/http`. Between requests, peek at the buffer, and take a request only if it is complete, has the append's request line, a `Content-Length`, and only known headers.
-   Otherwise return exactly that request's bytes to `net/http`, whose `StateIdle` callback tells when it has answered. Its idle deadline must be renewed for diverted requests. Fuzz this parser against `http.ReadRequest`:
-   a difference in where a request ends is request smuggling behind a proxy. `unmarshalAppendJSON` is then the largest cost.
-7. **`Read` and `LookupKey`** use the same diversion, with `Inbox.Post` and a callback that queues the response. A page above `smallResponseBytes` takes the fallback. Their gain is smaller, because the engine's read allocates as much as grpc-go.
-8. **Tests.** Run the server's tests with and without diversion. Add a model test of both windows, and calls from real Go, Python, Node.js and curl clients that mix diverted and other calls on one connection. Then run `neighbor`, and measure the prices again.
-
-HTTP is the smaller job, and shares steps 1 and 2, so build it first.
+[direct-path.md](direct-path.md) continues with the design that bypasses both libraries.
 
 ## Forwarding to a silent leader
 
