@@ -51,6 +51,8 @@ With TLS and retained records, 23a2f343 took 25.3 µs: the sort 5.7, of which 3.
 | 528632bf | A sort prefetches the next appends while it verifies the current ones | `BenchmarkSort`, s in gathering and verifying | 0.36, 0.38, 0.38 | 0.17, 0.26, 0.24 |
 | b0dcb14c | 82e80a93 allocated once a log had over 8 runs, which no short run showed | Part of a long run's profile | 0.7% | No allocation |
 
+All changes up to 528632bf, in three consecutive runs: 15.5 µs with them, 20.2 without, and 16.6 with them. The nodes stored 319,000, 253,000 and 303,000/s. **The target of 12 is missed.**
+
 The standard library computes CRC-32C at 20 GB/s. `klauspost/crc32` had the same speed, so the assembly code is the project's own. Tests compare it with the standard library, which other processors still use.
 
 ## Other loads
@@ -65,9 +67,11 @@ Two clusters at once on 16 overloaded cores, without these changes and with thos
 | 1 KB, retained, TLS; up to ab6781ff, against a slightly older build | 46.7 | 42.5 | |
 | 5,000/s | 413.3 | 413.4 | 4.4, 4.6 |
 | 100,000 tenants at 40,000/s | 113.1 | **118.5** | 74, 94 |
+| The same at 30,000/s, of which both stored about half | 153.7 | **183.5** | |
 
 With 16 KB, system calls take 41%, checksums 11% before 5afba37a, and copies 9%.
 With 100,000 tenants, the work is not that of appends. The collector takes 24%, and the scans of all logs in each second 11%: `MaintainLogs` and `publishRetention`.
+In both pairs most of the difference is in the collector; the append's own functions took about the same time. Whether the changes cause it is unknown.
 The leader's table of filter snapshots has 8,192 slots in use, so those tenants also collide there. None of that was changed.
 
 ## Not kept
@@ -79,6 +83,7 @@ The leader's table of filter snapshots has 8,192 slots in use, so those tenants 
 | Prefetching the records in `Draft.FillBuffer`: c940ec43, removed by 2b1b0dbe | 0.46 and 0.62 µs with it, 0.44 to 0.70 without. A prefetch helps only where computation can overlap it, as in the sort |
 | `REP MOVSB` for the copy into the WAL | Copy and checksum, in ns for 1 KB: 150 and 136, against 137 and 148 |
 | The checksum of each WAL record right after its copy | 185 and 172; with prefetching 146 and 127 |
+| Prefetching the filters' rows in one tight loop | `MarkAbsentKeys` had 6.4% of the profile, against 5.3%, in one pair |
 | Writing a retained import once | Not tried |
 
 ## The load generator
