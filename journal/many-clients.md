@@ -63,6 +63,8 @@ The payments' p99 over the run, in ms, and the gRPC connections that the clients
 | Before | No recovery: 40,733 unsent; 5,500 | 1,876; 10,300 | 2,327; 3,300 |
 | The first three changes | 158; 35 | 2,392; 17,700 | No recovery: 12,508 unsent; 4,800 |
 | All four | | 803; 100 | 1,810; 1,900 |
+| Before, again | No recovery: 23,198 unsent | 2,163 | |
+| All four, with the caller's write | 311; 100 | 573; 30 | 1,368; 1,200 |
 
 The first three alone made a kill worse: the streams no longer took turns with the searches, so 1,700 handshakes overloaded the generator at once.
 The fourth helps only clients that share a process. Clients in separate processes do not share that overload, but were not measured.

@@ -152,3 +152,14 @@ Charging measured time was not built: a call runs on several goroutines, and Go 
 
 A stored unary append now pays for a whole call and gets half of it back, so no transport needs to know the method.
 On nodes that count 8 cores, `unary.yaml --variant one-tenant --tls` rose from 14,800 and 15,000 appends/s to 31,800 and 31,700.
+
+With 2,000 connections on nodes of two cores, the new signal still let the neighbor do half as much again, and the payer paid for it. So a node of under four cores keeps the earlier signal.
+The payer's worst p99 in ms, in runs of 5 s with up to 6% steal time. The later builds also have other changes:
+
+| Build | `append-and-resolve` | `tails-unread` |
+|---|---|---|
+| 97e72d84 | 8.7, 4.7, 10.1, 8.3 | **30**, 19.6, 10.3, 14.2, 6.5 |
+| The new signal | **21.9**, 11.2, 8.0, **22.8** | **30**, 10.4, 17.1, **28**, 17.5 |
+| The earlier signal on two cores | 9.6, 15.4, 7.8, 6.5 | **34**, **33**, 15.6, **24** |
+
+`tails-unread` still misses, in the last row only in the column `old-read`, although the neighbor's rate is that of 97e72d84 again. That was not traced. `neighbor` has not run on nodes of four cores or more.
