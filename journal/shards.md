@@ -1,4 +1,4 @@
-# Shards: the structure before the second loop
+# Shards: several event loops over one WAL
 
 ## Problem
 
@@ -6,7 +6,7 @@ One event loop caps three nodes at 300,000 to 600,000 appends/s with most cores 
 Real shards could not be built on `node.Node`: its 140 methods in 38 files joined the data plane to membership, checkpoints and recovery, and any of them could read any group.
 
 The design is several loops over one WAL. Engines with a WAL each would need no new locks, but have several fsync streams on one disk, I/O schedulers that see each other as delay,
-and several identities to confirm and recover. It takes twelve steps. **Steps 1 to 5 are built. A node still runs one shard on one loop, so nothing is faster yet.**
+and several identities to confirm and recover. It takes twelve steps. Steps 6 and 12, the indexes and the moves of groups between shards, are in [shard-storage.md](shard-storage.md). **Step 11, the tuning, is open, and the default is one shard.**
 
 ## Decisions
 
@@ -22,6 +22,16 @@ and several identities to confirm and recover. It takes twelve steps. **Steps 1 
 | 3 | The checkpoint's engine state is a protobuf message with a group table and a section for each shard. It is written at every cluster format version | A ninth optional tail. No older program opens a directory that this one has opened, so there is no old writer to keep |
 | 4 | `Limiter.FindGroupInbox` is the one route to a shard. An account caches its tenant's group by metadata version, and has a queue in each inbox | Caching the inbox: the group table changes later than the metadata, when a replica is created |
 | 5 | `Loop.AssertOwner` is empty in production. The simulator fails if another loop or a job of the process is running | Goroutine IDs: a real loop changes its goroutine in `PostAndRun` |
+| 7 | Each shard has a `peers.Set` of the same type. A `Peer` embeds the part that all share. Statuses, requests and responses arrive on the control loop, which posts them on. A call's ID names its shard | A second implementation of `shard.Peers`. Decoding envelopes on the receiving goroutine, for the sake of 50 pings a second |
+| 7 | `PrepareFrame` returns a mask of loops, and a connection has a queue for each. A frame that overtakes the status which admits its boot is tried once more, behind the control loop | Passing Raft frames through the control loop, which would serialize the shards |
+| 7 | A change of a tenant's shard starts a new `Pipeline` | One for each shard: after A, B, A, the first would not know that the append to B had failed |
+| 8 | `Loop.PauseSiblings` lasts until the caller's event ends. **What shards read changes only in a pause,** so the metadata, statuses, clock and conditions need no lock and no copy | `RunExclusive(func)` with published, immutable values. It would need a closure at each entry point, and a second form of each condition |
+| 8 | A sibling yields between two events, not two batches. That is the interleaving that one loop has always had | Waiting for whole batches, which take 3 to 4 ms at saturation |
+| 8 | The whole control tick is one pause. The shards' ticks run after it, on their loops | Summaries published by each shard. The pauses hold the loops for 1 to 3% of the time, so they would gain little |
+| 8 | A recovery, or a read for one, makes each batch of each loop exclusive | Posting each callback of a recovery to the control loop |
+| 8 | A fatal error stops its own shard at once, and the others at the next pause, before it is reported | A flag that each answer checks. Shards share no group, so their answers can be ordered before the error |
+| 9 | Other nodes see one scheduler: the sum of the demands. A send window is divided among the shards that had bytes in flight at the last tick | A fixed division, which gives one busy group a quarter of the window |
+| 10 | A further loop dials its own Live connection, which every release accepts as one more of that class | A class for each shard, which c141ecf refuses in the hello |
 
 `clearance`, `continuity` and `witness` became `rollback`, with `ContinuityMark` and `WitnessMark`. Only names changed.
 
@@ -35,6 +45,8 @@ and several identities to confirm and recover. It takes twelve steps. **Steps 1 
 | 1, 2, 5 | 300 of 300 equal, each |
 | 3 | Not compared, since the checkpoint's size changes the disk's timing. 300 seeds pass, and the five fixtures open |
 | 4 | The simulator has no server. Package tests only |
+| 7 and 8 | 150 of 150 equal |
+| 9 | 21 of 21 seeds with one shard equal. The scan for the largest logs now also runs on followers, and was not compared |
 
 The first version of step 1 passed all 300 seeds and changed 73 fingerprints. The guesses were the new order within a tick, and then protobuf's text spacing, which differs between
 binaries. Both were wrong. A dump of the frames showed a status that was stable too early: the move had dropped one condition of readiness. **Compare fingerprints; passing seeds do not show equality.**
@@ -51,52 +63,72 @@ The first rate nearly fills the cores, where larger rounds can hide a cost. The 
 Three loops append 1 KiB entries to one WAL on tmpfs at about 410 ns for each, and one loop at about 500 (`-bench AppendsOfSeveralLoops`).
 The stress test hangs without the wake-up of appenders, and the race detector reports a removed lock and a release on the wrong loop. `TestReadCachedPinsItsBufferDuringTheCopy` fails without the pin.
 A second reader found that another loop's `Flush` started nothing if a write-ahead job had submitted its records after the last request, so they stayed unsynced until the next one.
-It now compares with the running flushes (`TestHandleFlushesRecordsThatWereWrittenAhead`). No node has a second loop yet.
+It now compares with the running flushes (`TestHandleFlushesRecordsThatWereWrittenAhead`).
 
 **Review by another model.** The checkpoint has every field of c141ecf's. In the tick, `DetectSilence`, the retained logs and the erasure now run later, relative to the shard's steps. 18 kills within 250 ms of a start during an upgrade lost no append. After kills at each millisecond from 2 to 27 of the first start, c141ecf served the directory or refused it by its version, without a quarantine. Not tried: power loss during that start, and a comparison of the fatal stops.
 
-## What steps 6 to 12 need
+**Several shards.** A third of the simulator's seeds have one shard, a third 2 to 4 on every node, and a third a different number on each. Seeds 8,210,001 to 8,212,000 pass.
+The first 100 had one failure, in a checker that took a report on the wrong loop. With `-script-shards 3`, the scripts found what the seeds had not:
 
-`Node.getOnlyShard` panics with more than one shard, so its callers are a checklist. The loops over `n.shards` and `n.groups` in `control` are correct for several shards, but only under exclusion.
+- At low space each shard refused its own largest logs, however small. The shards now exchange their sizes.
+- One busy shard had a third of the archiver's budget.
+- Two scripts miss a precondition or a timeout with 3 shards, and were left: `TestErasureWaitsForAnUploaderThatRestartsOnOlderMetadata`, and
+  `TestErasuresFollowALifecycleRuleAcrossLeaderChanges`, which also fails with one shard at 4 of 6 script seeds.
 
-### 6. Several index sets over one WAL
+`fairlog check` passed three times on nodes with 3 shards and the race detector: all faults for 60 s, all faults with an archive for 100 s, and recoveries, rollbacks and damage for 80 s.
+The only race was the tick's store of an unchanged pointer that archive jobs read. The simulator cannot see a read of another shard's field, only a call of an entry point.
 
-- `storage.Store` has one `Logs` and one `Keys`. It needs a list, with a directory and a pair of manifests each; the first keeps today's paths. Pass each `WAL.ForLoop` and `Scheduler.ForLoop`.
-- `startCheckpoint`, `NeedsFlush`, `IsRangeLive` in `reclaimSegments`, erasure, the scrub and the space accounting must visit every set. So must `control/erasure.go`, `control/report.go` and `GetMaxPageBytes`, which read `store.Logs`.
-- `shard.Disk` is still the `Store`. Each shard needs an adapter: `RequestCheckpoint` posts to the control loop and back, `IsCheckpointBehind` asks its own indexes, `GetIOScheduler` returns its handle, and `GetStalledReadAge` is published.
-- `logcopy.Config` and `archiver.Config` take the whole `Store`. Give them the index set, the WAL handle and that adapter.
-- `archiver.Service` holds both the uploads of groups and the catalog and location. `getCatalogArchiver` marks the uses of the latter; only the first shard's service may run them, and the others need its probe's result.
-- `addGroup` always chooses shard 0. The create record must store the choice as a further field, because a replay must repeat it. `addPlaceholderGroup` after `detachLogs` must keep the group's shard, which has its logs. A group that returns to a node must return to the shard that retains its logs.
-- `planner.markSparseTables` compares one store's live bytes with whole segments, and would compact for no reason. `findLargeLogBytes` sees one shard's logs.
+The first test of the schedulers' connection passed without the connection, because each shard had equal importers. It now has one or four in each.
 
-### 7. Frames and calls by group
+## Measurements
 
-- `peers.Set` is one object on the control loop. Split it: statuses, the witness exchange, silence and `Peer.Status` stay; outboxes, pending calls, pages, `Peer.Window`, `Link` and the byte counts go to an implementation of `shard.Peers` for each shard.
-  A status must be published as an immutable value. `StartTransfer` increments `Status.LeaderCount` of a peer, which must then go through the host.
-- `PrepareFrame` must split a frame by `GetShardIndex`, which is safe for concurrent use, and scan with that shard's `Indexes`. `AcceptFrame` must run on delivery, ordered with `HandleAdmittedBoot`.
-- `HandleMessage` and `HandleRequest` already take one group. `control/call.go` keeps the calls that span shards. `handleSilence`, `HandleDisconnect` and `HandlePeerStatus` become posts.
-- `Host.AdvanceMarks` takes each shard's own position, so `ContinuityMark.Advance` and `AdvanceOwnMark` must become atomic maxima.
-- `shardHost` reads the control plane directly. `Conditions` must be published values, `MetadataClient` must post both ways, and `Stop` must set a flag that every shard checks before its next answer. `clock.Clock` is called by the leaders of every shard.
-- A stream's `nodeapi.Pipeline` would be shared by two loops while its tenant moves between shards. Replace it by a zero value when `Account.FindInbox` changes.
+**The peak.** `peak.yaml --node-cores 7` for 13 or 14 s on a 32-core AMD EPYC virtual machine, with tmpfs and loopback. Each row is one run, on a host whose steal time varied, so differences
+under about 30% mean nothing. **No run passed.** The generator used 7 to 9 cores, and in some runs lagged by seconds. Both builds preceded their landing. The second has a rewrite of admission that
+was unfinished, the correction of the tenant hints, and a counter of each loop's busy time.
 
-### 8. Exclusion and serial recovery
+| Build | Shards | Offered/s | Stored/s | Node cores | µs per append | Steal time | Busy time of one node's loops |
+|---|---|---|---|---|---|---|---|
+| First | 1 | 1,000,000 | 203,000 | 9.0 | 45 | 0 to 1% | |
+| | 2 | | 301,000 | 11.9 | 40 | 1 to 5% | |
+| | 3 | | 455,000 | 13.2 | 29 | 2 to 9% | |
+| | 4 | | 490,000 | 12.7 | 26 | 13 to 14% | |
+| Second | 4 | 1,000,000 | 135,000 | 7.9 | 58 | 3 to 21% | 46, 52, 45, 41% |
+| | 4, and a first without data | | 325,000 | 15.6 | 48 | 2 to 7% | 22, 57, 55, 60, 53% |
+| | 3, and a first without data | | 465,000 | 13.9 | 30 | 4 to 6% | 11, 16, **98**, 21% |
+| | 1 | 600,000 | 367,000 | 9.4 | 26 | 0 to 3% | 93% |
+| | 3 | | 463,000 | 14.5 | 31 | 0 to 4% | 27, **98**, 21% |
+| | 3, and a first without data | | 344,000 | 13.6 | 40 | 4 to 10% | 13, 17, **98**, 27% |
 
-- Add `RunExclusive`, and let the simulator's `AssertOwner` accept it. It is needed for a metadata change, `CaptureState`, clearance, boot admission, the creation and deletion of replicas, and every recovery step.
-- `runTick` calls `Shard.Tick` and `TickStalls`, and `finishBatch` serves only the first shard. Each other shard needs its own timer, and a batch hook of `RunBatch` and `SendFrames`.
-- The rest of the tick reads every group: `tickClock`, `tickMembership`, `tickRetainedLogs`, `tickErasure`, `tickBalance`, `findPinnedPositions`, and so do reports. Start by running it exclusively, measure the wait, and publish summaries for the parts that matter.
-- Recovery callbacks run on the loop of their index or copy. `newSourceCopy` and `checkAdoptions` pass one `Indexes` for the logs of all groups, and need a lookup by log ID such as `findLogShard`.
-- `GetReport` takes the leaders' and the archiver's parts from one shard. Rankings, histograms and counts need merging, as do usage periods, which each shard passes to the sink.
-- In the simulator, `process.addLoop` gives a shard its loop. `getShard` must take a tenant, and clients must post to that shard's loop. Each shard needs its own random source.
+- **With three data shards, all leaders of a node were in one shard,** because the choice of the first leader and that of the shard both rotated by three. `getPreferredShard` now shifts the rotation.
+- With four, no loop was saturated, and appends were throttled with 5 to 13 of the 21 cores idle. The limit was then admission, the host or the generator, and not a loop.
+- There are 64 pauses a second. They hold the loops for 7 to 27 ms of each second, and wait for 6 to 65 ms, the most beside a saturated loop.
 
-### 9. Schedulers and budgets
+The profile of one node, in the first build with 4 shards. It led few groups.
 
-- The scheduler's outputs in a status come from `getOnlyShard`. Shards must exchange them as neighbors do, and share each peer's grant.
-- Divide by the number of shards: `MaxLogMemoryBytes`, a peer's `SendWindowBytes`, the minimum windows, the link window, catch-up, copy and upload budgets, and the indexes' caches. `MaxUnsyncedBytes` applies to the shared WAL and is not divided.
-- A shard that waits for a backlog of other shards gets no wake-up when it ends, only its next tick.
+| Cost | Share of its CPU |
+|---|---|
+| Peer connections, with the batches that they run inline | 47% |
+| All event loops | 36% |
+| `State.Apply` | 24% |
+| Of that, decoding each envelope again, because the tenant hints had 32 bits for IDs of 36. Since corrected | 8% |
+| System calls: the WAL's writes 11%, socket reads 9% | 21% |
+| The Go scheduler | 9% |
+| Flat: CRC 5%, the key memtable's buckets 4%, `memmove` 4%, prefetches 2%, `madvise` 2%, SipHash 2% | |
 
-### 10 to 12
+**A light load.** `peak.yaml --scale 0.012`, which is 12,000/s, with three nodes and the generator on 8 cores, for 9 s, alternately. The last pair had 5% steal time.
 
-- 10: `node.New` takes loops from `Runner.NewSibling`, which shares the clock. The daemon must run and stop each. `Limiter.SubmitAppends` runs each idle shard on the caller's goroutine, one after another; post to all but the last.
-  A checkpoint with more shards than the node runs is refused without a quarantine, so a lower `--shards` needs step 12.
-- 11: the constants (384 MiB between checkpoints, 2 GiB pinned, the 96 MiB receive window), the alignment of rounds, and the CPU per append. `WAL.Append` copies under the mutex; `AppendShared` does not.
-- 12: copy a group's logs to its new shard at a start, and change its row in the group table with a checkpoint after each group.
+| Shards | Cores of all nodes | p50, ms | p99, ms |
+|---|---|---|---|
+| 1 | 4.3, 4.4, 4.0 | 0.9, 1.1, 1.7 | 3.4, 3.5, 7.8 |
+| 4 | 5.5, 5.5, 5.3 | 1.1, 1.0, 1.3 | 3.9, 4.1, 7.4 |
+
+Four shards cost 25 to 32% more CPU, so they miss the goal of no cost at a light load.
+
+## What is open
+
+- **Leaders are not balanced by shard.** A leader's append costs its loop about four times a follower's, and the balancer chooses groups without regard to their shard.
+- Each shard runs its own rounds, so rounds are smaller and their fixed cost multiplies. That is the cost at a light load, and part of it at the peak.
+- The first shard has data groups, so a flush waits for its batch. A first loop without them was tried below; the host's noise hid any effect.
+- A pause stops every shard until the longest running event ends, so shards do not yet confine a long event.
+- A shard that waits for the WAL backlog of the others gets no wake-up when it ends, only its next tick.
+- Each shard has its own link window, and its own allowance of one large page. With the scheduler's least windows and its disk credit, these still multiply by the number of shards.

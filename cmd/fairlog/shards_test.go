@@ -14,6 +14,7 @@ import (
 func TestShardsPassTheCheckUnderLoadWithoutADataRace(t *testing.T) {
 	runner := newCommandRunner(t)
 	runner.checkCommand("check --seed 1 --clients 12 --tenants 6 --think-time 2ms --recovery-timeout 60s --groups 5 --duration 8s "+
+		"--archive-url file://"+t.TempDir()+" "+
 		"--data-dir . --log-dir logs --node-argument=--shards=3 --faults kill,fsync-delay,wipe,move-tenant,transfer-leader,recreate-tenant", "", 0, "PASS")
 	paths, err := filepath.Glob(filepath.Join(runner.directory, "logs", "node-*.log"))
 	if runner.requireNoError(err); len(paths) != 3 {
