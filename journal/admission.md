@@ -1,14 +1,82 @@
-# A rewrite of admission that was not merged
-
-Commit 51d3378e, which is in the history but not in the tree, replaces the probes, windows and established rates. It is four times better on throttled disks, but it refuses payers
-on noisy paths, which the current code does not. So the current code stays.
+# Admission by a measured capacity
 
 ## Problem
+
+Probes and delay windows let floods take the payers' p99 from 3 to 46-76 ms on throttled volumes. [A first rewrite](#the-first-rewrite-which-was-not-merged) fixed that, but derived the shares from a capacity that it
+measured by delay. It could not tell a flood from payers on a noisy path, and refused the payers.
+
+## Decision
+
+A wrong capacity must be cheap. So the capacity limits only elastic work, and a share does not depend on it. What remains is to decide whose work is elastic, for each tenant, from how it responds to delay.
+[Flow control](../docs/flow-control.md) has the rules.
+
+| File | Job |
+|---|---|
+| `capacity.go`, `delay.go` | One disk's capacity, and which of its delays are late |
+| `window.go`, `grant.go` | Its division among leaders and classes, and the credit |
+| `share.go`, `elasticity.go` | Established rates, and the evidence for open and closed loops |
+
+**A share still has a history.** A pure max-min share was the aim. But steady payers at 2.4 times the fair rate beside 600 floods are protected today, also across an election, and that had to stay.
+The history only adds to the guaranteed and the fair rate, which need none. A peak that decays in a minute replaced the rules for interruptions.
+
+`tuning.go` has 22 constants, but `headroomFactor`, `minorFraction` and `confirmationCount` each serve several rules. The design is not as small as that count suggests. The disk's own pacer is unchanged.
+
+## Steps
+
+The model ran each step in seconds. Its throttled disk is `vfs.Throttle` with a phase for each node. "Late" is the part of the payments over 20 ms beside the floods of `isolation.yaml`.
+
+| Change | Before | After |
+|---|---|---|
+| Closed loops that pause during a late commit lose their established rate | Depth 4: 20 to 31% late | 0.9 to 1% |
+| A pause of elastic work after a stall | Depth 256: 0.28% late | 0.03% |
+| **Each disk's own flush is the signal, not the commit.** On real volumes, all three stalled in turn for 25 ms while commits were fast | Real processes: p99 40 ms | 18; the model has no payment over 8 ms |
+| A growing backlog establishes its arrival rate while late flushes suppress the capacity | A changing delay: mean p99 984 ms, thousands refused | 60 to 90, none |
+| Fast growth only for a long backlog that grows | A step to 600,000/s: 263,000 refused | None, and 300 ms |
+| Slower probes after severe stalls, faster ones after mild ones | With one slow rate, `distant-zones.yaml` kept 46,000/s of floods for 25 s | 95,000/s |
+| A tenant in the in-share queue is classified again at each tick | A step on a noisy path refused at 3 of 99 seeds | 1, and with growth that adds up over periods, 0 |
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| A flood sends its depth at once, so a queue that grows for 150 ms is an open loop | On busy processors it took over 250 ms. Floods got shares, and the payers had **225 ms**. Now the quick test needs earlier steady writes, and the others wait for a second period |
+| A held open loop shows its growth | The SDK's window shrinks after 20 ms of waiting, which closes the loop. A steady tenant's window now stays open for the first 500 ms of a backlog |
+| A window of four times the outstanding bytes is enough for that | It opens at the rate of the results, so a deep flood looks like an open loop for as long as it has depth |
+| A gap of 30 expected appends shows a closed loop | At 16,000/s that is 2 ms of batching. The busiest payer of `bursts.yaml` lost its share, and the p99 was 86 ms instead of 18. The evidence is now bounded by the gap's length too |
+| Every leader should lower the capacity | One without elastic work learns the usage 200 ms late. It set 43 MB/s on a disk of 125 |
+| Lateness without elastic usage is noise | At the start of a flood the usage lags, and stalls of 30 ms were excused for 6 s |
+| Credit ends when a majority has flushed | The leader's own disk then had 12 ms of credit on a path of 30 ms, and floods got 40% of their rate |
+
+## Results
+
+One run each, alternating with 97e72d84, on 32 virtual cores with steal time. The first three workloads shared the host, on separate cores, and the others were shortened. Latencies are the payers' p99 and that of the worst tenant, in ms. No payer was refused.
+
+| Workload | Before | After |
+|---|---|---|
+| `flood-alternating.yaml`, kernel-throttled, undeclared | 56; 70. Neighbors 74 MB/s | 13.1; **20.1**. 85 MB/s, weights 3.0:1 |
+| `noisy-step.yaml` | 146; 264 | 109; 120 |
+| `distant-zones.yaml` | **22.1**; 30 | 17.2; 21 |
+| `overload.yaml` | 14.7; 18.7. Surge 130,000/s | 9.3; 16.1. Surge **95,000/s** |
+| `bursts.yaml` | 12.2; **24** | 12.2; **50** |
+| `hollowmere-modelled.yaml` | 19.1; **23**. Imports 465 MB/s | 18.7; **27**. 395 MB/s |
+| `peak.yaml` at 400,000/s | 84; 229 | 40; 120 |
+
+On eight cores of a host with a load average of 30 to 90, six successive versions gave `flood-alternating.yaml` 11 to 26, and 24 to 43 for the worst tenant. There `hollowmere-modelled.yaml` at a fifth of its load missed the target with both programs,
+and imports got **7 MB/s instead of 91**.
+
+Open: [transients](bugs/admission-transients.md), [goodput on noisy paths](bugs/elastic-goodput-below-capacity.md), and an overload of the processors, which has no signal of its own.
+
+## The first rewrite, which was not merged
+
+Commit 51d3378e, which is in the history but not in the tree, replaces the probes, windows and established rates. It is four times better on throttled disks, but it refuses payers
+on noisy paths, which c141ecf does not.
+
+### Problem
 
 Admission controls the mean delay with a window. A throttled volume has no delay until it stalls, so floods take the payers' p99 from 4.5 to 72 ms ([the test bed](test-bed.md)).
 A prototype fixed that with a rate, but needed a correct `point_capacity`. The goal was the same result with a measured capacity.
 
-## Design
+### Design
 
 | Part | File | Rule |
 |---|---|---|
@@ -19,12 +87,12 @@ A prototype fixed that with a rate, but needed a correct `point_capacity`. The g
 
 The package has 2,068 lines, and 18 constants in `tuning.go` beside several inline factors and the limits of queues and uploads.
 
-## Results
+### Results
 
 One run each, alternating, on 32 cores; the durations were shortened. Three of the workloads shared the host, on separate cores. Latencies are the payers' p99 in ms.
-The current code missed most limits on this host too.
+c141ecf missed most limits on this host too.
 
-| Workload | Current | Rewrite |
+| Workload | c141ecf | Rewrite |
 |---|---|---|
 | `flood-alternating.yaml`, token-bucket disks | 72, worst tenant 80; neighbors 101 MB/s; weights 2.7:1 | **17**, worst tenant 35; 80 MB/s; 3.0:1 |
 | `overload.yaml` | 18, worst tenant 48; surge 124,000/s | 12, worst tenant 19; surge **91,000/s** |
@@ -40,12 +108,12 @@ an earlier revision had 107 and none.
 In the model, four property tests passed 119 of 120 runs at fresh seeds; one had weights of 4.6:1. 31 of the package's 87 tests fail, and so do 8 simulator scripts and one test of `leader`.
 Some assert deleted rules, and most were not examined. Those with refused payers are real: `TestDelayThatKeepsChangingDelaysNoPayment` has a mean p99 of up to 776, against 58 without admission.
 
-## What works
+### What works
 
 Once the capacity is right, the first three parts do what they should. On modelled throttled disks, the second and third floods of depth 32 and 200 put at most 0.04% of the payments over 20 ms,
 with 93 to 98% of the spare bandwidth in use, weights of 3.0 to 3.1:1 and a quarter for imports. A modelled step from idle to 600,000/s has a p99 of under 6 ms.
 
-## What fails: measuring the capacity from delay
+### What fails: measuring the capacity from delay
 
 In its first 200 ms, a flood on a throttled disk looks like payers on a noisy path: bursts, stalls and a backlog. Each test of saturation traded one error for the other.
 A late decision costs the payers 0.2 to 1 s of stalls. A wrong one holds the busiest payers at the elastic floor until they are refused.
@@ -58,16 +126,10 @@ A late decision costs the payers 0.2 to 1 s of stalls. A wrong one holds the bus
 | Drop the measurement after 100 ms of late time | Payers recover sooner, but floods escape: a p99 of 147 |
 | Each leader decides alone | The others' floods take what it yields. Neighbors now adopt a new measurement |
 | Late time above half counts as congestion | It is meant for busy processors, and brought refusals at more seeds of a changing delay |
-| Late time at the floor raises the threshold | Imports on a jittery path get 11 to 28 MB/s instead of 8. The current code gives over 62 |
+| Late time at the floor raises the threshold | Imports on a jittery path get 11 to 28 MB/s instead of 8. c141ecf gives over 62 |
 
 So `capacity.go` grew into the kind of rule set that it was to replace. Two wrong guesses: that a false measurement would be cheap to undo, and that an absolute tail signal
 would leave enough goodput where processors or noise make commits late at any load.
 
 Two gaps are independent of that. Until the capacity is measured, floods are in-share, so they ignore a declared disk's grant: the simulator had 192 ms there.
 And imports get 12.5% of the capacity at least, which a device shared by several nodes may not have.
-
-## Next
-
-Keep the elastic rate, the water-filling and the demotion, and take the capacity from the [disk's budget](disk-budget.md) instead of from commit delays. The disk sees its own
-stalls and bytes, which a pause of a process or of the network does not imitate. Let the capacity never fall below the in-share rate that the disks have just sustained.
-The processors then need their own signal, such as the event loop's busy fraction. None of this has been tried.

@@ -29,15 +29,9 @@ func (t *Tenant) schedulePoints() {
 }
 
 // getInShareTag returns the time in seconds at which the share will have covered all that the tenant has sent, so a
-// burst waits behind steady writers. While the shares exceed the capacity, the tenants that are furthest above their
-// guaranteed rates wait behind all others.
+// burst waits behind steady writers.
 func (t *Tenant) getInShareTag() float64 {
-	s := t.group.scheduler
-	leadSeconds := (t.shareBucket.spent + float64(t.points.SizeBytes)) / t.shareRate
-	if s.now < t.group.path.inShare.saturatedUntil {
-		leadSeconds += s.getSeconds(shortDelay * t.shareRate / t.guaranteedRate)
-	}
-	return s.now.Seconds() + leadSeconds
+	return t.group.scheduler.now.Seconds() + (t.shareBucket.spent+float64(t.points.SizeBytes))/t.shareRate
 }
 
 // schedulePromotion makes the oldest append due once the share has covered it, counted from promotionStart.

@@ -88,23 +88,6 @@ func TestSmallWindowIsSpentOnFewGroups(t *testing.T) {
 	}
 }
 
-func TestBaselineIgnoresAStallInOneProbe(t *testing.T) {
-	f := newFixture()
-	tenant := f.credits.AddTenant(largeShare)
-	for f.now < 4*time.Second {
-		f.enqueuePoints(tenant, f.manualGroup, 1, 1000)
-		f.runRound()
-		delay := time.Millisecond
-		if f.now > 3400*time.Millisecond { // This span holds exactly one probe.
-			delay = 15 * time.Millisecond
-		}
-		f.commitAfter(delay)
-	}
-	if delay, baseline := f.members[0].Window.GetDelays(); delay != 15*time.Millisecond || baseline != time.Millisecond {
-		t.Errorf("delay = %v and baseline = %v, expected 15ms and 1ms", delay, baseline)
-	}
-}
-
 // startSteadyLoad returns a function that enqueues one append of each of 300 tenants of 21 groups, and commits a round.
 // With isBacklogged, each tenant is over its share and keeps further appends queued.
 func startSteadyLoad(isBacklogged bool) (runRound func()) {
@@ -195,14 +178,14 @@ func TestWorkBeyondTheSharesYieldsToAReplicaThatIsBehind(t *testing.T) {
 	}
 }
 
-func TestImportsKeepTheLeastWindowWhileTheLeadersSlowDiskIsBehind(t *testing.T) {
-	f := newFixture()
-	f.members[0].State, f.members[0].Window.Slow = admission.Behind, true
-	tenant := f.credits.AddTenant(largeShare)
-	for range 100 {
-		tenant.EnqueueChunk(&admission.Item{Cost: 16 << 10, Owner: f.manualGroup})
+func TestImportsGiveWayWhileTheLeadersSlowDiskIsBehind(t *testing.T) {
+	measureBytes := func(state admission.MemberState) int {
+		f := newFixture()
+		f.members[0].State, f.members[0].Window.Slow = state, true
+		f.enqueueChunks(f.credits.AddTenant(largeShare), 1000)
+		return f.runRounds(200 * time.Millisecond)
 	}
-	if actual := len(f.runRound()); actual != 1 {
-		t.Errorf("%d chunks of 16 KiB were admitted, expected 1", actual)
+	if actual, usual := measureBytes(admission.Behind), measureBytes(admission.Current); actual == 0 || actual > usual/3 {
+		t.Errorf("admitted cost = %d, expected above 0 and at most a third of the usual %d", actual, usual)
 	}
 }

@@ -95,8 +95,6 @@ type Shard struct {
 	prefix              []byte // Scratch space of encodePrefix.
 	catchUpStarvedUntil time.Duration
 	largeLog            largeLogThreshold
-
-	siblingFairRate, siblingBulkRate float64 // See ExchangeRates.
 }
 
 var _ nodeapi.Shard = (*Shard)(nil)

@@ -1,0 +1,15 @@
+# Floods and imports get far less than the spare capacity
+
+**Open.** The figures are from the admission model, on disks of 125 MB/s. The windows of c141ecf gave at least 62 MB/s in each case.
+
+| Case | MB/s | Cause |
+|---|---|---|
+| Jitter of 2 ms, or 10% steal time | 15 to 40 | A late flush lowers the rate until lateness is seen at the floor. That knowledge decays, so the cycle repeats |
+| 3 to 6 s after flushes or one replica turn slower | 15 to 57 | The same, once |
+| A light import beside one of 100 times its weight, under another leader, that its client limits | 7 to 25 | Leaders divide a disk by the weights that wait, and the heavy import waits for a part of the time |
+
+On real processes, `overload.yaml` stored 95,000/s of its surge, and expects 120,000. On a host whose processors made the payments alone miss the target, imports got 7 MB/s instead of 91.
+
+**Why it stays.** Only a response to the tail protects payments on a throttled volume, and a noisy path has the same tail. See [the design](../admission.md).
+
+**Expected to fail.** The tests that call `expectGoodputMiss`.
