@@ -74,6 +74,21 @@ With 100,000 tenants, the work is not that of appends. The collector takes 24%, 
 In both pairs most of the difference is in the collector; the append's own functions took about the same time. Whether the changes cause it is unknown.
 The leader's table of filter snapshots has 8,192 slots in use, so those tenants also collide there. None of that was changed.
 
+## On 32 cores
+
+`--node-cores 7`, four shards, no admission, 4 s scored. Three alternating runs of 4c489e1f and of the same with these changes to the nodes reverted. The host's steal time varied too much to compare their rates.
+
+| Load | Changes | Stored per s | µs | Steal time, % |
+|---|---|---|---|---|
+| Closed loop: 12 clients, 4 appends for each tenant | Without | 231,000, 697,000, 718,000 | 39.3, 22.2, 22.4 | 13, 8, 13 |
+| | With | 661,000, 688,000, 882,000 | 21.8, 21.2, 19.8 | 20, 19, 4 |
+| `peak.yaml`, with a ramp of 9 s | Without | 193,000, 630,000, 578,000 | 60.1, 25.2, 24.7 | 25, 13, 12 |
+| | With | 567,000, 684,000, 703,000 | 23.7, 21.4, 23.2 | 18, 18, 1 |
+
+**`peak.yaml` fails in every run.** In the quietest, the p99 was 30 to 41 ms from 490,000 to 700,000/s, and a backlog formed above that, with 16 of the nodes' 21 cores busy.
+The closed loop stored a quarter more on the same host, at a p99 of 27 ms. It has three times the streams, no skew and no backlog; which of those matters was not measured.
+An append costs about 4 µs more here than on 2 cores for each node. Smaller batches and cache lines that move between more cores are the likely causes; that was not measured either.
+
 ## Not kept
 
 | Option | Result |
