@@ -128,7 +128,8 @@ Four shards cost 25 to 32% more CPU, so they miss the goal of no cost at a light
 
 - **Leaders are not balanced by shard.** A leader's append costs its loop about four times a follower's, and the balancer chooses groups without regard to their shard.
 - Each shard runs its own rounds, so rounds are smaller and their fixed cost multiplies. That is the cost at a light load, and part of it at the peak.
-- The first shard has data groups, so a flush waits for its batch. A first loop without them was tried below; the host's noise hid any effect.
+- The first shard has data groups, so a flush waits for its batch. A first loop without them was tried above; the host's noise hid any effect.
 - A pause stops every shard until the longest running event ends, so shards do not yet confine a long event.
 - A shard that waits for the WAL backlog of the others gets no wake-up when it ends, only its next tick.
-- Each shard has its own link window, and its own allowance of one large page. With the scheduler's least windows and its disk credit, these still multiply by the number of shards.
+- Each shard has its own link window, and its own allowance of one large page. Their minimums multiply by the number of shards.
+- The peak has not been measured since the rotation was shifted and the rewrite of admission was finished.
