@@ -53,7 +53,8 @@ With TLS and retained records, 23a2f343 took 25.3 µs: the sort 5.7, of which 3.
 
 All changes up to 528632bf, in three consecutive runs: 15.5 µs with them, 20.2 without, and 16.6 with them. The nodes stored 319,000, 253,000 and 303,000/s. **The target of 12 is missed.**
 
-The standard library computes CRC-32C at 20 GB/s. `klauspost/crc32` had the same speed, so the assembly code is the project's own. Tests compare it with the standard library, which other processors still use.
+The standard library computes CRC-32C at 20 GB/s, and `klauspost/crc32` had the same speed, so 5afba37a had assembly code of its own. It was removed again. It saves 0.02 to 0.03 µs for each KB and pass,
+which by arithmetic is 1 to 2% of an append. That does not pay for processor-specific code in the checksums that protect the data. The totals in this file include it.
 
 ## Other loads
 

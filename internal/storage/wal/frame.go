@@ -2,9 +2,9 @@ package wal
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/platform/crc32c"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -13,6 +13,8 @@ const (
 	frameHeaderBytes  = 48
 	recordHeaderBytes = 8
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // frame is a frame in memory. Append or a deferred copy writes the record lengths and payloads; encodeFrame writes
 // all other bytes, in a job, so the loop can read payloads meanwhile.
@@ -28,7 +30,7 @@ type frameHeader struct {
 }
 
 func computeRecordChecksum(position uint64, payload []byte) uint32 {
-	return crc32c.Update(uint32(position)^uint32(position>>32), payload)
+	return crc32.Update(uint32(position)^uint32(position>>32), castagnoli, payload)
 }
 
 // encodeFrame completes the frame in its buffer and returns the blocks to write.
@@ -42,7 +44,7 @@ func (f frame) encodeFrame(salt, syncedPosition uint64) []byte {
 		start := offset + recordHeaderBytes
 		offset = start + uint64(binary.LittleEndian.Uint32(header))
 		binary.LittleEndian.PutUint32(header[4:], computeRecordChecksum(f.position+start, data[start:offset]))
-		recordsChecksum = crc32c.Update(recordsChecksum, header)
+		recordsChecksum = crc32.Update(recordsChecksum, castagnoli, header)
 	}
 	binary.LittleEndian.PutUint32(data[4:], formatVersion)
 	binary.LittleEndian.PutUint64(data[8:], salt)
@@ -51,7 +53,7 @@ func (f frame) encodeFrame(salt, syncedPosition uint64) []byte {
 	binary.LittleEndian.PutUint64(data[32:], syncedPosition)
 	binary.LittleEndian.PutUint32(data[40:], uint32(sizeBytes))
 	binary.LittleEndian.PutUint32(data[44:], recordsChecksum)
-	binary.LittleEndian.PutUint32(data, crc32c.Checksum(data[4:frameHeaderBytes]))
+	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[4:frameHeaderBytes], castagnoli))
 	return data
 }
 
@@ -62,7 +64,7 @@ func decodeFrameHeader(data []byte, salt, position uint64) (frameHeader, bool) {
 		binary.LittleEndian.Uint64(data[8:]) != salt ||
 		binary.LittleEndian.Uint64(data[16:]) != position ||
 		binary.LittleEndian.Uint32(data[4:]) != formatVersion ||
-		binary.LittleEndian.Uint32(data) != crc32c.Checksum(data[4:frameHeaderBytes]) {
+		binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:frameHeaderBytes], castagnoli) {
 		return frameHeader{}, false
 	}
 	header := frameHeader{
@@ -95,7 +97,7 @@ func (h frameHeader) decodeRecords(locations []Location, data []byte, position u
 		if !isValid {
 			return locations, false
 		}
-		recordsChecksum = crc32c.Update(recordsChecksum, data[offset:offset+recordHeaderBytes])
+		recordsChecksum = crc32.Update(recordsChecksum, castagnoli, data[offset:offset+recordHeaderBytes])
 		locations = append(locations, Location{position + uint64(offset) + recordHeaderBytes, uint32(len(payload))})
 		offset += recordHeaderBytes + len(payload)
 	}

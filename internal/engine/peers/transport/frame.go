@@ -3,11 +3,11 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
-	"github.com/hollowmere/fairlog/internal/platform/crc32c"
 )
 
 const (
@@ -18,15 +18,18 @@ const (
 	signalBit = 1 << 31
 )
 
-var errRetired = errors.New("the connection was closed because it was idle")
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	errRetired      = errors.New("the connection was closed because it was idle")
+)
 
 func appendFrameHeader(buffer []byte, size uint32, parts [][]byte) []byte {
 	var checksum uint32
 	for _, part := range parts {
-		checksum = crc32c.Update(checksum, part)
+		checksum = crc32.Update(checksum, castagnoliTable, part)
 	}
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, size), checksum)
-	return binary.LittleEndian.AppendUint32(buffer, crc32c.Checksum(buffer[len(buffer)-8:]))
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-8:], castagnoliTable))
 }
 
 type frameHeader struct {
@@ -39,7 +42,7 @@ func parseFrameHeader(encoded []byte) (header frameHeader, err error) {
 	encodedSize := binary.LittleEndian.Uint32(encoded)
 	header = frameHeader{int(encodedSize &^ signalBit), binary.LittleEndian.Uint32(encoded[4:]), encodedSize&signalBit != 0}
 	switch {
-	case crc32c.Checksum(encoded[:8]) != binary.LittleEndian.Uint32(encoded[8:]):
+	case crc32.Checksum(encoded[:8], castagnoliTable) != binary.LittleEndian.Uint32(encoded[8:]):
 		err = newProtocolError("a frame header has an invalid checksum")
 	case encodedSize == closeMarker:
 		err = errRetired
@@ -119,7 +122,7 @@ func (r *frameReader) parseFrame(mayBlock bool) (frame *bufferpool.Buffer, isSig
 	default:
 		return nil, false, nil
 	}
-	if crc32c.Checksum(frame.Data) != header.checksum {
+	if crc32.Checksum(frame.Data, castagnoliTable) != header.checksum {
 		return nil, false, newProtocolError("a frame of %d bytes has an invalid checksum", header.size)
 	}
 	return frame, header.isSignal, nil

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
-
-	"github.com/hollowmere/fairlog/internal/platform/crc32c"
 )
 
 // signalKind is the first byte of a signal.
@@ -45,7 +44,7 @@ func readSignal(stream io.Reader) (kind signalKind, body []byte, err error) {
 	if _, err := io.ReadFull(stream, signal); err != nil {
 		return 0, nil, err
 	}
-	if !header.isSignal || header.size == 0 || crc32c.Checksum(signal) != header.checksum {
+	if !header.isSignal || header.size == 0 || crc32.Checksum(signal, castagnoliTable) != header.checksum {
 		return 0, nil, newProtocolError("the handshake has an invalid signal of %d bytes", header.size)
 	}
 	return signalKind(signal[0]), signal[1:], nil
