@@ -506,3 +506,29 @@ func TestParseTimeout(t *testing.T) {
 		}
 	}
 }
+
+// A client may keep its window below one frame, and return none of it until more is used.
+func TestLibraryUsesAWindowThatIsSmallerThanItsFrame(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.setStreamWindow(1 << 20)
+		f.expectResponse(f.call(directPath, 60000), 60000)
+		s := f.call(libraryPath, 100000)
+		for f.windowBytes == 0 {
+			f.growWindow(0, 7000)
+			f.settle()
+		}
+		f.expectResponse(s, 100000)
+	})
+}
+
+// Until it has a SETTINGS frame, the library has neither its keepalive nor the connection's graceful stop.
+func TestConnectionMustStartWithSettings(t *testing.T) {
+	frames := bytes.NewBufferString(http2.ClientPreface)
+	client := &fixture{streams: map[uint32]*clientStream{}, nextStreamID: 1, framer: http2.NewFramer(frames, nil)}
+	client.encoder = hpack.NewEncoder(&client.block)
+	client.sendRequest(client.sendHeaders(directPath), 1, 0)
+	config := newTestConfig(func(*Call, Header) { t.Error("a call before SETTINGS was served") })
+	if _, err := io.ReadAll(NewConnection(recordedSocket{input: frames}, config)); !strings.Contains(err.Error(), "expected SETTINGS") {
+		t.Errorf("error = %v, expected one that names SETTINGS", err)
+	}
+}

@@ -38,6 +38,7 @@ type input struct {
 	queued      *frameBuffer
 	passedBytes int
 
+	hasSettings  bool // The client has sent a SETTINGS frame, which ends the library's handshake.
 	lastStreamID uint32
 	fields       Header // Of the held calls, and of the block that is being read.
 	fieldBytes   int    // Of that block.
@@ -86,6 +87,9 @@ func (c *Connection) handleFrame() error {
 		return err
 	}
 	header := http2frame.Header(peeked)
+	if c.hasSettings = c.hasSettings || header.GetType() == http2.FrameSettings; !c.hasSettings {
+		return fmt.Errorf("the first frame is %v, expected SETTINGS", header.GetType())
+	}
 	heldIndex := slices.IndexFunc(c.held, func(call *Call) bool { return call.streamID == header.GetStreamID() })
 	if c.isForLibrary(&header, heldIndex) {
 		c.passHeldCalls()

@@ -157,18 +157,17 @@ func measureFrames(data []byte) int {
 
 // queueLibraryFrames takes one frame or header block.
 func (c *Connection) queueLibraryFrames(frames []byte) error {
-	header, dataBytes := (*http2frame.Header)(frames), 0
-	if header.GetType() == http2.FrameData {
-		dataBytes = header.GetLength()
-	}
+	header := (*http2frame.Header)(frames)
 	c.mutex.Lock()
 	defer c.unlock()
-	if err := c.await(context.Background(), 0, func() bool { return c.hasRoom(len(frames)) && dataBytes <= c.windowBytes }); err != nil {
+	if header.GetType() == http2.FrameData {
+		return c.queueLibraryData(header, frames[http2frame.HeaderBytes:])
+	}
+	if err := c.await(context.Background(), 0, func() bool { return c.hasRoom(len(frames)) }); err != nil {
 		return err
 	}
 	output := ensureBuffer(&c.output)
 	_, _ = output.Write(frames)
-	c.windowBytes -= dataBytes
 	switch {
 	case header.GetType() == http2.FrameSettings && header.HasFlag(http2.FlagSettingsAck) && len(c.pendingWindows) > 0:
 		if c.pendingWindows[0] >= 0 {
@@ -179,6 +178,22 @@ func (c *Connection) queueLibraryFrames(frames []byte) error {
 		payload := output.Bytes()[output.Len()-header.GetLength():]
 		binary.BigEndian.PutUint32(payload, max(binary.BigEndian.Uint32(payload), c.lastCallID))
 		c.isDisabled, c.isDraining = true, http2.ErrCode(binary.BigEndian.Uint32(payload[4:])) == http2.ErrCodeNo
+	}
+	return nil
+}
+
+// queueLibraryData requires c.mutex. It splits a frame that exceeds the send window, because a client need not
+// enlarge a window that is partly unused. The library pads no frame.
+func (c *Connection) queueLibraryData(header *http2frame.Header, data []byte) error {
+	isReady := func() bool { return c.hasRoom(len(data)) && (c.windowBytes > 0 || len(data) == 0) }
+	for isLast := false; !isLast; {
+		if err := c.await(context.Background(), 0, isReady); err != nil {
+			return err
+		}
+		sizeBytes := min(len(data), c.windowBytes)
+		isLast = sizeBytes == len(data)
+		_ = ensureBuffer(&c.output).framer.WriteData(header.GetStreamID(), isLast && header.HasFlag(http2.FlagDataEndStream), data[:sizeBytes])
+		c.windowBytes, data = c.windowBytes-sizeBytes, data[sizeBytes:]
 	}
 	return nil
 }
