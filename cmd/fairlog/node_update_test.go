@@ -30,3 +30,10 @@ func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
 	c.checkCommand("cluster update --point-capacity 100MB --latency-target 35ms", "", 0, "")
 	c.waitForOutput("status", fmt.Sprintf("format version %d, point capacity 100 MB/s, latency target 35 ms", metadata.MaxFormatVersion))
 }
+
+func TestStatusReportsAKilledNodeAsDown(t *testing.T) {
+	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
+	c.waitForOutput("status", " 0 problems")
+	c.applyToNodes(c.Kill, 3)
+	c.checkCommand("status", "", 0, "[warning node_down] Node 3")
+}

@@ -28,7 +28,7 @@ func (s clusterService) GetStatus(ctx context.Context, _ *fairlogv1.GetStatusReq
 	if failure := requireMonitor(ctx); failure != nil {
 		return nil, newStatusError(failure)
 	}
-	view, failure := s.collectView(ctx)
+	view, failure := s.collectConfirmedView(ctx)
 	if failure != nil {
 		return nil, newStatusError(failure)
 	}

@@ -63,7 +63,7 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 	for _, node := range v.nodes {
 		switch {
 		case v.reports[node.Id] != nil:
-		case v.isHeardByPeers(node.Id):
+		case v.failedTwice[node.Id] && v.isHeardByPeers(node.Id):
 			problems.add("address_unusable", severityCritical,
 				"Node %d is running, but does not answer at its grpc_address %s. Correct it, or run 'fairlog node update %[1]d'.",
 				node.Id, node.GrpcAddress)

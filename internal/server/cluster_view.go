@@ -12,6 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/sdk"
 )
 
@@ -19,6 +20,8 @@ const (
 	// fanOutTimeout is the time after which a node that has not sent its report counts as down.
 	fanOutTimeout  = 750 * time.Millisecond
 	maxFanOutCount = 256
+	// silenceDelay is the time after which no report lists a node that has stopped, with a margin for queued messages.
+	silenceDelay = nodeapi.MaxRunningPeerAge + 250*time.Millisecond
 	// stalledFsyncMs is the age of a running fsync at which a node no longer counts toward a quorum.
 	stalledFsyncMs = 1000
 )
@@ -32,6 +35,8 @@ type clusterView struct {
 	voters  map[replicaLocation]*fairlogv1.ReplicaReport // The replicas that report themselves as voters.
 	// failures has the reason for each missing report.
 	failures map[uint32]*fairlogv1.Failure
+	// failedTwice has the nodes whose reports were already missing before their peers could last have heard them.
+	failedTwice map[uint32]bool
 	// syncFailure is set by inspectNode if the metadata may be stale.
 	syncFailure *fairlogv1.Failure
 }
@@ -84,6 +89,34 @@ func (s *Server) collectView(ctx context.Context) (*clusterView, *fairlogv1.Fail
 	view := newClusterView(nodes, s.metadata.GetGroups(), reports)
 	view.failures = failures
 	return view, s.checkCallToken(ctx)
+}
+
+// collectConfirmedView is collectView, but asks again after silenceDelay if a node without a report is heard by its peers:
+// it may have just stopped. If the deadline of ctx leaves no time for that, such a node counts as down.
+func (s *Server) collectConfirmedView(ctx context.Context) (*clusterView, *fairlogv1.Failure) {
+	confirmTime := time.Now().Add(silenceDelay)
+	first, failure := s.collectView(ctx)
+	if deadline, hasDeadline := ctx.Deadline(); failure != nil || hasDeadline && deadline.Sub(confirmTime) <= fanOutTimeout {
+		return first, failure
+	}
+	heardIDs := map[uint32]bool{}
+	for _, node := range first.nodes {
+		if first.reports[node.Id] == nil && first.isHeardByPeers(node.Id) {
+			heardIDs[node.Id] = true
+		}
+	}
+	if len(heardIDs) == 0 {
+		return first, nil
+	}
+	select {
+	case <-time.After(time.Until(confirmTime)):
+	case <-ctx.Done():
+	}
+	view, failure := s.collectView(ctx)
+	if failure == nil {
+		view.failedTwice = heardIDs
+	}
+	return view, failure
 }
 
 func (s *Server) fetchReport(ctx context.Context, nodeID uint32) (*fairlogv1.NodeReport, *fairlogv1.Failure) {

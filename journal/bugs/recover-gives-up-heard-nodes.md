@@ -9,6 +9,6 @@ A node with a silent peer in one of its groups now sends its status to the metad
 
 The command also exited with "no group to recover" just after the loss, because the survivor still named a leader. It now answers `UNAVAILABLE` until the survivor has noticed.
 
-**Cost.** A recovery is refused for up to 1.25 s after a node's end, and the status can name `address_unusable` instead of `node_down` for as long.
+**Cost.** A recovery is refused for up to 1.25 s after a node's end. The status named `address_unusable` instead of `node_down` for as long. It now asks again after 1.5 s if a node without a report is still heard (`TestStatusReportsAKilledNodeAsDown`).
 
 **Tests.** `TestRecoveryGivesUpNoNodeThatAnotherCellHears`, `TestRecoveryRightAfterTheLossDoesNotReportAQuorum`.

@@ -6,12 +6,10 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/shard"
 )
-
-// maxUnsharedStatusAge replaces shard.MaxStatusAge for a peer that shares no group, and so sends one status per second.
-const maxUnsharedStatusAge = time.Second + shard.MaxStatusAge
 
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
@@ -64,7 +62,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 		}
 	}
 	for _, p := range n.peers.ListPeers() {
-		if p != n.self && (p.IsHeard(n.loop.Now(), shard.MaxStatusAge) || !p.SharesGroup && p.IsHeard(n.loop.Now(), maxUnsharedStatusAge)) {
+		if p != n.self && (p.IsHeard(n.loop.Now(), shard.MaxStatusAge) || !p.SharesGroup && p.IsHeard(n.loop.Now(), nodeapi.MaxRunningPeerAge)) {
 			report.RunningPeerIds = append(report.RunningPeerIds, p.ID)
 		}
 		if outstandingBytes, isFed := outstandingByNode[p.ID]; isFed {

@@ -260,3 +260,7 @@ type TrimRequest struct {
 	LogEpoch uint64 // Of Offset; 0 counts as the first.
 	Offset   uint64
 }
+
+// MaxRunningPeerAge is how long NodeReport.RunningPeerIds can list a peer after its last status.
+// A peer that shares no group sends one status per second.
+const MaxRunningPeerAge = 1250 * time.Millisecond
