@@ -30,7 +30,9 @@ func (n *Node) CaptureState() storage.Capture {
 		})
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(n.retainingShards)) {
-		checkpoint.RemovedGroups = append(checkpoint.RemovedGroups, &checkpointpb.Group{Id: groupID, ShardIndex: uint32(n.retainingShards[groupID])})
+		if shardIndex := n.retainingShards[groupID]; shardIndex < capture.ShardCount { // A later shard is empty.
+			checkpoint.RemovedGroups = append(checkpoint.RemovedGroups, &checkpointpb.Group{Id: groupID, ShardIndex: uint32(shardIndex)})
+		}
 	}
 	for _, s := range n.shards[:capture.ShardCount] {
 		section, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
