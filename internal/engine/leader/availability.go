@@ -39,13 +39,14 @@ func (leadership *Leadership) endCoverage(isTransfer bool) {
 
 // TransferCoverage is the coverage that outlasts this node's last transfer of a group. The zero value is none.
 type TransferCoverage struct {
+	set           *Set // That has recorded it. The group can have moved to another shard since.
 	successorTerm uint64
 	startUnixNano int64
 }
 
 // NewTransferCoverage describes a transfer that now ends the Raft term of this node's leadership.
 func (s *Set) NewTransferCoverage(term uint64) TransferCoverage {
-	return TransferCoverage{successorTerm: term + 1, startUnixNano: s.clock.UnixNano()}
+	return TransferCoverage{set: s, successorTerm: term + 1, startUnixNano: s.clock.UnixNano()}
 }
 
 // ObserveTerm withdraws the coverage if the successor is replaced before it ends, because it would hide the loss of
@@ -55,7 +56,12 @@ func (c *TransferCoverage) ObserveTerm(s *Set, groupID uint32, term uint64) {
 		return
 	}
 	if s.clock.UnixNano()-c.startUnixNano <= int64(usage.MaxInterruption) {
-		s.statistics.recorder.EndCoverage(groupID, c.startUnixNano)
+		owner, startUnixNano := c.set, c.startUnixNano
+		if withdraw := func() { owner.statistics.recorder.EndCoverage(groupID, startUnixNano) }; owner == s {
+			withdraw()
+		} else {
+			owner.loop.Post(withdraw)
+		}
 	}
 	*c = TransferCoverage{}
 }

@@ -93,7 +93,17 @@ func TestMinuteWithAnOutageMissesTheTarget(t *testing.T) {
 		"crash after a transfer":     {func(f *usageFixture) { f.transferAndReturn(3, 100*time.Millisecond) }, 100, true},
 		"one term after a transfer":  {func(f *usageFixture) { f.transferAndReturn(2, 100*time.Millisecond) }, 0, false},
 		"late term after a transfer": {func(f *usageFixture) { f.transferAndReturn(3, 700*time.Millisecond) }, 100, true},
-		"paused process":             {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
+		"crash that another shard observes": {func(f *usageFixture) {
+			transfer := f.Set.NewTransferCoverage(1)
+			f.Leadership.End(2)
+			f.Loop.Advance(100 * time.Millisecond)
+			other := leadertest.New(t, "a")
+			other.Loop.Advance(f.Loop.Now() - other.Loop.Now())
+			transfer.ObserveTerm(other.Set, leadertest.GroupID, 3)
+			f.Loop.RunUntilIdle()
+			f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
+		}, 100, true},
+		"paused process": {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
 		"stalled commit": {func(f *usageFixture) {
 			submitAppend(f.Fixture, "a", "stalled")
 			f.Loop.RunUntilIdle()
