@@ -477,3 +477,10 @@ Not yet checked by someone else. All are in `internal/engine/admission`. [The de
 | The payments' p99 when floods start or one grows | **Weaker:** 17 ms instead of 13.3. Beside simultaneous bursts, 20 instead of 17 | The signal is a delay of 12 ms |
 | The tests that name `admission-transients` or call `expectGoodputMiss` | **Allowed to fail** within looser hard bounds | [Two](bugs/admission-transients.md) [open bugs](bugs/elastic-goodput-below-capacity.md) |
 | `TestFloodsGiveWayOnADiskThatStallsUnderLoad`, `TestQueueOfGrownSharesDrainsOnALongPath` | Stricter: no seed may fail | Fixed |
+## Groups that move between shards
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `replicaScan`, after seed 271 | A scan ends without a result if its group changes its shard, because it would read the dropped logs of the old one | As strict, by a model that had not written it. Such a scan is never complete, so `finishRun` repeats the scans of all replicas, in their new shards. The repetitions have no limit: a group that moved forever would hang the run, and not pass it |
+| `TestReassignmentKeepsTheEntriesThatArriveDuringItsCopy` | 35 MB no longer overflow the queue, so that case expects one snapshot. A new case with 256 MiB of free space expects two, and another stays below 4 MiB | Not yet checked by another model |
+| `TestTenantThatIsDeletedDuringAReassignmentIsErasedFromBothShards` | The disk has 256 MiB free, so that the queue still overflows. The assertions are the same, and it fails if the erasure ignores the reassignment | Not yet checked by another model |

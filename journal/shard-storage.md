@@ -37,8 +37,11 @@ Only the last option was built. The sizes of the others are estimates.
 The switch restarts the replica in memory (`Replica.Rehost`), so no object is shared with callbacks that are still due on the old loop.
 Surplus shards keep their loops, which are only goroutines, and the same mechanism empties them.
 
-The costs: a moved group is written once more, and its drop starts an erasure in the source. Applying the queue pauses all loops, for at most 32 MiB of entries; that time was not measured.
-A group that writes more than that during each copy does not move until its load falls.
+The costs: a moved group is written once more, and its drop starts an erasure in the source. Applying the end of the queue pauses all loops, for at most 4 MiB of entries.
+
+The queue first held up to 32 MiB of payloads, and an overflow started another copy, at most once a second. A group above about 32 MB/s therefore never moved.
+It now holds WAL locations, and the target's loop reads and applies them in steps of 1 MiB. In the simulator, a group at 65 MB/s had not moved after 6 s, and now moves in under 2 s.
+A tenant can then be created, sorted and dropped in the target long after the source has dropped it, so an erasure waits for the queue to pass the deletion.
 
 ## What failed
 
@@ -47,6 +50,8 @@ A group that writes more than that during each copy does not move until its load
 - **Slow reads.** A source that does not lead refuses a snapshot's fetch after 500 ms, so that the follower turns to the leader. That also ended local copies. A test that stalled reads for another purpose showed it.
 - **Pauses.** Every cancellation was followed by four times its duration, and one seed did not come to rest. Only a failed copy is now.
 - **A data race.** The tick stored the same archive pointer into each shard while jobs read it. The simulator cannot see that; the race detector did, in the first run.
+- **A healthy directory was quarantined.** A checkpoint omits an empty surplus shard, but `removed_groups` named that shard until the next tick, and the start took this for damage. Found by reading.
+- **Incomplete usage was not marked.** The switch follows a leader transfer, and forgot the coverage that must be withdrawn if the successor fails within 600 ms. Found by reading.
 - Tests of erasure with crashes still passed when the erasure ignored the other shards' indexes, since those always finished first. A test now fails their writes.
 
 ## Evidence

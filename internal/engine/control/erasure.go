@@ -25,7 +25,8 @@ func (n *Node) findDroppedVersion() (version uint64) {
 		return 0
 	}
 	isUnlisted := func(logID uint64) bool { return n.metadata.GetTenantByLog(logID) == nil }
-	if running := n.shardBalance.running; running != nil && slices.ContainsFunc(running.ListLogIDs(), isUnlisted) {
+	running := n.shardBalance.running
+	if running != nil && slices.ContainsFunc(running.ListLogIDs(), isUnlisted) {
 		return 0
 	}
 	hasUnlistedLog := map[uint64]bool{} // By tenant ID.
@@ -41,7 +42,8 @@ func (n *Node) findDroppedVersion() (version uint64) {
 	}
 	for _, deletion := range deletions {
 		precedesDeletion := func(g *group) bool { return g.State.MetadataVersion < deletion.Version }
-		if hasUnlistedLog[deletion.TenantId] || slices.ContainsFunc(n.groups, precedesDeletion) {
+		mayBeQueued := running != nil && running.GetMetadataVersion() < deletion.Version
+		if hasUnlistedLog[deletion.TenantId] || mayBeQueued || slices.ContainsFunc(n.groups, precedesDeletion) {
 			break
 		}
 		version = deletion.Version

@@ -3,20 +3,14 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (
-	// maxQueuedBytes bounds the memory of a Reassignment, and the pause in which it applies its queue.
-	maxQueuedBytes = 32 << 20
-	// The queue may keep WAL segments in 1/queuedSpaceDivisor of the free space.
-	queuedSpaceDivisor = 8
 	// A Reassignment repeats a failed copy after copyRetryDelay, and fails after maxFailedCopyCount of those in a row.
 	copyRetryDelay     = time.Second
 	maxFailedCopyCount = 10
@@ -28,10 +22,10 @@ const (
 var ErrSourceChanged = errors.New("the replica has stopped, or needs a snapshot")
 
 // Reassignment moves a running group to another shard of its node. The target copies a snapshot of the group from the
-// source, as a follower would, and then applies the entries that the source has applied since. If those are too many,
+// source, as a follower would, and then applies the entries that the source has applied since. If the WAL cannot keep those,
 // it copies a later snapshot. Until the switch the source has everything, so a restart only drops the copy.
 //
-// Its exported methods must be called while all loops are paused. See journal/shards.md.
+// Its exported methods must be called while all loops are paused. See journal/shard-storage.md.
 type Reassignment struct {
 	*Group // The target, which is in no list of its shard before the switch.
 	source *Group
@@ -44,28 +38,21 @@ type Reassignment struct {
 	appliedIndex    uint64 // Of the target's State.
 	isCapturing     bool   // A snapshot waits for its checkpoint.
 	snapshotIndex   uint64 // Of the last snapshot.
+	metadataVersion uint64 // That the source required at the start, or with the last snapshot.
 	failedCopyCount int
 	nextCopyAt      time.Duration
 	nextTransferAt  time.Duration
 
-	// queue has the entries that the source has applied after snapshotIndex and appliedIndex, while isQueueComplete.
-	queue           []queuedEntry
-	queuedBytes     int
-	isQueueComplete bool
-}
-
-type queuedEntry struct {
-	index, term uint64
-	payload     []byte
-	location    wal.Location
+	entryQueue
 }
 
 // StartReassignment begins to move g to target, which must have no other Reassignment. requestAdvance is called on
-// the loop of g when its leadership ends. The next leader may hand that back before the next tick.
+// either loop when the switch may be possible only briefly: the leadership of g has ended, or the target has caught up.
 func (g *Group) StartReassignment(target *Shard, requestAdvance func()) *Reassignment {
 	r := &Reassignment{
 		Group: &Group{Shard: target, ID: g.ID, State: groupstate.New()}, source: g, sourceReplica: g.Replica, requestAdvance: requestAdvance,
-		indexes: &groupstate.Indexes{Logs: target.Indexes.Logs, Keys: target.Indexes.Keys, Hasher: target.Indexes.Hasher},
+		metadataVersion: g.State.MetadataVersion,
+		indexes:         &groupstate.Indexes{Logs: target.Indexes.Logs, Keys: target.Indexes.Keys, Hasher: target.Indexes.Hasher},
 	}
 	r.Replica, r.Copies = replica.New(r.GetReplicaOptions(), 0, nil), target.Copies.AddGroup(g.ID, r)
 	g.reassignment, target.reassignment = r, r
@@ -83,14 +70,11 @@ func (r *Reassignment) Advance(now time.Duration) (*Group, error) {
 	if r.source.Replica != r.sourceReplica || !r.source.CanBeReassigned() {
 		return nil, ErrSourceChanged
 	}
-	if position := r.findQueuePosition(); position < r.Shard.wal.GetEndPosition() &&
-		r.Shard.wal.GetEndPosition()-position > r.Shard.disk.GetSpace().FreeBytes/queuedSpaceDivisor {
-		r.discardQueue()
-	}
+	r.limitQueue()
 	switch {
-	case r.isCapturing || r.Copies.IsReceiving():
+	case r.isCapturing || r.Copies.IsReceiving() || len(r.backlog) > 0:
 	case r.isQueueComplete && r.appliedIndex >= r.snapshotIndex:
-		if r.applyQueue(); r.prepareSource(now) {
+		if r.applyQueue() && r.prepareSource(now) {
 			return r.switchShards()
 		}
 	case r.failedCopyCount == maxFailedCopyCount:
@@ -107,7 +91,7 @@ func (r *Reassignment) copySnapshot() {
 	source.Copies.RecordKeyPosition()
 	snapshot := source.Replica.CaptureSnapshot(source.State.Encode())
 	r.discardQueue()
-	r.snapshotIndex, r.isCapturing, r.isQueueComplete = snapshot.Index, true, true
+	r.snapshotIndex, r.metadataVersion, r.isCapturing, r.isQueueComplete = snapshot.Index, source.State.MetadataVersion, true, true
 	source.Shard.disk.RequestCheckpoint(func() { // Only checkpointed keys can be exported.
 		if r.isCapturing = false; source.reassignment == r {
 			// Without a boot ID, limitWaitAtFormerLeader does not end a slow read.
@@ -129,33 +113,6 @@ func (r *Reassignment) RequestSnapshotCheckpoint(done func()) { r.Shard.loop.Pos
 func (r *Reassignment) StepCopiedSnapshot(snapshot *replica.Snapshot) {
 	r.replaceState(r.decodeState(snapshot.State))
 	r.appliedIndex, r.failedCopyCount = snapshot.Index, 0
-}
-
-// queueEntry runs on the source's loop.
-func (r *Reassignment) queueEntry(index uint64, entry replica.Entry, location wal.Location) {
-	if r.queuedBytes += len(entry.Data); r.queuedBytes > maxQueuedBytes {
-		r.discardQueue()
-	} else if r.isQueueComplete {
-		r.queue = append(r.queue, queuedEntry{index, entry.Term, slices.Clone(entry.Data), location})
-	}
-}
-
-func (r *Reassignment) discardQueue() { r.queue, r.queuedBytes, r.isQueueComplete = nil, 0, false }
-
-func (r *Reassignment) applyQueue() {
-	for _, entry := range r.queue {
-		r.State.Apply(r.indexes, entry.index, entry.term, entry.payload, nil, entry.location)
-		r.appliedIndex = entry.index
-	}
-	r.queue, r.queuedBytes = nil, 0
-}
-
-func (r *Reassignment) findQueuePosition() (position uint64) {
-	position = math.MaxUint64
-	for _, entry := range r.queue {
-		position = min(position, entry.location.Position)
-	}
-	return position
 }
 
 // prepareSource hands the leadership away, and reports whether the switch can follow. It waits for the source's retained
@@ -185,6 +142,7 @@ func (r *Reassignment) switchShards() (*Group, error) {
 	target.Replica = source.Replica.Rehost(target.GetReplicaOptions())
 	target.leaderCommit, target.hasCaughtUp, target.unacknowledged = source.leaderCommit, source.hasCaughtUp, source.unacknowledged
 	target.OfferedTerm, target.NeedsSecondVoter, target.RecoveredReplicaID = source.OfferedTerm, source.NeedsSecondVoter, source.RecoveredReplicaID
+	target.transferCoverage = source.transferCoverage
 	target.Shard.raftPosition = max(target.Shard.raftPosition, source.Shard.raftPosition)
 	source.Remove(groupstate.New())
 	target.hasUnsavedKeys = true
@@ -214,6 +172,7 @@ func (r *Reassignment) verifyCopy() error {
 // Cancel drops the copy.
 func (r *Reassignment) Cancel() {
 	r.source.reassignment, r.Shard.reassignment = nil, nil
+	r.backlog = nil
 	r.Copies.Remove()
 	r.replaceState(groupstate.New())
 }
@@ -221,6 +180,11 @@ func (r *Reassignment) Cancel() {
 // ListLogIDs returns the logs of which the target may have records or keys.
 func (r *Reassignment) ListLogIDs() []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(append(r.State.ListLogIDs(), r.Copies.ListCopiedLogs()...))))
+}
+
+// GetMetadataVersion returns a version such that the queue creates no log of a tenant that was deleted up to it.
+func (r *Reassignment) GetMetadataVersion() uint64 {
+	return max(r.metadataVersion, r.State.MetadataVersion)
 }
 
 // findRetainPosition returns the position from which the copy and the queue refer to the WAL.

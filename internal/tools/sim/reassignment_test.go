@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// smallFreeBytes is too little to keep 35 MB of the WAL for the queue of a reassignment.
+	smallFreeBytes        = 256 << 20
 	reassignedGroupCount  = 6
 	startedReassignments  = "log: moving a group to another shard"
 	finishedReassignments = "log: moved a group to another shard"
@@ -172,6 +174,7 @@ func TestTenantThatIsDeletedDuringAReassignmentIsErasedFromBothShards(t *testing
 		s.store(w)
 		kept := s.addTenant(&fairlogv1.CreateTenantRequest{})
 		resumeCopy := s.startStalledReassignment()
+		s.c.disk.setFreeBytes(smallFreeBytes)
 		for range 70 { // The queue overflows, and so keeps no WAL segment that would delay the erasure.
 			s.store(s.newWrite(kept, 10, 50_000))
 		}
@@ -211,15 +214,19 @@ func TestGroupsSpreadOnADiskWithoutRoomForTwoCopies(t *testing.T) {
 	})
 }
 
-// The source sorts the entries out of the WAL while they wait in the queue. The larger amount overflows that queue.
+// The source sorts the entries out of the WAL while they wait in the queue. The queue overflows on the small disk.
 func TestReassignmentKeepsTheEntriesThatArriveDuringItsCopy(t *testing.T) {
-	for writeCount, expectedSnapshots := range map[int]int{20: 1, 70: 2} {
-		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+	for _, test := range []struct{ writeCount, freeBytes, expectedSnapshots int }{
+		{5, diskBytes, 1}, {20, diskBytes, 1}, {70, diskBytes, 1}, {70, smallFreeBytes, 2},
+	} {
+		writeCount, expectedSnapshots := test.writeCount, test.expectedSnapshots
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			sizes := makeReassignmentSettings()
 			sizes.groupCount, sizes.storage.Logs.CacheBytes = 2, 4<<20
 			runReassignmentScript(t, sizes, 1, func(s *script) {
 				s.advance(3 * time.Second)
 				resumeCopy := s.startStalledReassignment()
+				s.c.disk.setFreeBytes(int64(test.freeBytes))
 				for range writeCount {
 					s.store(s.newWrite(s.model.tenants[0], 10, 50_000))
 				}
