@@ -317,7 +317,7 @@ func getDataFields(source *groupstate.Log) fieldValues {
 	return fieldValues{
 		"Phase": groupstate.Active, "Start": source.Start, "EndOffset": source.EndOffset, "EndByte": source.EndByte,
 		"FirstTime": source.FirstTime, "LastTime": source.LastTime, "KeyHorizon": source.KeyHorizon,
-		"KeyHorizonDate": source.KeyHorizonDate, "Timeline": source.Timeline,
+		"KeyHorizonDate": source.KeyHorizonDate, "Timeline": source.Timeline, "ExpiryLimit": source.ExpiryLimit,
 	}
 }
 

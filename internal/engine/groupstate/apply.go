@@ -249,6 +249,11 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 			log.KeyHorizon = max(log.KeyHorizon, horizon)
 			indexes.SetHorizons(logID, log)
 		}
+	case commandLimitExpiry:
+		if limit := int64(reader.ReadUvarint()); !s.skipsDeletion(log) {
+			log.ExpiryLimit = max(log.ExpiryLimit, limit)
+			indexes.SetHorizons(logID, log)
+		}
 	case commandDateHorizon:
 		if horizon, date := int64(reader.ReadUvarint()), int64(reader.ReadUvarint()); horizon == log.KeyHorizon {
 			log.KeyHorizonDate = date

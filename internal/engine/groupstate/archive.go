@@ -26,13 +26,13 @@ type Progress struct {
 	End         logstore.Boundary // They have each append below it, or the key of one that was trimmed.
 	KeyTime     int64             // They have the fences up to this commit time. 0 if no keys have been exported.
 	StartOffset uint64
-	KeyHorizon  int64
+	KeyHorizon  int64 // As in Log.GetExpiryHorizon.
 }
 
 // Covers reports whether log has not changed since p.
 func (p Progress) Covers(log *Log) bool {
 	return p.End.Offset >= log.EndOffset && p.KeyTime >= log.LastTime &&
-		p.StartOffset >= log.Start.Offset && p.KeyHorizon >= log.KeyHorizon
+		p.StartOffset >= log.Start.Offset && p.KeyHorizon >= log.GetExpiryHorizon()
 }
 
 // Includes reports whether p has all that other has.

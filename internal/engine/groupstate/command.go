@@ -42,6 +42,7 @@ const (
 	// From format version 4 on. commandSetDescriptor replaces commandActivate, commandSetAges and commandAdoptArchive.
 	commandSetDescriptor = 27 // log ID: CopyPath, sized LogDescriptor
 	commandRenewStreams  = 28 // log ID: commit time, stream horizon, sized page of floors
+	commandLimitExpiry   = 29 // log ID: commit time
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.

@@ -36,7 +36,7 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 	isValid := true
 	switch kind {
 	case commandAbort, commandSeal, commandDropLog, commandRequireMetadata, commandSetElapsed, commandRecordDeletion:
-	case commandSetHorizon, commandSetEpochAlias:
+	case commandSetHorizon, commandSetEpochAlias, commandLimitExpiry:
 		skipUvarints(1)
 	case commandCreateLog, commandDateHorizon, commandCutTime, commandCorrectAges:
 		skipUvarints(2)

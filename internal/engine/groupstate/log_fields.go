@@ -69,6 +69,8 @@ var logFields = []logField{
 		func(l *Log, d *descriptor) (*int64, *int64) { return &l.StreamHorizon, &d.StreamHorizon }),
 	bindInteger("StreamRenewalTime", rules{Kept, Reset, Reset},
 		func(l *Log, d *descriptor) (*int64, *int64) { return &l.StreamRenewalTime, &d.StreamRenewalTime }),
+	bindInteger("ExpiryLimit", rules{Kept, Kept, Derived},
+		func(l *Log, d *descriptor) (*int64, *int64) { return &l.ExpiryLimit, &d.ExpiryLimit }),
 }
 
 // logField is a row of logFields.

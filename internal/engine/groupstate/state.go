@@ -52,6 +52,9 @@ type Log struct {
 	// StreamHorizon is the commit time below which floors have replaced the index entries of streams, and StreamRenewalTime
 	// that of the last of those floors. A restore and a recovery can lack floors, so they reset both.
 	StreamHorizon, StreamRenewalTime int64
+	// ExpiryLimit bounds GetExpiryHorizon. It is 0 until the log has streams, and then rises to a StreamHorizon whose
+	// floors the archive has.
+	ExpiryLimit int64
 }
 
 func readBoundary(reader *codec.Reader) logstore.Boundary {

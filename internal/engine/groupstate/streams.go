@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
@@ -22,6 +23,9 @@ func (x *Indexes) collectStreamVersions(logID uint64, log *Log, envelope *record
 	if err != nil {
 		panic(fmt.Sprintf("log %d: committed append: %v", logID, err))
 	}
+	if len(ranges) > 0 {
+		log.InitializeExpiryLimit()
+	}
 	location := keyindex.StreamLocation{CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, BodyBytes: envelope.BodyBytes}
 	for _, r := range ranges {
 		stream := keyindex.StreamKey(log.MakeKey(x.Hasher, r.Name).Hash)
@@ -41,11 +45,36 @@ func (x *Indexes) putStreamVersions() {
 	x.streamVersions = x.streamVersions[:0]
 }
 
-// SetHorizons passes the horizons of log to the key index. An entry of a stream outlasts the key of its append, because
-// the key horizon waits until the archive has the floors.
+// InitializeExpiryLimit records that the log has streams, none of whose entries precedes its key horizon.
+func (l *Log) InitializeExpiryLimit() {
+	if l.ExpiryLimit == 0 {
+		l.ExpiryLimit = max(l.KeyHorizon, 1)
+	}
+}
+
+// GetExpiryHorizon returns the commit time below which nothing of a trimmed append is needed: neither its key, nor the
+// index entries of its streams. The archive deletes by it.
+func (l *Log) GetExpiryHorizon() int64 { return min(l.KeyHorizon, cmp.Or(l.ExpiryLimit, l.KeyHorizon)) }
+
+// MergeExpiryLimits returns the ExpiryLimit of a log that combines two states of it, with the higher of their key horizons.
+func MergeExpiryLimits(a, b *Log) int64 {
+	if a.ExpiryLimit == 0 && b.ExpiryLimit == 0 {
+		return 0
+	}
+	return max(cmp.Or(a.ExpiryLimit, a.KeyHorizon), cmp.Or(b.ExpiryLimit, b.KeyHorizon))
+}
+
+// LimitExpiry raises Log.ExpiryLimit to commitTime.
+func (b Batch) LimitExpiry(logID uint64, commitTime int64) Batch {
+	return b.addFields(commandLimitExpiry, logID, uint64(commitTime))
+}
+
+// SetHorizons passes the horizons of log to the key index.
 func (x *Indexes) SetHorizons(logID uint64, log *Log) {
 	x.Keys.SetHorizon(logID, log.KeyHorizon)
-	x.Keys.SetStreamHorizon(logID, min(log.KeyHorizon, log.StreamHorizon))
+	if log.ExpiryLimit != 0 {
+		x.Keys.SetStreamHorizon(logID, log.GetExpiryHorizon())
+	}
 }
 
 // RenewStreams stores floors with commitTime, and then raises Log.StreamHorizon to horizon, unless that is 0.
@@ -63,6 +92,5 @@ func (s *State) applyRenewStreams(indexes *Indexes, logID uint64, log *Log, read
 	log.RecordFence(commitTime)
 	if horizon > log.StreamHorizon {
 		log.StreamHorizon, log.StreamRenewalTime = horizon, commitTime
-		indexes.SetHorizons(logID, log)
 	}
 }

@@ -34,9 +34,6 @@ func GetKeyExpiryAge(record *metadatapb.Tenant) int64 {
 
 // computeKeyHorizon returns the commit time below which the keys of log may be forgotten.
 func (t *tenant) computeKeyHorizon(log *groupstate.Log) int64 {
-	if t.set.keys.HasStreams(t.logID) {
-		return t.limitKeyHorizon(log)
-	}
 	horizon := t.findCommitTimeOfAge(GetKeyExpiryAge(t.record))
 	if t.record.MaxKeyAgeNs != 0 {
 		return min(horizon, log.LastTime+1)
@@ -56,7 +53,8 @@ func (t *tenant) limitToTrimmed(log *groupstate.Log, horizon int64) int64 {
 // that one's key is old enough to expire. It can download a block, so it runs at most once in horizonStep.
 func (t *tenant) startHorizonSearch(log *groupstate.Log) (hasStarted bool) {
 	state, startOffset, trimmedTime := &t.trimmedKeys, log.Start.Offset, log.Start.PreviousCommitTime
-	if t.record.MaxKeyAgeNs != 0 || startOffset == state.startOffset || startOffset == log.EndOffset || log.KeyHorizon > trimmedTime ||
+	ignoresTrims := t.record.MaxKeyAgeNs != 0 && log.ExpiryLimit == 0
+	if ignoresTrims || startOffset == state.startOffset || startOffset == log.EndOffset || log.GetExpiryHorizon() > trimmedTime ||
 		t.leadership.getElapsed() < state.nextSearchAt || t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)) <= trimmedTime {
 		return false
 	}
@@ -80,11 +78,13 @@ func (t *tenant) expireKeys(log *groupstate.Log) {
 	if t.startHorizonSearch(log) {
 		return // Its result would need a second entry and a second upload.
 	}
+	if log.ExpiryLimit != 0 {
+		t.expireStreamEntries(log)
+	}
 	horizon := t.computeKeyHorizon(log)
 	expiresAllKeys := horizon > log.LastTime && horizon > log.KeyHorizon
 	expiresTrimmedKeys := horizon >= t.trimmedKeys.horizon && t.trimmedKeys.horizon > log.KeyHorizon // No later trim need follow.
-	expiresStreamEntries := horizon == log.StreamHorizon && horizon > log.KeyHorizon
-	isWorthAnEntry := expiresAllKeys || expiresTrimmedKeys || expiresStreamEntries || horizon >= log.KeyHorizon+int64(horizonStep)
+	isWorthAnEntry := expiresAllKeys || expiresTrimmedKeys || horizon >= log.KeyHorizon+int64(horizonStep)
 	expiresAnyKey := log.FirstTime != 0 && horizon > log.FirstTime
 	if isWorthAnEntry && expiresAnyKey {
 		t.proposeKeyHorizon(horizon)

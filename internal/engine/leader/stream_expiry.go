@@ -10,24 +10,30 @@ import (
 // renewalsPerExpiryAge bounds the renewals of a log, each of which reads the index of all its streams.
 const renewalsPerExpiryAge = 4
 
-// The index entries of trimmed records expire with their keys, and the archive then deletes those records. So the
+// The index entries of trimmed records expire after their keys, and the archive then deletes those records. So the
 // version of each stream that would lose entries is first stored as a floor, which is renewed before it expires itself.
 
-// limitKeyHorizon returns the horizon up to which a log with streams may forget keys, and starts a renewal if one is due.
-func (t *tenant) limitKeyHorizon(log *groupstate.Log) int64 {
+// expireStreamEntries raises the ExpiryLimit of log to the horizon of its last renewal, or starts a renewal if one is due.
+func (t *tenant) expireStreamEntries(log *groupstate.Log) {
+	lacksFloors := t.set.metadata.GetArchiveID() != "" && log.GetArchive().Chained.KeyTime < log.StreamRenewalTime
+	if limit := log.StreamHorizon; limit > log.ExpiryLimit && !lacksFloors {
+		t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {
+			if failure == nil {
+				t.leadership.AddCommands(t.newDeletionBatch().LimitExpiry(t.logID, limit), nil)
+			}
+		})
+		return
+	}
 	horizon := t.limitToTrimmed(log, t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)))
-	isDue := horizon > max(log.StreamHorizon, log.FirstTime) &&
+	isDue := horizon > max(log.StreamHorizon, log.ExpiryLimit, log.FirstTime) &&
 		t.findCommitTimeOfAge(GetKeyExpiryAge(t.record)/renewalsPerExpiryAge) > log.StreamRenewalTime
-	if isDue {
-		if streams, failure := t.getStreams(); failure == nil && !streams.isRenewing {
-			streams.isRenewing = true
-			t.set.host.RequestCheckpoint(func() { t.renewStreams(horizon, nil) }) // Only flushed entries are listed.
-		}
+	if !isDue {
+		return
 	}
-	if t.set.metadata.GetArchiveID() != "" && log.GetArchive().Chained.KeyTime < log.StreamRenewalTime {
-		return 0
+	if streams, failure := t.getStreams(); failure == nil && !streams.isRenewing {
+		streams.isRenewing = true
+		t.set.host.RequestCheckpoint(func() { t.renewStreams(horizon, nil) }) // Only flushed entries are listed.
 	}
-	return min(horizon, log.StreamHorizon)
 }
 
 // renewStreams commits the floors for horizon from cursor on, one page at a time, and then horizon. After a failure,

@@ -210,7 +210,7 @@ func (c Chain) checkListed(names []string, firstSequence uint64, isTruncated boo
 }
 
 func isNeeded(link *archivepb.Link, log *groupstate.Log) bool {
-	return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.KeyHorizon
+	return link.End.GetOffset() > log.Start.Offset || link.LastTime >= log.GetExpiryHorizon()
 }
 
 // DeleteExpired deletes the segments whose records are trimmed and whose keys have expired, according to the committed

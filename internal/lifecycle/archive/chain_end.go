@@ -13,7 +13,8 @@ import (
 )
 
 // FindChainedLog returns the log that the segments of tenant make, with all of its appends evicted, or nil if the
-// tenant has no segment. It verifies the head, which no committed entry may have named.
+// tenant has no segment. It verifies the head, which no committed entry may have named. The chain has every append
+// that was committed before the log's Archive.Uploaded.KeyTime.
 func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, error) {
 	heads, err := a.findHeads(tenant)
 	if len(heads) == 0 {
@@ -33,6 +34,9 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 	log.EndOffset, log.EndByte, log.LastTime = end.Offset, end.Byte, max(log.LastTime, link.LastTime)
 	progress := groupstate.Progress{End: end} // The next upload exports the keys again.
 	log.Archive = &groupstate.Archive{Head: getSegmentID(link), Chained: progress, Uploaded: progress, LocalStart: end}
+	if headLog := head.DecodeLog(); headLog.EndByte == end.Byte {
+		log.Archive.Uploaded.KeyTime = head.GetProgress().KeyTime
+	}
 	return &log, nil
 }
 

@@ -19,7 +19,7 @@ func (h *History) IncludeEarlierFences(hashSecret []byte) error {
 	}
 	fenceTimes, firstEpoch := map[keyindex.Hash]int64{}, metadata.GetLogEpoch(h.tenant)
 	for index, part := range slices.Concat(parts, omittedSegments) {
-		firstTime := h.Log.KeyHorizon
+		firstTime := h.Log.GetExpiryHorizon()
 		if index < len(parts) {
 			firstTime = max(firstTime, h.getLostFenceTime(part.LogEpoch))
 		}
@@ -81,7 +81,7 @@ func (h *History) findUnreplacedParts() (parts, omittedSegments []Part, err erro
 		case err != nil:
 			return nil, nil, err
 		case omitted.LogEpoch < h.head.LogEpoch && !isReplaced(omitted.Part) && !omitted.IsDiscarded(h.tenant) &&
-			omitted.LastKeyTime >= h.Log.KeyHorizon:
+			omitted.LastKeyTime >= h.Log.GetExpiryHorizon():
 			omittedSegments = append(omittedSegments, omitted.Part)
 		}
 	}

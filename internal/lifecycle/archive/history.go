@@ -102,6 +102,7 @@ func (h *History) includePart(part Part, appliesTrim bool) {
 	log := part.DecodeLog()
 	if !appliesTrim {
 		log.Start, log.KeyHorizon = h.Log.Start, min(log.KeyHorizon, h.Log.KeyHorizon)
+		log.ExpiryLimit = min(log.ExpiryLimit, max(h.Log.GetExpiryHorizon(), 1))
 	}
 	previous := h.Log
 	if log.LastTime >= previous.LastTime && log.KeyHorizon >= previous.KeyHorizon {
@@ -110,7 +111,7 @@ func (h *History) includePart(part Part, appliesTrim bool) {
 	// These fields never decrease, whichever part is the newest.
 	h.Log.Start, h.Log.EndOffset = groupstate.SelectLater(previous.Start, log.Start), max(previous.EndOffset, log.EndOffset)
 	h.Log.FirstTime, h.Log.LastTime = cmp.Or(log.FirstTime, previous.FirstTime), max(previous.LastTime, log.LastTime)
-	h.Log.KeyHorizon = max(previous.KeyHorizon, log.KeyHorizon)
+	h.Log.KeyHorizon, h.Log.ExpiryLimit = max(previous.KeyHorizon, log.KeyHorizon), groupstate.MergeExpiryLimits(&previous, log)
 }
 
 // HasRestoredLog reports whether h has the records and keys that a restore gave the tenant, if one created it.
@@ -203,10 +204,11 @@ func (h *History) getLostFenceTime(logEpoch uint64) int64 {
 }
 
 // ReadKeyPage returns the page in a block of keys from IterateBlocks, without the fences that a recovery has lost.
-// Such a fence would hide the key of an older append that the recovery has kept. The page is nil if no key remains.
+// Such a fence would hide the key of an older append that the recovery has kept, which the floor of a stream cannot.
+// The page is nil if no key remains.
 func (a *Archive) ReadKeyPage(block Block) ([]byte, error) {
 	page, err := a.ReadBlock(block)
-	if err != nil || block.lostFenceTime == 0 && !block.isOmitted {
+	if err != nil || (block.lostFenceTime == 0 || keyindex.IsStreamsPage(page)) && !block.isOmitted {
 		return page, err
 	}
 	page, _, err = keyindex.FilterPage(page, func(hash keyindex.Hash, value keyindex.Value) bool {

@@ -41,7 +41,7 @@ func (c *keyCoverage) hasKeysBefore(part Part) bool {
 
 // checkKeyGaps returns ErrCorrupt if a pack follows a missing object with only keys, which leaves no gap in the offsets.
 func (h *History) checkKeyGaps() error {
-	coverage := keyCoverage{keyTime: max(h.Log.KeyHorizon-1, 0), cursorHashes: map[uint64]bool{}, logEpoch: h.head.GetLogEpoch()}
+	coverage := keyCoverage{keyTime: max(h.Log.GetExpiryHorizon()-1, 0), cursorHashes: map[uint64]bool{}, logEpoch: h.head.GetLogEpoch()}
 	var unverified []Part
 	for _, part := range append([]Part{h.head.Part}, h.packed...) {
 		if part.Part == nil {

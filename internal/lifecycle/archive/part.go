@@ -39,7 +39,7 @@ func (p Part) GetProgress() groupstate.Progress {
 		log.LastTime = 0
 	}
 	return groupstate.Progress{
-		End: logstore.Boundary{Offset: log.EndOffset}, KeyTime: log.LastTime, StartOffset: log.Start.Offset, KeyHorizon: log.KeyHorizon,
+		End: logstore.Boundary{Offset: log.EndOffset}, KeyTime: log.LastTime, StartOffset: log.Start.Offset, KeyHorizon: log.GetExpiryHorizon(),
 	}
 }
 
@@ -78,7 +78,8 @@ func (p Part) ListAppendBlocks() []Block { return p.listBlocks(p.AppendBlocks) }
 func compareParts(a, b Part) int {
 	first, second := a.DecodeLog(), b.DecodeLog()
 	return cmp.Or(cmp.Compare(first.EndOffset, second.EndOffset), cmp.Compare(a.GetProgress().KeyTime, b.GetProgress().KeyTime),
-		cmp.Compare(first.Start.Offset, second.Start.Offset), cmp.Compare(first.KeyHorizon, second.KeyHorizon))
+		cmp.Compare(first.Start.Offset, second.Start.Offset), cmp.Compare(first.KeyHorizon, second.KeyHorizon),
+		cmp.Compare(first.ExpiryLimit, second.ExpiryLimit))
 }
 
 func getPackDirectory(groupID uint32) string { return fmt.Sprintf("%s%d/", packsDirectory, groupID) }

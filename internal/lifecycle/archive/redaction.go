@@ -37,7 +37,7 @@ type Redaction struct {
 
 // IsPermittedBy reports whether log has neither a record nor a key of the removed appends.
 func (r Redaction) IsPermittedBy(log *groupstate.Log) bool {
-	return r == Redaction{} || isExpired(r.EndOffset, r.LastTime, groupstate.Progress{StartOffset: log.Start.Offset, KeyHorizon: log.KeyHorizon})
+	return r == Redaction{} || isExpired(r.EndOffset, r.LastTime, groupstate.Progress{StartOffset: log.Start.Offset, KeyHorizon: log.GetExpiryHorizon()})
 }
 
 // decodeRedactedTime returns Redaction.LastTime.

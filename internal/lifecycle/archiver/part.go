@@ -131,9 +131,10 @@ func (p *part) finish(err error) {
 	}
 	// The export lacks the keys that have expired meanwhile.
 	p.log.KeyHorizon, p.log.KeyHorizonDate = p.tracker.log.KeyHorizon, p.tracker.log.KeyHorizonDate
+	p.log.ExpiryLimit = p.tracker.log.ExpiryLimit
 	p.manifest.Log, p.manifest.Ages = u.group.term.DetachLog(&p.log).EncodeForArchive(u.config.Metadata.GetFormatVersion())
 	if !p.manifest.LacksKeys {
-		p.progress.KeyHorizon = p.log.KeyHorizon
+		p.progress.KeyHorizon = p.log.GetExpiryHorizon()
 	}
 	p.manifest.EndOffset = p.progress.End.Offset
 	p.manifest.KeyCursorHash = p.hashCursor()

@@ -80,6 +80,30 @@ func (l *logSalvage) adoptLaterSegments() {
 		case min(chained.EndOffset, l.log.EndOffset) > committedOffset:
 			l.verifyAgainstChain(chained)
 		default:
+			l.discardExpiredSuffix(chained)
+		}
+	})
+}
+
+// discardExpiredSuffix replaces the log by the chain if that proves its later appends to be uncommitted, and the horizons
+// can have passed them. They would be retained without their keys, and the versions of their streams would repeat.
+func (l *logSalvage) discardExpiredSuffix(chained *groupstate.Log) {
+	offset := chained.EndOffset
+	if offset >= l.log.EndOffset || offset < l.getCommittedOffset() {
+		l.importMissingKeys(chained)
+		return
+	}
+	l.Indexes.Logs.Read(l.id, offset, offset+1, readBytes, readWeight, func(data []byte, err error) {
+		var appends []record.Append
+		if err == nil {
+			appends, err = record.SplitVerified(data)
+		}
+		switch {
+		case err != nil:
+			l.done(err)
+		case len(appends) > 0 && appends[0].CommitTime < min(chained.Archive.Uploaded.KeyTime, l.GetKeyExpiryTime(l.log.TenantID)):
+			l.replaceLog()
+		default:
 			l.importMissingKeys(chained)
 		}
 	})
@@ -139,7 +163,7 @@ func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 			case err != nil:
 				l.done(err)
 			case isPrefix:
-				l.importMissingKeys(chained)
+				l.discardExpiredSuffix(chained)
 			default:
 				l.replaceLog()
 			}
@@ -187,8 +211,9 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 }
 
 // importKeyPage omits the later fences if the log keeps appends beyond chained that may be uncommitted. A fence would hide their keys.
+// The floors of streams hide nothing, and the chain's ExpiryLimit needs them.
 func (l *logSalvage) importKeyPage(page []byte, chained *groupstate.Log) (err error) {
-	if l.log.EndOffset > max(chained.EndOffset, l.getCommittedOffset()) {
+	if l.log.EndOffset > max(chained.EndOffset, l.getCommittedOffset()) && !keyindex.IsStreamsPage(page) {
 		page, _, err = keyindex.FilterPage(page, func(_ keyindex.Hash, value keyindex.Value) bool {
 			return !value.IsFence() || value.CommitTime <= l.localStart.PreviousCommitTime
 		})
@@ -284,6 +309,7 @@ func (l *logSalvage) mergeTimes(archived *groupstate.Log) {
 	if isAhead && !archived.Timeline.IsEmpty() && l.State.Elapsed != 0 {
 		l.State.AdoptAges(log, archived)
 	}
+	log.ExpiryLimit = groupstate.MergeExpiryLimits(log, archived)
 	if archived.KeyHorizon > log.KeyHorizon {
 		log.KeyHorizon, log.KeyHorizonDate = archived.KeyHorizon, archived.KeyHorizonDate
 	}

@@ -187,6 +187,9 @@ func (l *logSalvage) adoptTrim() {
 	if l.localStart.Offset > l.log.GetLocalStart().Offset {
 		l.log.Start = l.localStart
 	}
+	if l.Indexes.Keys.HasStreams(l.id) { // No floors replace the entries below the horizon that follows.
+		l.log.InitializeExpiryLimit()
+	}
 	if l.lacksKeys && l.log.Start.Offset > 0 && l.log.Start.Offset >= l.localStart.Offset { // A copy omits expired keys, and learns the horizon only at its end.
 		horizon := max(l.log.Start.PreviousCommitTime, l.firstCopiedTime)
 		if l.log.Start.Offset == l.log.EndOffset {

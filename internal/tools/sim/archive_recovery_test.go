@@ -44,6 +44,11 @@ func (s *script) recoverFromC() {
 }
 
 func (s *script) loseAllButC() {
+	s.startRecoveryFromC()
+	s.advance(time.Second)
+}
+
+func (s *script) startRecoveryFromC() {
 	for _, m := range []*machine{s.a, s.b} {
 		m.eraseDisk()
 		m.restartNode()
@@ -52,7 +57,6 @@ func (s *script) loseAllButC() {
 	s.advance(2 * time.Second)
 	s.metadata = s.c.process.metadata
 	s.recoverLostGroups()
-	s.advance(time.Second)
 }
 
 func (s *script) expectReadable(startOffset, endOffset uint64) {

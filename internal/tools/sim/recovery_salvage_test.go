@@ -300,6 +300,22 @@ func TestRecoveryRightAfterTheLossDoesNotReportAQuorum(t *testing.T) {
 	})
 }
 
+// interruptRefillAfterSkip starts the empty node c, and isolates it once its snapshot has skipped the trimmed appends.
+func (s *script) interruptRefillAfterSkip() {
+	for _, source := range []*machine{s.a, s.b} {
+		s.getLink(s.c.id, source.id).extraDelay = 20 * time.Millisecond
+	}
+	s.c.restartNode()
+	logID := s.metadata.GetTenant(s.tenant.id).LogId
+	s.waitFor("the skip of the trimmed appends", func() bool { return s.c.process.getStartOffset(logID) > 0 })
+	s.c.setIsolated(true)
+	s.c.disk.syncDelay = time.Second // It has no leader by the end of the snapshot's checkpoint.
+	s.advance(2 * time.Second)
+	s.c.disk.syncDelay = 0
+	s.advance(5 * time.Second)
+	s.assertTrue(s.c.getReplicaReport().AppliedIndex == 0, "node C has installed the snapshot")
+}
+
 func TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain(t *testing.T) {
 	runScript(t, func(s *script) {
 		expired := s.newPayment()
@@ -311,18 +327,7 @@ func TestRecoveryFromAPartialCopyStoresNoExpiredKeyAgain(t *testing.T) {
 		for range 4 {
 			s.store(s.newWrite(s.tenant, 12, 60000))
 		}
-		for _, source := range []*machine{s.a, s.b} {
-			s.getLink(s.c.id, source.id).extraDelay = 20 * time.Millisecond
-		}
-		s.c.restartNode()
-		logID := s.metadata.GetTenant(s.tenant.id).LogId
-		s.waitFor("the skip of the trimmed appends", func() bool { return s.c.process.getStartOffset(logID) > 0 })
-		s.c.setIsolated(true)
-		s.c.disk.syncDelay = time.Second // It has no leader by the end of the snapshot's checkpoint.
-		s.advance(2 * time.Second)
-		s.c.disk.syncDelay = 0
-		s.advance(5 * time.Second)
-		s.assertTrue(s.c.getReplicaReport().AppliedIndex == 0, "node C has installed the snapshot")
+		s.interruptRefillAfterSkip()
 		s.recoverFromC()
 		s.submitTo(s.waitForLeader(), expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
 	})

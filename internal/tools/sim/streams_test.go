@@ -66,7 +66,7 @@ func TestStreamVersionsOutlastTheirRecordsAndKeys(t *testing.T) {
 			s.trimAndExpireKeys(s.tenant.endOffset)
 			s.advance(520 * archiveInterval)
 			log := s.getAppliedLog()
-			s.assertTrue(log.KeyHorizon > expected, "round %d: key horizon = %d, expected above %d", round, log.KeyHorizon, expected)
+			s.assertTrue(log.GetExpiryHorizon() > expected, "round %d: expiry horizon = %d, expected above %d", round, log.GetExpiryHorizon(), expected)
 			s.openBucketView().compareArchivedStreams(s.tenant)
 			s.restartAllNodes()
 			s.waitForRest()
@@ -88,7 +88,7 @@ func TestStreamVersionsOutlastTheirRecordsAndKeys(t *testing.T) {
 	})
 }
 
-func TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors(t *testing.T) {
+func TestStreamEntriesExpireOnlyOnceTheArchiveHasTheirFloors(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.settings.hasStreams = true
 		s.appendToStreams(3, 10)
@@ -98,10 +98,12 @@ func TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors(t *testing.T) {
 		s.skipIdleTime(26 * time.Hour)
 		s.advance(520 * archiveInterval)
 		log := s.getAppliedLog()
-		s.assertTrue(log.StreamHorizon > 0 && log.KeyHorizon == 0, "stream and key horizon = %d and %d, expected only the first", log.StreamHorizon, log.KeyHorizon)
+		s.assertTrue(log.StreamHorizon > 0 && log.GetExpiryHorizon() <= log.FirstTime,
+			"stream and expiry horizon = %d and %d, expected only the first above %d", log.StreamHorizon, log.GetExpiryHorizon(), log.FirstTime)
 		s.bucket.isDown = false
 		s.advance(520 * archiveInterval)
-		s.assertTrue(s.getAppliedLog().KeyHorizon == log.StreamHorizon, "key horizon = %d, expected %d", s.getAppliedLog().KeyHorizon, log.StreamHorizon)
+		actual := s.getAppliedLog().GetExpiryHorizon()
+		s.assertTrue(actual == log.StreamHorizon, "expiry horizon = %d, expected %d", actual, log.StreamHorizon)
 	})
 }
 

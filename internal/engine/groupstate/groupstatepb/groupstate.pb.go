@@ -41,6 +41,7 @@ type LogDescriptor struct {
 	FirstEpochAlias   uint64     `protobuf:"varint,14,opt,name=first_epoch_alias,json=firstEpochAlias,proto3" json:"first_epoch_alias,omitempty"`
 	StreamHorizon     int64      `protobuf:"fixed64,15,opt,name=stream_horizon,json=streamHorizon,proto3" json:"stream_horizon,omitempty"`
 	StreamRenewalTime int64      `protobuf:"fixed64,16,opt,name=stream_renewal_time,json=streamRenewalTime,proto3" json:"stream_renewal_time,omitempty"`
+	ExpiryLimit       int64      `protobuf:"fixed64,17,opt,name=expiry_limit,json=expiryLimit,proto3" json:"expiry_limit,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *LogDescriptor) GetStreamHorizon() int64 {
 func (x *LogDescriptor) GetStreamRenewalTime() int64 {
 	if x != nil {
 		return x.StreamRenewalTime
+	}
+	return 0
+}
+
+func (x *LogDescriptor) GetExpiryLimit() int64 {
+	if x != nil {
+		return x.ExpiryLimit
 	}
 	return 0
 }
@@ -1032,7 +1040,7 @@ var File_internal_engine_groupstate_groupstatepb_groupstate_proto protoreflect.F
 
 const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = "" +
 	"\n" +
-	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\x80\x05\n" +
+	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\xa3\x05\n" +
 	"\rLogDescriptor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12<\n" +
@@ -1054,7 +1062,8 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\aarchive\x18\r \x01(\v2\x1b.fairlog.groupstate.ArchiveR\aarchive\x12*\n" +
 	"\x11first_epoch_alias\x18\x0e \x01(\x04R\x0ffirstEpochAlias\x12%\n" +
 	"\x0estream_horizon\x18\x0f \x01(\x10R\rstreamHorizon\x12.\n" +
-	"\x13stream_renewal_time\x18\x10 \x01(\x10R\x11streamRenewalTime\"@\n" +
+	"\x13stream_renewal_time\x18\x10 \x01(\x10R\x11streamRenewalTime\x12!\n" +
+	"\fexpiry_limit\x18\x11 \x01(\x10R\vexpiryLimit\"@\n" +
 	"\tKeyHasher\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"h\n" +

@@ -41,6 +41,7 @@ func (m *LogDescriptor) CloneVT() *LogDescriptor {
 	r.FirstEpochAlias = m.FirstEpochAlias
 	r.StreamHorizon = m.StreamHorizon
 	r.StreamRenewalTime = m.StreamRenewalTime
+	r.ExpiryLimit = m.ExpiryLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -374,6 +375,14 @@ func (m *LogDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryLimit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiryLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
 	}
 	if m.StreamRenewalTime != 0 {
 		i -= 8
@@ -1283,6 +1292,9 @@ func (m *LogDescriptor) SizeVT() (n int) {
 	if m.StreamRenewalTime != 0 {
 		n += 10
 	}
+	if m.ExpiryLimit != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1923,6 +1935,16 @@ func (m *LogDescriptor) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StreamRenewalTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryLimit", wireType)
+			}
+			m.ExpiryLimit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiryLimit = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3918,6 +3940,16 @@ func (m *LogDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StreamRenewalTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryLimit", wireType)
+			}
+			m.ExpiryLimit = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiryLimit = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

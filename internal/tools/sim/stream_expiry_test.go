@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// archiveStreams stores a version of the first streamCount streams, and then two segments without streams.
+func (s *script) archiveStreams(streamCount int) {
+	s.appendToStreams(streamCount, 10)
+	for range 2 {
+		s.storeWithoutStreams(1, objectBytes)
+		s.advance(5 * archiveInterval)
+	}
+}
+
+func (s *script) storeWithoutStreams(recordCount, recordBytes int) {
+	w := s.newWrite(s.tenant, recordCount, recordBytes)
+	w.streams = nil
+	s.store(w)
+}
+
+// The recovery estimates a key horizon above the entries of the second archiveStreams, which have no floors yet.
+func TestRestoreAfterARecoveryFromAPartialCopyRepeatsNoStreamVersion(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.archiveStreams(1)
+		s.skipIdleTime(4 * time.Hour)
+		s.advance(3 * time.Second)
+		for range 30 { // Their export takes several segments.
+			s.appendToStreams(streamNameCount, 10)
+		}
+		s.archiveStreams(streamNameCount)
+		s.bucket.isDown = true
+		s.storeWithoutStreams(1, 10)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.skipIdleTime(22 * time.Hour)
+		s.advance(5 * time.Second)
+		s.assertTrue(s.getAppliedLog().StreamHorizon > 0, "no stream has a floor")
+		s.skipIdleTime(4 * time.Hour)
+		s.advance(3 * time.Second)
+
+		s.c.eraseDisk()
+		for range 4 {
+			s.storeWithoutStreams(12, 60000)
+		}
+		s.interruptRefillAfterSkip()
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.bucket.isDown = false
+		s.startRecoveryFromC()
+		for range 500 {
+			s.advance(10 * time.Millisecond)
+			s.openBucketView().compareArchivedStreams(s.tenant)
+		}
+	})
+}
+
+// A recovery omits the archive's later fences if the survivor has an uncommitted append.
+func TestRecoveryWithAnUncommittedAppendAdoptsTheArchivedStreamFloors(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.archiveStreams(streamNameCount)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.advance(260 * archiveInterval)
+		s.skipIdleTime(20 * time.Hour)
+		s.isolateWithUncommittedAppends(s.c, 1)
+		s.skipIdleTime(6 * time.Hour)
+		s.advance(1040 * archiveInterval)
+		s.recoverFromC()
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
+
+// The second renewal raises both horizons above the survivor's uncommitted append.
+func TestRecoveryDiscardsAnUncommittedAppendThatTheHorizonsHavePassed(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.archiveStreams(streamNameCount)
+		s.advance(260 * archiveInterval)
+		s.isolateWithUncommittedAppends(s.c, 20)
+		s.waitForLeader()
+		endOffset := s.tenant.endOffset
+		for range 2 {
+			s.trimAndExpireKeys(endOffset)
+			s.advance(520 * archiveInterval)
+		}
+		s.loseAllButC()
+		actual := s.getAppliedLog().EndOffset
+		s.assertTrue(actual == endOffset, "the recovered log ends at offset %d, expected %d", actual, endOffset)
+		s.discardAppendsFrom(s.tenant, endOffset) // The model has kept all that the survivor had.
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
+
+func TestMaxKeyAgeExpiresTheKeysOfRetainedStreamRecords(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{MaxKeyAge: durationpb.New(2 * time.Hour)})
+		s.archiveStreams(streamNameCount)
+		expired := s.tenant.appends[0].attempt.write
+		s.skipIdleTime(4 * time.Hour)
+		s.advance(3 * time.Second)
+		s.submitTo(s.getTenantLeader(), expired).expectReason(fairlogv1.Reason_KEY_EXPIRED)
+		s.advance(520 * archiveInterval)
+		s.restartAllNodes()
+		s.waitForRest()
+		s.compareReplicas()
+
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		for range 52 { // The keys have expired, so only the floors delay the deletion.
+			s.advance(20 * archiveInterval)
+			s.openBucketView().compareArchivedStreams(s.tenant)
+		}
+		actual := s.findFirstArchivedOffset()
+		s.assertTrue(actual >= s.tenant.endOffset, "the bucket has the appends from offset %d, expected none", actual)
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
