@@ -199,14 +199,14 @@ func (s *State) applyAppend(indexes *Indexes, logID uint64, log *Log, key keyind
 	indexes.Logs.Add(logID, envelope, pieces)
 	indexes.putKey(logID, key, envelope)
 	if len(envelope.Headers) > 0 {
-		indexes.collectStreamVersions(logID, log, envelope)
+		indexes.collectStreamVersions(logID, log, envelope, log.Phase == Active) // An import can skip appends.
 	}
 }
 
 // PutKeys adds the key and the streams of the append with envelope to the key index.
 func (x *Indexes) PutKeys(logID uint64, log *Log, envelope *record.Append) {
 	x.putKey(logID, log.MakeKey(x.Hasher, envelope.Key), envelope)
-	x.collectStreamVersions(logID, log, envelope)
+	x.collectStreamVersions(logID, log, envelope, false)
 	x.putStreamVersions()
 }
 

@@ -12,35 +12,58 @@ import (
 // streamVersion has the arguments of PutStreamVersion.
 type streamVersion struct {
 	logID, version uint64
+	cacheOwner     uint64 // 0 if the version is not cached.
 	stream         keyindex.StreamKey
 	location       keyindex.StreamLocation
 }
 
 // collectStreamVersions defers the puts, so that the cache misses of a batch of appends overlap.
-func (x *Indexes) collectStreamVersions(logID uint64, log *Log, envelope *record.Append) {
+func (x *Indexes) collectStreamVersions(logID uint64, log *Log, envelope *record.Append, isCached bool) {
 	var buffer [4]record.StreamRange
 	ranges, _, err := envelope.DecodeStreams(buffer[:0])
 	if err != nil {
 		panic(fmt.Sprintf("log %d: committed append: %v", logID, err))
 	}
-	if len(ranges) > 0 {
-		log.InitializeExpiryLimit()
+	if len(ranges) == 0 {
+		return
+	}
+	log.InitializeExpiryLimit()
+	var cacheOwner uint64
+	if isCached {
+		cacheOwner = GetStreamCacheOwner(x.Keys, logID, log)
 	}
 	location := keyindex.StreamLocation{CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, BodyBytes: envelope.BodyBytes}
 	for _, r := range ranges {
 		stream := keyindex.StreamKey(log.MakeKey(x.Hasher, r.Name).Hash)
 		for index := range r.RecordCount {
-			x.streamVersions = append(x.streamVersions, streamVersion{logID, r.FirstVersion + index, stream, location})
+			x.streamVersions = append(x.streamVersions, streamVersion{logID, r.FirstVersion + index, cacheOwner, stream, location})
 		}
 	}
 }
 
+// GetStreamCacheOwner returns the owner under which the cache of keys has the applied versions of the streams of an active
+// log. Every replica stores them, so a new leader has them. Only Apply extends a Log: a snapshot and a recovery replace it.
+func GetStreamCacheOwner(keys *keyindex.Index, logID uint64, log *Log) uint64 {
+	return keys.GetStreamCacheOwner(logID, log)
+}
+
 func (x *Indexes) putStreamVersions() {
+	if len(x.streamVersions) == 0 {
+		return
+	}
+	cache := x.Keys.GetStreamCache()
 	for _, v := range x.streamVersions {
+		cache.PrefetchTable(v.cacheOwner, v.stream)
 		x.Keys.PrefetchStreamVersion(v.stream, v.version)
 	}
 	for _, v := range x.streamVersions {
+		cache.PrefetchVersion(v.cacheOwner, v.stream)
+	}
+	for _, v := range x.streamVersions {
 		x.Keys.PutStreamVersion(v.logID, v.stream, v.version, v.location)
+		if v.cacheOwner != 0 {
+			cache.OfferVersion(v.cacheOwner, v.stream, v.version)
+		}
 	}
 	x.streamVersions = x.streamVersions[:0]
 }

@@ -51,10 +51,10 @@ func (t *tenant) readStream(request nodeapi.ReadRequest, done func(nodeapi.ReadR
 			StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LogEpoch: metadata.GetClientLogEpoch(t.record), TimeCuts: log.Timeline.Cuts,
 		},
 	}
-	if version, isCached := t.set.keys.GetStreamCache().GetVersion(streams.cacheOwner, r.key); isCached && *streams.pins.findLink(r.key) == nil {
+	if version, isCached := t.set.keys.GetStreamCache().GetVersion(streams.cacheOwner, r.key); isCached {
 		r.start(version, 0, nil)
 	} else {
-		t.findStreamVersion(r.key, version, maxLookupQueueTime, r.start)
+		t.findStreamVersion(r.key, 0, maxLookupQueueTime, r.start)
 	}
 }
 

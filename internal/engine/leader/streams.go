@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
@@ -19,15 +20,14 @@ import (
 type tenantStreams struct {
 	pins       pinTable
 	cacheOwner uint64
+	cachedLog  *groupstate.Log // The applied log of cacheOwner. Nil before the log exists.
 	isRenewing bool
 }
 
 type pinnedStream struct {
-	key     keyindex.StreamKey
-	version uint64 // Once all proposals are applied. Valid if isKnown.
-	// cachedPlusOne is 1 plus the version that the cache has got from the pin, or 0.
-	cachedPlusOne uint64
-	pinCount      int
+	key      keyindex.StreamKey
+	version  uint64 // Once all proposals are applied. Valid if isKnown.
+	pinCount int
 	// isSearching is set while a search, which has a pin of its own, runs for waiters.
 	isKnown, isSearching bool
 	waiters              []*operation
@@ -36,8 +36,11 @@ type pinnedStream struct {
 
 // getStreams returns the state of the tenant's streams, or the refusal of their use.
 func (t *tenant) getStreams() (*tenantStreams, *fairlogv1.Failure) {
-	if t.streams != nil {
+	if t.streams != nil && t.streams.cachedLog != nil {
 		return t.streams, nil
+	}
+	if t.closed != nil {
+		return nil, t.closed
 	}
 	if failure := metadata.CheckStreamFormat(t.set.metadata.GetFormatVersion()); failure != nil {
 		return nil, failure
@@ -46,38 +49,32 @@ func (t *tenant) getStreams() (*tenantStreams, *fairlogv1.Failure) {
 		leadership.hasRequiredStreamFormat = true
 		leadership.CommitMetadata(func(failure *fairlogv1.Failure) { leadership.hasRequiredStreamFormat = failure == nil })
 	}
-	t.streams = &tenantStreams{pins: newPinTable(), cacheOwner: t.set.keys.GetStreamCache().NewOwner()}
-	return t.streams, t.closed
+	if t.streams == nil {
+		t.streams = &tenantStreams{pins: newPinTable()}
+	}
+	t.streams.cachedLog = t.leadership.state.Logs[t.logID]
+	t.streams.cacheOwner = groupstate.GetStreamCacheOwner(t.set.keys, t.logID, t.streams.cachedLog)
+	return t.streams, nil
 }
 
 func (t *tenant) makeStreamKey(name []byte) keyindex.StreamKey {
 	return keyindex.StreamKey(t.makeKey(name).Hash)
 }
 
-// pinStream stores in the cache the version that recordCount records will give the stream. Nothing trusts the entry of a
-// pinned stream, and if the guess is right, unpinStream saves a miss of the processor's cache.
-func (t *tenant) pinStream(key keyindex.StreamKey, recordCount uint32) *pinnedStream {
+func (t *tenant) pinStream(key keyindex.StreamKey) *pinnedStream {
 	stream := *t.streams.pins.findLink(key)
 	if stream == nil {
 		stream = t.streams.pins.addStream(key)
-		cache := t.set.keys.GetStreamCache()
-		if stream.version, stream.isKnown = cache.GetVersion(t.streams.cacheOwner, key); stream.isKnown {
-			stream.cachedPlusOne = stream.version + uint64(recordCount) + 1
-			cache.SetVersion(t.streams.cacheOwner, key, stream.cachedPlusOne-1)
-		}
+		stream.version, stream.isKnown = t.set.keys.GetStreamCache().GetVersion(t.streams.cacheOwner, key)
 	}
 	stream.pinCount++
 	return stream
 }
 
 func (t *tenant) unpinStream(stream *pinnedStream) {
-	if stream.pinCount--; stream.pinCount > 0 {
-		return
+	if stream.pinCount--; stream.pinCount == 0 {
+		t.streams.pins.removeStream(stream)
 	}
-	if stream.isKnown && stream.version+1 != stream.cachedPlusOne {
-		t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, stream.version)
-	}
-	t.streams.pins.removeStream(stream)
 }
 
 // pinStreams continues with checkPredecessor once the versions of the accepted append's streams are known.
@@ -91,7 +88,7 @@ func (op *operation) pinStreams() {
 		if t.keyHasher != nil {
 			appended[index].Key = t.makeStreamKey(appended[index].Name)
 		}
-		op.streams = append(op.streams, t.pinStream(appended[index].Key, appended[index].RecordCount))
+		op.streams = append(op.streams, t.pinStream(appended[index].Key))
 	}
 	op.unknownStreamCount = 1 // A search can end before it returns.
 	for index := 0; index < len(op.streams); index++ {
@@ -127,6 +124,9 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 	t.findStreamVersion(stream.key, probableVersion, maxWait, func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
 		waiters := stream.waiters
 		stream.version, stream.isKnown, stream.isSearching, stream.waiters = version, failure == nil, false, nil
+		if failure == nil { // The appends to the stream have waited, so this is still its applied version.
+			t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, version)
+		}
 		op.chargeLookups(diskLookupCount)
 		for _, op := range waiters {
 			if failure != nil {

@@ -118,7 +118,8 @@ type Index struct {
 	builds      []*build
 	scrub       *scrubCursor // Nil before the first step.
 
-	streamCache StreamCache
+	streamCache       StreamCache
+	streamCacheOwners map[uint64]streamCacheOwner // By log ID.
 
 	checkpointState
 	mergeState
@@ -190,6 +191,7 @@ func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 // Drop removes the log's keys, streams and horizons. The log may be filled again.
 func (x *Index) Drop(logID uint64) {
 	x.dropNamespace(logID)
+	delete(x.streamCacheOwners, logID)
 	if x.logs.Get(logID|streamsBit) != nil || x.hasFlushedStreams(logID) {
 		x.dropNamespace(logID | streamsBit)
 	}

@@ -12,6 +12,8 @@ const (
 	streamCacheDivisor = 3
 	// streamCacheTableCount keeps the doubling of a table short.
 	streamCacheTableCount = 1 << 12
+	// promotionInterval is that of the bimodal insertion of OfferVersion. Without it, the entries of an earlier owner would stay.
+	promotionInterval = 16
 )
 
 // StreamCache is a set-associative cache of the versions of streams. It grows with its content, up to its budget.
@@ -23,6 +25,12 @@ type StreamCache struct {
 	sizeBytes  int
 	maxBytes   int
 	ownerCount uint64
+	offerCount uint64
+}
+
+type streamCacheOwner struct {
+	identity any
+	owner    uint64
 }
 
 type streamCacheTable struct {
@@ -46,10 +54,19 @@ func (x *Index) GetStreamCache() *StreamCache {
 	return &x.streamCache
 }
 
-// NewOwner returns an owner without entries, which is not 0.
-func (c *StreamCache) NewOwner() uint64 {
-	c.ownerCount++
-	return c.ownerCount
+// GetStreamCacheOwner returns the owner of a log's entries. It is a new one if identity differs from that of the last call,
+// or the log has been dropped since.
+func (x *Index) GetStreamCacheOwner(logID uint64, identity any) uint64 {
+	current, found := x.streamCacheOwners[logID]
+	if !found || current.identity != identity {
+		if x.streamCacheOwners == nil {
+			x.streamCacheOwners = map[uint64]streamCacheOwner{}
+		}
+		x.streamCache.ownerCount++
+		current = streamCacheOwner{identity, x.streamCache.ownerCount}
+		x.streamCacheOwners[logID] = current
+	}
+	return current.owner
 }
 
 func (c *StreamCache) findTable(owner uint64, stream StreamKey) (*streamCacheTable, streamCacheEntry) {
@@ -104,20 +121,32 @@ func (c *StreamCache) PrefetchVersion(owner uint64, stream StreamKey) {
 	}
 }
 
-// GetVersion returns the last version of SetVersion, unless it has been replaced.
+// GetVersion returns the last stored version, unless it has been replaced, and makes its entry the newest.
 func (c *StreamCache) GetVersion(owner uint64, stream StreamKey) (version uint64, found bool) {
 	table, key := c.findTable(owner, stream)
 	if len(table.buckets) == 0 {
 		return 0, false
 	}
 	if bucket, index, found := table.findEntry(key); found && bucket[index].versionPlusOne != math.MaxUint32 {
-		return uint64(bucket[index].versionPlusOne - 1), true
+		bucket.promoteEntry(index)
+		return uint64(bucket[0].versionPlusOne - 1), true
 	}
 	return 0, false
 }
 
-// SetVersion stores the version of a stream. One that does not fit an entry is not found later.
+// SetVersion stores the version of a stream as the newest entry. One that does not fit an entry is not found later.
 func (c *StreamCache) SetVersion(owner uint64, stream StreamKey, version uint64) {
+	c.storeVersion(owner, stream, version, true)
+}
+
+// OfferVersion is SetVersion, but an entry usually keeps its age, or becomes the oldest. So the logs that a node follows
+// take little from those that it leads.
+func (c *StreamCache) OfferVersion(owner uint64, stream StreamKey, version uint64) {
+	c.offerCount++
+	c.storeVersion(owner, stream, version, c.offerCount%promotionInterval == 0)
+}
+
+func (c *StreamCache) storeVersion(owner uint64, stream StreamKey, version uint64, isNewest bool) {
 	const bucketBytes = int(unsafe.Sizeof(streamCacheBucket{}))
 	table, added := c.findTable(owner, stream)
 	addedCount := max(len(table.buckets), 1)
@@ -127,17 +156,24 @@ func (c *StreamCache) SetVersion(owner uint64, stream StreamKey, version uint64)
 		table.resize(len(table.buckets) + addedCount)
 	}
 	if added.versionPlusOne = uint32(min(version+1, math.MaxUint32)); len(table.buckets) > 0 {
-		table.putEntry(added)
+		table.putEntry(added, isNewest)
 	}
 }
 
-func (t *streamCacheTable) putEntry(added streamCacheEntry) {
+func (t *streamCacheTable) putEntry(added streamCacheEntry, isNewest bool) {
 	bucket, index, _ := t.findEntry(added)
 	if bucket[index].versionPlusOne == 0 {
 		t.entryCount++
 	}
-	copy(bucket[1:index+1], bucket[:index])
-	bucket[0] = added
+	if bucket[index] = added; isNewest {
+		bucket.promoteEntry(index)
+	}
+}
+
+func (b *streamCacheBucket) promoteEntry(index int) {
+	promoted := b[index]
+	copy(b[1:index+1], b[:index])
+	b[0] = promoted
 }
 
 func (t *streamCacheTable) resize(bucketCount int) {
@@ -146,7 +182,7 @@ func (t *streamCacheTable) resize(bucketCount int) {
 	for bucketIndex := range previous {
 		for index := len(streamCacheBucket{}) - 1; index >= 0; index-- {
 			if stored := previous[bucketIndex][index]; stored.versionPlusOne != 0 {
-				t.putEntry(stored)
+				t.putEntry(stored, true)
 			}
 		}
 	}

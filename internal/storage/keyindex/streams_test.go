@@ -149,8 +149,9 @@ func TestStreamsFollowTheKeysOfTheirLog(t *testing.T) {
 
 func TestStreamCacheReturnsOnlyTheLastVersionOfItsOwner(t *testing.T) {
 	const budgetBytes, streamCount = 3 << 20, 100_000
-	cache := newFixture(t, Options{MemoryBudgetBytes: budgetBytes}).GetStreamCache()
-	owners, random := []uint64{cache.NewOwner(), cache.NewOwner()}, rand.New(rand.NewPCG(1, 2))
+	f := newFixture(t, Options{MemoryBudgetBytes: budgetBytes})
+	cache := f.GetStreamCache()
+	owners, random := []uint64{f.GetStreamCacheOwner(1, nil), f.GetStreamCacheOwner(2, nil)}, rand.New(rand.NewPCG(1, 2))
 	versions, hitCount := map[[2]uint64]uint64{}, 0
 	for range 5 * streamCount {
 		owner, number := owners[random.IntN(2)], random.IntN(streamCount)
@@ -162,10 +163,28 @@ func TestStreamCacheReturnsOnlyTheLastVersionOfItsOwner(t *testing.T) {
 			hitCount++
 		}
 		versions[id] = random.Uint64N(1<<33) >> random.IntN(34)
-		cache.SetVersion(owner, makeTestStream(number), versions[id])
+		cache.storeVersion(owner, makeTestStream(number), versions[id], random.IntN(2) == 0)
 	}
 	if hitCount < streamCount || cache.sizeBytes > budgetBytes/streamCacheDivisor {
 		t.Errorf("%d hits in %d bytes, expected at least %d in a third of %d", hitCount, cache.sizeBytes, streamCount, budgetBytes)
+	}
+}
+
+func TestOfferedVersionsReplaceFewEntriesThatAreRead(t *testing.T) {
+	const budgetBytes, streamCount = 3 << 20, 37_500 // The cache has 65,536 entries.
+	cache, random, missCount := newFixture(t, Options{MemoryBudgetBytes: budgetBytes}).GetStreamCache(), rand.New(rand.NewPCG(1, 2)), 0
+	for index := range 12 * streamCount {
+		cache.OfferVersion(2, makeTestStream(random.IntN(streamCount)), 1)
+		cache.OfferVersion(3, makeTestStream(random.IntN(streamCount)), 1)
+		stream := makeTestStream(random.IntN(streamCount))
+		if _, found := cache.GetVersion(1, stream); !found {
+			if cache.SetVersion(1, stream, 1); index >= 11*streamCount {
+				missCount++
+			}
+		}
+	}
+	if missCount > streamCount/5 {
+		t.Errorf("%d of %d reads missed, expected at most 20%%", missCount, streamCount)
 	}
 }
 

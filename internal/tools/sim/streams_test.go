@@ -120,3 +120,20 @@ func TestRecoveryDiscardsTheStreamVersionsOfLostRecords(t *testing.T) {
 		s.appendToStreams(streamNameCount, 10)
 	})
 }
+
+func TestNewLeaderHasCachedTheVersionsOfStreams(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.moveLeader(s.a)
+		s.appendToStreams(streamNameCount, 10)
+		s.advance(time.Second)
+		isFlushed := false
+		s.b.process.Post(func() { s.b.process.store.RequestCheckpoint(func() { isFlushed = true }) })
+		s.waitFor("the checkpoint", func() bool { return isFlushed })
+		s.moveLeader(s.b)
+		for index := range streamNameCount {
+			result, failure := s.readStream(nodeapi.StreamRead{Name: []byte(formatStreamName(index)), FromVersion: 2})
+			s.assertTrue(failure == nil && result.LookupCount == 0, "stream %d took %d lookups with failure %v, expected none", index, result.LookupCount, failure)
+		}
+	})
+}
