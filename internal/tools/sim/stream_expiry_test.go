@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // archiveStreams stores a version of the first streamCount streams, and then two segments without streams.
@@ -119,5 +122,44 @@ func TestMaxKeyAgeExpiresTheKeysOfRetainedStreamRecords(t *testing.T) {
 		actual := s.findFirstArchivedOffset()
 		s.assertTrue(actual >= s.tenant.endOffset, "the bucket has the appends from offset %d, expected none", actual)
 		s.appendToStreams(streamNameCount, 10)
+	})
+}
+
+// The survivor has copied the floors of a snapshot, and not yet skipped the trimmed records that they count.
+func TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		name, logID := formatStreamName(0), s.metadata.GetTenant(s.tenant.id).LogId
+		s.appendToStreams(1, 10)
+		s.waitForRest()
+		s.c.stopNode(false)
+		endOffset, expected := s.tenant.endOffset, uint64(len(s.tenant.streams[name]))
+		s.appendToStreams(1, 10)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.skipIdleTime(26 * time.Hour)
+		s.advance(5 * time.Second)
+		for range 150 { // Further pages follow that of the floor.
+			s.appendToStreams(streamNameCount, 10)
+		}
+		s.compactLogs(s.a, s.b)
+
+		s.c.restartNode()
+		s.waitFor("the start of node C", func() bool { return s.c.process.isServing() && s.c.process.engine != nil })
+		var actual uint64
+		findVersion := func() {
+			query := keyindex.StreamQuery{LogID: logID, Stream: s.tenant.hashStream(name), EndOffset: math.MaxUint32, StartDeadline: math.MaxInt64}
+			shard := s.c.process.getGroupStore(scriptGroupID)
+			s.c.process.engine.FindShard(scriptGroupID).GetLoop().Post(func() { shard.Keys.FindStreamVersion(query, func(version uint64, _ int, _ error) { actual = version }) })
+		}
+		s.c.disk.syncDelay = 100 * time.Millisecond // The copy waits for a flush after each page.
+		s.waitFor("the copy of the floor", func() bool { findVersion(); return actual > expected })
+		s.c.disk.syncDelay = 0
+		s.c.setIsolated(true)
+		s.advance(15 * time.Second)
+		s.assertTrue(s.c.process.getEndOffset(logID) == endOffset, "node C has skipped the trimmed appends")
+		s.loseAllButC()
+		findVersion()
+		s.advance(time.Second)
+		knownissue.ExpectFailure(t, "recovery-keeps-floor-of-lost-records", actual > expected, "version = %d, expected %d", actual, expected)
 	})
 }
