@@ -484,3 +484,6 @@ Not yet checked by someone else. All are in `internal/engine/admission`. [The de
 | The simulator's `replicaScan`, after seed 271 | A scan ends without a result if its group changes its shard, because it would read the dropped logs of the old one | As strict, by a model that had not written it. Such a scan is never complete, so `finishRun` repeats the scans of all replicas, in their new shards. The repetitions have no limit: a group that moved forever would hang the run, and not pass it |
 | `TestReassignmentKeepsTheEntriesThatArriveDuringItsCopy` | 35 MB no longer overflow the queue, so that case expects one snapshot. A new case with 256 MiB of free space expects two, and another stays below 4 MiB | Not yet checked by another model |
 | `TestTenantThatIsDeletedDuringAReassignmentIsErasedFromBothShards` | The disk has 256 MiB free, so that the queue still overflows. The assertions are the same, and it fails if the erasure ignores the reassignment | Not yet checked by another model |
+| `TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors`, `TestStreamVersionsOutlastTheirRecordsAndKeys` | The first is now `TestStreamEntriesExpireOnlyOnceTheArchiveHasTheirFloors`. Both assert the expiry horizon instead of the key horizon | [Keys no longer wait for floors](streams.md#the-expiry-limit) |
+| `TestReadJSONMatchesProtojson` | It expects no `stream` and `streamVersion` in a record without a stream | With them, `TestRollingUpgradeUnderLoad` failed |
+| `TestReadStreamNeedsTheReadScopeOfItsTenant` | It reads the stream `/` instead of `account` | That name had no route |

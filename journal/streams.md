@@ -30,12 +30,25 @@ Rejected:
 
 Version entries expire with the keys of trimmed records. Before that, the leader lists the streams that would lose an entry, and commits a floor for each (`RenewStreams`). A floor is stored like a fence, so copies and uploads
 select it by its commit time, and `Progress.Covers` sees it. Floors expire too, and each renewal rewrites those that would. So an idle stream costs one entry for each key retention, and the archive can still delete old segments.
-The key horizon waits for the floors, and with an archive until a segment has them. That is why `max_key_age` cannot expire the keys of retained records in such a log.
 
-Two weaknesses follow from reading the code. No test has produced either:
+## The expiry limit
 
-- A survivor that lags by more than the key retention, and has an unfinished snapshot, can hold a floor above its last surviving version. After a recovery from it, that stream has a gap. No version repeats.
-- A recovery from an unfinished copy estimates the key horizon, and resets the stream horizon. Until the next renewal is in a segment, the archive can drop entries that have no floor. A restore in that interval could repeat the versions of streams whose records are all trimmed. The nodes keep those entries.
+At first the key horizon waited for the floors, and both the index and the archive expired by it. A model that had not written streams found two defects of that coupling:
+
+- A recovery from an unfinished copy raises the key horizon by an estimate, so that forgotten keys get `KEY_EXPIRED`. The archive then skipped segments whose entries had no floors, and a restore gave a stream version 1 instead of 32.
+  Two scripts failed to show this: the recovered log exports its index again, and a segment is needed if it or an earlier one has a recent floor. The third has the bucket down since before the first renewal.
+- `max_key_age` did not expire the keys of retained records, although it promises to.
+
+Now keys expire as in any log. `Log.ExpiryLimit` bounds the expiry of stream entries and the archive's deletions, and only a leader raises it, once a segment has the floors.
+The limit survives a recovery, where the earlier design reset the index's horizon. That needed two more changes, each of whose scripts repeats a version without it:
+
+| Case | Change | Test |
+|---|---|---|
+| A survivor with an uncommitted append omits the archive's later fences, and floors are stored like fences | Floors are exempt, because they hide no key | `TestRecoveryWithAnUncommittedAppendAdoptsTheArchivedStreamFloors` |
+| That append is older than the archive's horizons, so it would be retained without its key and versions | The log is replaced by the chain, if the chain has all appends up to a later commit time | `TestRecoveryDiscardsAnUncommittedAppendThatTheHorizonsHavePassed` |
+
+Rejected: a recovery that raises only the date of the key horizon, which the leader would correct as misdated; and one that writes floors itself, which leaves `max_key_age` broken.
+[A floor of lost records](bugs/recovery-keeps-floor-of-lost-records.md) is still open.
 
 ## Overload
 
@@ -56,7 +69,7 @@ Each row changes one line. The simulator ran seeds 1 to 100, of which 40 have st
 | A recovery does not index the streams of archived appends | Not run | `TestStreamsMatchTheSurvivingRecordsAfterRandomRecoveries` | Not run |
 | `DiscardKeysFrom` skips streams | 0 | `TestRecoveryDiscardsTheStreamVersionsOfLostRecords` | Not run |
 | A renewal stores no floors | 0 | `TestStreamVersionsOutlastTheirRecordsAndKeys` | Not run |
-| The key horizon does not wait for the archive | 0 | `TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors` | Not run |
+| The key horizon does not wait for the archive | 0 | `TestStreamEntriesExpireOnlyOnceTheArchiveHasTheirFloors` | Not run |
 | A recovery does not index the streams of copied appends | 0 | None fails. A copy has brought their entries before them | Not run |
 
 The script for `DiscardKeysFrom` was written, and the one for the horizon lengthened, after their defects had passed. Floors are covered only by scripts and unit tests.
@@ -72,7 +85,7 @@ The script for `DiscardKeysFrom` was written, and the one for the horizon length
 | A second bucket. The cache had lost 7% of its entries while it grew, and a miss costs the loop about 14 µs | 147,000, 134,000 |
 | The probable version is cached at the pin, so the unpin need not touch the cache. The generator prefetches its own versions | 167,000, 166,000, 152,000 |
 
-Not tried: huge pages for the cache, and hashing the names for the index before the loop. [A cold cache](bugs/cold-stream-cache-misses-latency.md) is the open problem.
+Not tried: huge pages for the cache, and hashing the names for the index before the loop. [Followers now fill the cache too](bugs/cold-stream-cache-misses-latency.md), which has replaced the last step.
 
 Payments without streams ran in a closed loop of 2,700 tenants (`three-nodes.yaml`), on the same cores, with one generator binary. The runs alternated, and lasted 12 s.
 
