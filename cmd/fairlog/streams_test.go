@@ -40,9 +40,9 @@ func TestStreamsThroughTheCommandLine(t *testing.T) {
 	c.checkStdout("read-stream ledger other --current-version", "1\n")
 }
 
-// getStream returns the HTTP status of a read of the stream "account".
+// getStream returns the HTTP status of a read of the stream "/".
 func (c *processCluster) getStream(nodeID uint32, token string) int {
-	request, err := http.NewRequestWithContext(c.newContext(), http.MethodGet, "http://"+c.describeNode(nodeID).HTTPAddress+"/v1/tenants/ledger/streams/account", nil)
+	request, err := http.NewRequestWithContext(c.newContext(), http.MethodGet, "http://"+c.describeNode(nodeID).HTTPAddress+"/v1/tenants/ledger/streams/%2F", nil)
 	c.requireNoError(err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)

@@ -51,7 +51,7 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 		"POST /v1/tenants/{tenant}/keys:resolve": adaptLogMethod(s.resolveKey),
 		"POST /v1/tenants/{tenant}/keys:lookup":  adaptLogMethod(s.lookUpKey),
 
-		"GET /v1/tenants/{tenant}/streams/{stream}": s.handleReadStream,
+		"GET /v1/tenants/{tenant}/streams/{stream...}": s.handleReadStream, // {stream} would not match the name "/".
 
 		"POST /v1/tenants":                           adaptMethod(cluster.CreateTenant),
 		"GET /v1/tenants":                            adaptMethod(cluster.ListTenants),
