@@ -32,7 +32,7 @@ func acceptEarlierTokens(f *leadertest.Fixture) {
 
 // runRetention returns the restored tenant's start offset after one pass.
 func runRetention(f *leadertest.Fixture) uint64 {
-	f.Leadership.MaintainLogs(math.MaxUint64)
+	f.Leadership.MaintainLogs(f.Leadership.ListLogIDs(), math.MaxUint64)
 	f.Commit()
 	return f.State.Logs[f.Metadata.GetTenantByName(restoredName).LogId].Start.Offset
 }

@@ -80,19 +80,35 @@ func (t *tenant) confirmSettings(settings *metadatapb.Tenant, done func(*fairlog
 	})
 }
 
-// MaintainLogs drops the logs that the metadata no longer names, and applies each tenant's retention.
-// A log of at least largeLogBytes is among the first to be refused when space is low.
-func (leadership *Leadership) MaintainLogs(largeLogBytes uint64) {
-	leadership.dropUnlistedLogs()
+// MaintainGroup proposes the periodic entries that belong to no log.
+func (leadership *Leadership) MaintainGroup() {
 	if leadership.spaceLevel != storage.SpaceFull {
 		leadership.recordIdleTime()
 		if leadership.state.MetadataVersion < leadership.set.metadata.GetPendingDeletionVersion() { // Erasures wait for this entry.
 			leadership.next.draft.Commands = leadership.enableDropRecords(leadership.next.draft.Commands).RequireMetadata(leadership.set.metadata.GetVersion())
 		}
 	}
-	for _, logID := range leadership.state.ListLogIDs() {
+}
+
+// ListLogIDs returns the logs of the tenants that have no applied one yet, and then the applied logs.
+func (leadership *Leadership) ListLogIDs() (logIDs []uint64) {
+	for _, t := range leadership.tenants {
+		if leadership.state.Logs[t.logID] == nil {
+			logIDs = append(logIDs, t.logID)
+		}
+	}
+	return append(logIDs, leadership.state.ListLogIDs()...)
+}
+
+// MaintainLogs drops those of logIDs that the metadata no longer names, and applies the retention of the others.
+// A log of at least largeLogBytes is among the first to be refused when space is low.
+func (leadership *Leadership) MaintainLogs(logIDs []uint64, largeLogBytes uint64) {
+	for _, logID := range logIDs {
 		log, record := leadership.state.Logs[logID], leadership.set.metadata.GetTenantByLog(logID)
-		if record == nil || log.Phase != groupstate.Active {
+		if record == nil {
+			leadership.dropUnlistedLog(logID)
+		}
+		if record == nil || log == nil || log.Phase != groupstate.Active {
 			continue
 		}
 		if t := leadership.getTenant(record, logID); t.closed == nil {
@@ -135,18 +151,21 @@ func (leadership *Leadership) enableDropRecords(batch groupstate.Batch) groupsta
 }
 
 func (leadership *Leadership) dropUnlistedLogs() {
-	s := leadership.set
-	for _, t := range slices.Clone(leadership.tenants) {
-		if s.metadata.GetTenantByLog(t.logID) == nil && leadership.state.Logs[t.logID] == nil {
-			leadership.dropLog(t.logID, t.record.Id)
+	for _, logID := range leadership.ListLogIDs() {
+		if leadership.set.metadata.GetTenantByLog(logID) == nil {
+			leadership.dropUnlistedLog(logID)
 		}
 	}
-	for _, logID := range leadership.state.ListLogIDs() {
-		// Metadata that a recovery has lost can have allocated IDs beyond the counter.
-		tenantID := leadership.state.Logs[logID].TenantID
-		if s.metadata.GetTenantByLog(logID) == nil && (logID < s.metadata.GetNextID() || s.metadata.IsErasurePending(tenantID)) {
-			leadership.dropLog(logID, tenantID)
-		}
+}
+
+func (leadership *Leadership) dropUnlistedLog(logID uint64) {
+	state := leadership.set.metadata
+	switch log, t := leadership.state.Logs[logID], leadership.tenantsByLog[logID]; {
+	case log == nil && t != nil:
+		leadership.dropLog(logID, t.record.Id)
+	// Metadata that a recovery has lost can have allocated IDs beyond the counter.
+	case log != nil && (logID < state.GetNextID() || state.IsErasurePending(log.TenantID)):
+		leadership.dropLog(logID, log.TenantID)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestMoveTargetAppliesRetentionOnlyAfterTheCompletion(t *testing.T) {
 	})
 	f.Commit()
 
-	f.Leadership.MaintainLogs(math.MaxUint64)
+	f.Leadership.MaintainLogs(f.Leadership.ListLogIDs(), math.MaxUint64)
 	f.Commit()
 	log := f.State.Logs[moved.TargetLogId]
 	if !target.IsActivated() || log.Start.Offset != 0 {
@@ -40,7 +40,7 @@ func TestMoveTargetAppliesRetentionOnlyAfterTheCompletion(t *testing.T) {
 	}
 	completion := &metadatapb.CompleteMove{TenantId: moved.Id, TargetLogId: moved.TargetLogId}
 	f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CompleteMove{CompleteMove: completion}})
-	f.Leadership.MaintainLogs(math.MaxUint64)
+	f.Leadership.MaintainLogs(f.Leadership.ListLogIDs(), math.MaxUint64)
 	f.Commit()
 	if log.Start.Offset == 0 {
 		t.Fatal("start offset = 0 after the completion, expected a trim")

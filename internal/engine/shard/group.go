@@ -33,6 +33,10 @@ type Group struct {
 	unacknowledged   leader.UnacknowledgedAppends
 	transferCoverage leader.TransferCoverage
 
+	logScan logScan
+	// logSizes is the result of the last complete logScan, and scannedSizes that of the running one.
+	logSizes, scannedSizes logSizes
+
 	reassignment *Reassignment // To another shard, or nil.
 	// hasUnsavedKeys is set from the end of a Reassignment until the next checkpoint. A copy from the group would lack them.
 	hasUnsavedKeys bool
@@ -140,9 +144,9 @@ func (g *Group) tick(now time.Duration) {
 	s.ExpireDeferred(g.ID, now)
 	g.unacknowledged.CountStored(s.leaders, g.Replica)
 	g.State.TrackElapsed(now)
+	g.scanLogs(s.isTickDue(TicksPerSecond, g.ID))
 	if s.isTickDue(TicksPerSecond, g.ID) {
 		g.reportClockObservation(now)
-		g.publishRetention()
 		g.handOffBeforeFirstCommit()
 	}
 	if g.leadership != nil {

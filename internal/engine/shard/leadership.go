@@ -24,6 +24,7 @@ type Leadership struct {
 	archiver *archiver.Group
 	transfer *transfer
 	settling bool
+	logScan  logScan
 	// nextTransferAt is the earliest start of an automatic transfer, after one has failed.
 	nextTransferAt time.Duration
 	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do.
@@ -136,9 +137,11 @@ func (l *Leadership) tick(now time.Duration) {
 		l.trackSealedLogs(now)
 		l.group.Copies.AbandonScatteredReplays()
 	}
-	if s.isTickDue(TicksPerSecond, l.group.ID) && l.CheckCommitting() == nil {
-		l.MaintainLogs(s.getLargeLogBytes(now))
-		l.group.Copies.AbandonLongReplays()
+	if isDue := s.isTickDue(TicksPerSecond, l.group.ID); (isDue || l.logScan.isRunning()) && l.CheckCommitting() == nil {
+		if l.scanLogs(isDue); isDue {
+			l.MaintainGroup()
+			l.group.Copies.AbandonLongReplays()
+		}
 	}
 	if l.group.hasQuorumWithSpace(storage.SpaceFull) {
 		l.group.Copies.RefreshFullFollowers(s.loop.Now())

@@ -15,16 +15,43 @@ func (s *Shard) getRetention(logID uint64) (age time.Duration, sizeBytes uint64)
 	return time.Duration(ageNs), sizeBytes
 }
 
+// scanLogs continues the replica's pass over its logs. isDue starts the next one.
+func (g *Group) scanLogs(isDue bool) {
+	if isDue && !g.logScan.isRunning() {
+		g.logScan, g.scannedSizes = newLogScan(g.State.ListLogIDs()), logSizes{}
+	} else if !g.logScan.isRunning() {
+		return
+	}
+	if g.publishRetention(g.logScan.takeLogIDs(g.Shard.logCount)); !g.logScan.isRunning() {
+		g.logSizes = g.scannedSizes
+	}
+}
+
+// scanLogs is Group.scanLogs for the leader's duties.
+func (l *Leadership) scanLogs(isDue bool) {
+	if isDue && !l.logScan.isRunning() {
+		l.logScan = newLogScan(l.ListLogIDs())
+	}
+	if l.logScan.isRunning() {
+		l.MaintainLogs(l.logScan.takeLogIDs(l.shard.ledLogCount), l.shard.getLargeLogBytes())
+	}
+}
+
 // publishRetention tells the log store which records are trimmed, and which are about to expire, so that it does not rewrite them.
-func (g *Group) publishRetention() {
-	for _, logID := range g.State.ListLogIDs() {
+func (g *Group) publishRetention(logIDs []uint64) {
+	for _, logID := range logIDs {
+		log := g.State.Logs[logID]
+		if log == nil {
+			continue
+		}
+		g.scannedSizes = g.scannedSizes.add(logSizes{log.GetLocalBytes(), log.GetLocalBytes(), 1})
 		if record := g.Shard.metadata.GetTenantByLog(logID); record != nil {
 			ageNs, sizeBytes := metadata.GetRetention(record)
 			g.Shard.Indexes.Logs.SetRetention(logID, time.Duration(ageNs), sizeBytes)
 		}
 		g.Shard.Indexes.Logs.SetGroup(logID, g.ID)
-		g.Shard.Indexes.Logs.SetStartBoundary(logID, g.State.Logs[logID].GetLocalStart())
-		if g.State.Logs[logID].Archive != nil {
+		g.Shard.Indexes.Logs.SetStartBoundary(logID, log.GetLocalStart())
+		if log.Archive != nil {
 			g.Shard.Indexes.Logs.SetEviction(logID, g.Shard.Archiver.GetLocalAge())
 		}
 	}
@@ -37,40 +64,27 @@ func (a logSizes) add(b logSizes) logSizes {
 	return logSizes{a.totalBytes + b.totalBytes, max(a.maxBytes, b.maxBytes), a.logCount + b.logCount}
 }
 
-// largeLogThreshold has the last scans of this shard's logs, and of those of the node's other shards.
-type largeLogThreshold struct {
-	own, others logSizes
-	expiresAt   time.Duration
-}
-
-// scanLogSizes scans the shard's logs at most once in a second.
-func (s *Shard) scanLogSizes(now time.Duration) {
-	if now < s.largeLog.expiresAt {
-		return
-	}
-	s.largeLog.own, s.largeLog.expiresAt = logSizes{}, now+time.Second
+// sumLogSizes adds the last complete scan of each group.
+func (s *Shard) sumLogSizes() (sizes logSizes) {
 	for _, g := range s.groups {
-		for _, log := range g.State.Logs {
-			s.largeLog.own = s.largeLog.own.add(logSizes{log.GetLocalBytes(), log.GetLocalBytes(), 1})
-		}
+		sizes = sizes.add(g.logSizes)
 	}
+	return sizes
 }
 
-// ShareLogSizes passes each of a node's shards the last scans of the others. Their loops must be paused.
+// ShareLogSizes passes each of a node's shards the sizes of all their logs. Their loops must be paused.
 func ShareLogSizes(shards []*Shard) {
+	var sizes logSizes
 	for _, s := range shards {
-		s.largeLog.others = logSizes{}
-		for _, other := range shards {
-			if other != s {
-				s.largeLog.others = s.largeLog.others.add(other.largeLog.own)
-			}
-		}
+		sizes = sizes.add(s.sumLogSizes())
+	}
+	for _, s := range shards {
+		s.nodeLogSizes = sizes
 	}
 }
 
 // getLargeLogBytes returns the size from which a log is among the largest of the node: 1.5 times the mean, or the maximum.
-func (s *Shard) getLargeLogBytes(now time.Duration) uint64 {
-	s.scanLogSizes(now)
-	sizes := s.largeLog.own.add(s.largeLog.others)
+func (s *Shard) getLargeLogBytes() uint64 {
+	sizes := s.nodeLogSizes
 	return max(min(sizes.totalBytes*3/2/max(sizes.logCount, 1), sizes.maxBytes), 1)
 }

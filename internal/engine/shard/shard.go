@@ -94,7 +94,9 @@ type Shard struct {
 	lastBatchPosition   uint64 // End of the WAL at the last sendEntries.
 	prefix              []byte // Scratch space of encodePrefix.
 	catchUpStarvedUntil time.Duration
-	largeLog            largeLogThreshold
+	nodeLogSizes        logSizes
+	logCount            int // Of all groups, at the start of the tick.
+	ledLogCount         int // The part of it that the shard leads.
 }
 
 var _ nodeapi.Shard = (*Shard)(nil)
@@ -160,10 +162,10 @@ func (s *Shard) SendFrames() {
 func (s *Shard) Tick(now time.Duration) {
 	s.loop.AssertOwner()
 	s.tickCount++
+	s.countLogs()
 	for _, g := range s.groups {
 		g.tick(now)
 	}
-	s.scanLogSizes(now) // The other shards need it too.
 	s.limitLogMemory()
 	s.TickUploads(now)
 	s.Copies.Tick()

@@ -39,15 +39,16 @@ type outgoingSnapshot struct {
 // AbandonLongReplays chooses a snapshot for each follower that lags by more than the group retains. Its entries are
 // then partly trimmed records, which the leader would keep and read, and the follower write. See journal/catch-up.md.
 func (g *Group) AbandonLongReplays() {
-	if g.prefersReplay() {
-		return
-	}
-	// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
-	leader, snapshotBytes := g.member.GetReplica(), g.member.GetState().CountRetainedBytes()+g.Store.WAL.GetSegmentBytes()/4
+	leader := g.member.GetReplica()
 	for _, follower := range leader.GetFollowers() {
-		maxBytes := int(snapshotBytes)
-		if follower.IsLoading() && g.hasUnsortedAppendsOnDisk() { // This disk limits the replay, and a snapshot takes more reads.
-			maxBytes = math.MaxInt
+		if !follower.IsLive() && g.prefersReplay() {
+			continue
+		}
+		maxBytes := math.MaxInt
+		// If this disk limits the replay, a snapshot takes more reads.
+		if !follower.IsLive() && (!follower.IsLoading() || !g.hasUnsortedAppendsOnDisk()) {
+			// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
+			maxBytes = int(g.member.GetState().CountRetainedBytes() + g.Store.WAL.GetSegmentBytes()/4)
 		}
 		if leader.AbandonLongReplay(follower, maxBytes) {
 			g.Logger.Info("a follower's lag is growing, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
