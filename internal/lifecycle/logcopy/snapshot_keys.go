@@ -10,7 +10,7 @@ import (
 )
 
 // The data of a FETCH_KEY_BATCH is the log ID and the time of each range, as unsigned varints. That of its response is
-// a sized page for each of the first ranges. An empty page leaves its log to FETCH_KEYS.
+// a sized page of keys and one of streams for each of the first ranges. An empty page of keys leaves its log to FETCH_KEYS.
 
 // maxKeyRangeCount is the most ranges of one FETCH_KEY_BATCH.
 const maxKeyRangeCount = 1024
@@ -46,7 +46,8 @@ func (s *incomingSnapshot) fetchKeyBatch(ranges []keyindex.KeyRange) {
 			return
 		}
 		for index, page := range pages {
-			if logID := requested[index].LogID; len(page) > 0 && g.Store.Keys.Import(logID, page) == nil {
+			logID := requested[index].LogID
+			if len(page.Keys) > 0 && g.Store.Keys.Import(logID, page.Keys) == nil && (len(page.Streams) == 0 || g.Store.Keys.Import(logID, page.Streams) == nil) {
 				g.copiedLogs[logID] = s.state.Logs[logID].LastTime
 			}
 		}
@@ -64,9 +65,9 @@ func (g *Group) paceKeys(resume func()) {
 }
 
 // splitKeyPages returns nil if data is malformed.
-func splitKeyPages(data []byte) (pages [][]byte) {
+func splitKeyPages(data []byte) (pages []keyindex.RangePages) {
 	for reader := codec.NewReader(data); reader.Len() > 0; {
-		if pages = append(pages, reader.ReadBytes()); reader.Err() != nil {
+		if pages = append(pages, keyindex.RangePages{Keys: reader.ReadBytes(), Streams: reader.ReadBytes()}); reader.Err() != nil {
 			return nil
 		}
 	}
@@ -91,7 +92,7 @@ func (g *Group) serveKeyBatch(request *peerpb.Request, respond Responder) {
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "the request's data is not 1 to %d ranges of keys", maxKeyRangeCount))
 		return
 	}
-	g.Store.Keys.ExportBatch(ranges, func(pages [][]byte, err error) {
+	g.Store.Keys.ExportBatch(ranges, func(pages []keyindex.RangePages, err error) {
 		_, failure := g.service.findSource(request)
 		if g.Host.CheckStorageError(err) != nil {
 			failure = g.refuseAsUnavailable("could not read the keys of group %d: %v", g.id, err)
@@ -103,9 +104,9 @@ func (g *Group) serveKeyBatch(request *peerpb.Request, respond Responder) {
 		response := &peerpb.Response{}
 		for index, page := range pages {
 			if g.member.GetState().Logs[ranges[index].LogID] == nil {
-				page = nil
+				page = keyindex.RangePages{}
 			}
-			response.Data = codec.AppendBytes(response.Data, page)
+			response.Data = codec.AppendBytes(codec.AppendBytes(response.Data, page.Keys), page.Streams)
 		}
 		respond(response, nil)
 	})

@@ -1,6 +1,8 @@
 package keyindex
 
 import (
+	"slices"
+
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
@@ -17,12 +19,19 @@ type KeyRange struct {
 	SinceTime int64
 }
 
-// batchLog collects the keys of one KeyRange.
+// RangePages has all entries of a KeyRange, in no order.
+type RangePages struct {
+	Keys    []byte // Nil if the range is too long, and needs Export.
+	Streams []byte // Nil if there is no such entry.
+}
+
+// batchLog collects the keys of one KeyRange, or the entries of its streams.
 type batchLog struct {
 	sinceTime int64
+	probes    []probe
+	keyCount  int // Of the sections of probes.
 	prefixes  prefixRange
 	entries   []entry // Oldest run first, so that Import resolves ties as a lookup does.
-	isTooLong bool
 }
 
 // extent is sections of one run that are close enough to be read in one pass.
@@ -79,10 +88,9 @@ func (e *extent) readEntries() error {
 }
 
 // ExportBatch is Export for many short ranges, which share their disk reads if they ascend by log ID. It passes done
-// one page for each of the first ranges, and at least for one. A page has all keys of its range, in no order. It is nil
-// if the range is too long or its log has streams, and needs Export.
-func (x *Index) ExportBatch(ranges []KeyRange, done func(pages [][]byte, err error)) {
-	logs, extents := x.planBatch(ranges)
+// the pages of the first ranges, and at least of one.
+func (x *Index) ExportBatch(ranges []KeyRange, done func(pages []RangePages, err error)) {
+	planned, extents := x.planBatch(ranges)
 	for _, e := range extents {
 		e.run.referenceCount++
 	}
@@ -100,55 +108,72 @@ func (x *Index) ExportBatch(ranges []KeyRange, done func(pages [][]byte, err err
 		for _, e := range extents {
 			x.releaseRun(e.run)
 		}
-		var pages [][]byte
+		var pages []RangePages
 		x.loop.Go(func() {
 			if err == nil {
-				pages = encodeBatch(logs)
+				pages = encodeBatch(planned)
 			}
 		}, func() { done(pages, err) })
 	}
 	readFrom(0)
 }
 
-// planBatch returns the logs of the ranges that fit one batch, and their extents, oldest run first.
-func (x *Index) planBatch(ranges []KeyRange) (logs []*batchLog, extents []*extent) {
-	extentsByRun, extentCount, keyCount := make([][]*extent, len(x.runs)), 0, 0
-	var selected []probe
-	for _, r := range ranges {
-		state := x.getLog(r.LogID)
-		log, logKeyCount := &batchLog{sinceTime: max(r.SinceTime, state.horizon), prefixes: emptyBounds.prefixes}, 0
-		selected = selected[:0]
-		for _, p := range x.getProbes(r.LogID, state) {
-			if p.maxTime >= log.sinceTime {
-				selected, logKeyCount = append(selected, p), logKeyCount+int(x.runs[p.runIndex].sections[p.sectionIndex].keyCount)
-			}
-		}
-		if log.isTooLong = logKeyCount > maxBatchKeyCount || x.hasFlushedStreams(r.LogID); log.isTooLong {
-			selected, logKeyCount = nil, 0
-		}
-		if keyCount += logKeyCount; keyCount > maxBatchKeyCount || extentCount >= maxBatchExtentCount {
-			break
-		}
-		for _, p := range selected {
+// newBatchLog selects the sections of namespace that can have an entry from sinceTime on.
+func (x *Index) newBatchLog(namespace uint64, sinceTime int64) *batchLog {
+	state := x.getLog(namespace)
+	log := &batchLog{sinceTime: max(sinceTime, state.horizon), prefixes: emptyBounds.prefixes}
+	for _, p := range x.getProbes(namespace, state) {
+		if p.maxTime >= log.sinceTime {
+			log.probes, log.keyCount = append(log.probes, p), log.keyCount+int(x.runs[p.runIndex].sections[p.sectionIndex].keyCount)
 			log.prefixes.includeRange(p.prefixes)
+		}
+	}
+	return log
+}
+
+// batchRange is a KeyRange in a batch. keys is nil if it is too long.
+type batchRange struct{ keys, streams *batchLog }
+
+// planBatch returns the ranges that fit one batch, and their extents, oldest run first.
+func (x *Index) planBatch(ranges []KeyRange) (planned []batchRange, extents []*extent) {
+	// The sections of streams follow all others in a run, so they have their own extents.
+	keyExtents, streamExtents, extentCount, keyCount := make([][]*extent, len(x.runs)), make([][]*extent, len(x.runs)), 0, 0
+	addExtents := func(extentsByRun [][]*extent, log *batchLog) {
+		for _, p := range log.probes {
 			runExtents := &extentsByRun[p.runIndex]
 			for len(*runExtents) == 0 || !(*runExtents)[len(*runExtents)-1].tryAdd(int(p.sectionIndex), log) {
 				*runExtents, extentCount = append(*runExtents, &extent{run: x.runs[p.runIndex]}), extentCount+1
 			}
 		}
-		logs = append(logs, log)
 	}
-	for _, runExtents := range extentsByRun {
-		extents = append(extents, runExtents...)
+	for _, r := range ranges {
+		keys, streams := x.newBatchLog(r.LogID, r.SinceTime), &batchLog{}
+		if x.hasFlushedStreams(r.LogID) {
+			streams = x.newBatchLog(r.LogID|streamsBit, r.SinceTime)
+		}
+		if keys.keyCount+streams.keyCount > maxBatchKeyCount {
+			planned = append(planned, batchRange{})
+			continue
+		}
+		if keyCount += keys.keyCount + streams.keyCount; keyCount > maxBatchKeyCount || extentCount >= maxBatchExtentCount {
+			break
+		}
+		addExtents(keyExtents, keys)
+		addExtents(streamExtents, streams)
+		planned = append(planned, batchRange{keys, streams})
 	}
-	return logs, extents
+	return planned, slices.Concat(append(keyExtents, streamExtents...)...)
 }
 
-func encodeBatch(logs []*batchLog) [][]byte {
-	pages := make([][]byte, len(logs))
-	for index, log := range logs {
-		if !log.isTooLong {
-			pages[index] = encodePage(envelopeVersion, log.entries, log.prefixes)
+func encodeBatch(ranges []batchRange) []RangePages {
+	pages := make([]RangePages, len(ranges))
+	for index, r := range ranges {
+		if r.keys == nil {
+			continue
+		}
+		pages[index].Keys = encodePage(envelopeVersion, r.keys.entries, r.keys.prefixes)
+		if len(r.streams.entries) > 0 {
+			pages[index].Streams = encodePage(streamsPageVersion, r.streams.entries, r.streams.prefixes)
 		}
 	}
 	return pages

@@ -27,11 +27,15 @@ func TestExportBatchHasTheKeysOfExport(t *testing.T) {
 				keyCount := []int{0, 1, 3, 40, 400}[random.IntN(4)+random.IntN(2)*random.IntN(2)]
 				f.putKeys(logID, round*1000, round*1000+keyCount)
 				f.Put(logID, makeTestKey(-1), Value{CommitTime: int64(round / 2 * 2000), Digest: uint64(round)}) // Ties, and replaced values.
+				if logID%3 == 0 {
+					f.putKeys(logID|streamsBit, round*1000, round*1000+keyCount/2)
+				}
 			}
 			f.putKeys(longLogID, 10_000+round*2000, 12_000+round*2000)
 			f.checkpointAndMerge()
 		}
 		f.SetHorizon(3, 4000)
+		f.SetStreamHorizon(6, 4000)
 		var ranges []KeyRange
 		for logID := uint64(0); logID < logCount+10; logID++ {
 			if logID <= longLogID || random.IntN(1+int(seed*seed)) == 0 {
@@ -42,16 +46,16 @@ func TestExportBatchHasTheKeysOfExport(t *testing.T) {
 			random.Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
 		}
 		for len(ranges) > 0 {
-			var pages [][]byte
-			f.ExportBatch(ranges, func(exported [][]byte, _ error) { pages = exported })
+			var pages []RangePages
+			f.ExportBatch(ranges, func(exported []RangePages, _ error) { pages = exported })
 			if f.manual.RunUntilIdle(); len(pages) == 0 {
 				t.Fatalf("seed %d: ExportBatch returned no page", seed)
 			}
 			for index, page := range pages {
-				if (page == nil) != (ranges[index].LogID == longLogID) {
-					t.Fatalf("seed %d: log %d has a page of %d bytes, expected nil only for log %d", seed, ranges[index].LogID, len(page), longLogID)
+				if (page.Keys == nil) != (ranges[index].LogID == longLogID) {
+					t.Fatalf("seed %d: log %d has a page of %d bytes, expected nil only for log %d", seed, ranges[index].LogID, len(page.Keys), longLogID)
 				}
-				if page != nil {
+				if page.Keys != nil {
 					f.comparePageWithExport(page, ranges[index])
 				}
 			}
@@ -60,11 +64,24 @@ func TestExportBatchHasTheKeysOfExport(t *testing.T) {
 	}
 }
 
-func (f *fixture) comparePageWithExport(page []byte, r KeyRange) {
-	actual, expected := map[Hash]Value{}, map[Hash]Value{}
-	f.collectPage(actual, page)
-	wholePage, cursor, err := f.exportPage(r.LogID, r.SinceTime, nil, stepBytes)
-	if f.collectPage(expected, wholePage); err != nil || cursor != nil || !maps.Equal(actual, expected) {
-		f.t.Fatalf("%+v: the batch has %d keys that differ from the %d of Export, whose error is %v", r, len(actual), len(expected), err)
+func (f *fixture) comparePageWithExport(pages RangePages, r KeyRange) {
+	var cursor []byte
+	for index, page := range [][]byte{pages.Keys, pages.Streams} {
+		actual, expected := map[Hash]Value{}, map[Hash]Value{}
+		if page != nil {
+			f.collectPage(actual, page)
+		}
+		var err error
+		if index == 0 || cursor != nil {
+			var wholePage []byte
+			wholePage, cursor, err = f.exportPage(r.LogID, r.SinceTime, cursor, stepBytes)
+			f.collectPage(expected, wholePage)
+		}
+		if err != nil || !maps.Equal(actual, expected) || page != nil && IsStreamsPage(page) != (index == 1) {
+			f.t.Fatalf("%+v: page %d has %d entries that differ from the %d of Export, whose error is %v", r, index, len(actual), len(expected), err)
+		}
+	}
+	if cursor != nil {
+		f.t.Fatalf("%+v: Export has a further page", r)
 	}
 }
