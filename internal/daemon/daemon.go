@@ -241,7 +241,7 @@ func (d *daemon) startServer() error {
 		GetClusterTime: d.engine.GetClusterTime, HasClusterTime: d.engine.HasClusterTime,
 		HasUnsavedRevocation: d.engine.HasUnsavedRevocation,
 		Memory:               d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
-		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage,
+		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage, BorrowKeyMemory: d.store.LendKeyMemory,
 	}
 	if d.certificates != nil {
 		options.ServerTLS, options.ClientTLS = d.certificates.GetClientFacingConfig(), d.certificates.GetPeerClientConfig()

@@ -21,7 +21,7 @@ const (
 )
 
 const (
-	// The memory of an open connection and of an open call. See journal/tenant-limiter.md.
+	// The memory of an open connection and of an open call. See journal/many-tenants.md.
 	connectionBytes = 64 << 10
 	callBytes       = 32 << 10
 	// The sockets beyond the pool tenantlimit.Connections are 1/spareSocketDivisor of it, and at least minSpareSockets.
@@ -40,7 +40,7 @@ func (s *Server) createLimits() error {
 	}
 	options := &s.options
 	maxConnections := cmp.Or(options.MaxConnections, DefaultMaxConnections)
-	maxSockets := min(int(min(descriptors.Cur/2, math.MaxInt32)), options.Memory.ConnectionBytes/connectionBytes)
+	maxSockets := min(int(min(descriptors.Cur/2, math.MaxInt32)), options.Memory.GetMaxConnectionBytes()/connectionBytes)
 	connectionCount := max(min(maxConnections, maxSockets*spareSocketDivisor/(spareSocketDivisor+1)), 1)
 	if connectionCount < maxConnections {
 		options.Logger.Info("the memory limit or the file descriptor limit lowers --max-connections",
@@ -52,10 +52,18 @@ func (s *Server) createLimits() error {
 		Shards: options.Shards, GetShardIndex: options.Engine.GetShardIndex, Metadata: options.Metadata,
 		CoreCount:       min(float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())), cgroup.ReadLimits().CoreCount),
 		ConnectionCount: connectionCount,
-		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.CallBytes/callBytes),
+		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.GetMaxCallBytes()/callBytes),
 		RequestBytes:    options.Memory.RequestBytes,
 	})
 	return nil
+}
+
+// borrowKeyMemory reports what the open connections and calls take from the key index.
+func (s *Server) borrowKeyMemory() {
+	if s.options.BorrowKeyMemory != nil {
+		callCount := int(s.limiter.DescribePools()[tenantlimit.Calls].Used)
+		s.options.BorrowKeyMemory(uint64(s.options.Memory.ComputeLentBytes(s.connections.getCount()*connectionBytes, callCount*callBytes)))
+	}
 }
 
 // growDescriptorTable sizes the kernel's table for descriptorCount. Linux doubles it on demand, and each doubling

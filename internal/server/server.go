@@ -55,6 +55,8 @@ type Options struct {
 	// ServerTLS and ClientTLS are nil for plaintext. ClientTLS is for calls to other nodes.
 	ServerTLS, ClientTLS *tls.Config
 	Memory               memorylimit.Plan
+	// BorrowKeyMemory, if set, is called twice a second with the result of Memory.ComputeLentBytes.
+	BorrowKeyMemory func(sizeBytes uint64)
 	// MaxConnections limits the gRPC and HTTP connections together; 0 for DefaultMaxConnections.
 	MaxConnections int
 	// MaxCalls limits the open streams and running requests; 0 for DefaultMaxCalls.

@@ -13,7 +13,7 @@ const (
 	connectionCloseDelay = time.Second
 )
 
-// runSweeps calls sweepConnections and auditOmittedDenials until the server has stopped.
+// runSweeps calls sweepConnections, borrowKeyMemory and auditOmittedDenials until the server has stopped.
 func (s *Server) runSweeps() {
 	ticker := time.NewTicker(tokenCheckInterval)
 	defer ticker.Stop()
@@ -21,6 +21,7 @@ func (s *Server) runSweeps() {
 		select {
 		case <-ticker.C:
 			s.sweepConnections(time.Now())
+			s.borrowKeyMemory()
 			s.auditOmittedDenials(time.Now().Add(-denialInterval))
 		case <-s.stopped.Done():
 			return

@@ -93,7 +93,19 @@ func (s *Store) openShards() error {
 }
 
 func (s *Store) getKeyMemoryBytes() uint64 {
-	return cmp.Or(s.options.Keys.MemoryBudgetBytes, keyindex.DefaultMemoryBudgetBytes)
+	return cmp.Or(s.options.Keys.MemoryBudgetBytes, keyindex.DefaultMemoryBudgetBytes) - s.lentKeyBytes
+}
+
+// LendKeyMemory makes the key index use sizeBytes less than its budget, from the next tick on. sizeBytes must be below
+// the budget. Any goroutine may call it.
+func (s *Store) LendKeyMemory(sizeBytes uint64) { s.requestedKeyBytes.Store(sizeBytes) }
+
+func (s *Store) updateLentKeyMemory() {
+	if sizeBytes := s.requestedKeyBytes.Load(); sizeBytes != s.lentKeyBytes {
+		s.loop.PauseSiblings()
+		s.lentKeyBytes = sizeBytes
+		s.divideKeyMemory()
+	}
 }
 
 // divideKeyMemory divides half of the memory equally, which the memtables can need, and half by the number of keys.

@@ -248,3 +248,14 @@ func TestErasureWaitsForEachIndexOfAnotherShard(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleKeyIndexLendsMemoryAndGetsItBack(t *testing.T) {
+	f := startFixture(t)
+	budgetBytes := f.Keys.GetMemoryBudget()
+	for _, lentBytes := range []uint64{budgetBytes / 2, 0} {
+		f.LendKeyMemory(lentBytes)
+		if f.loop.Advance(testInterval); f.Keys.GetMemoryBudget() != budgetBytes-lentBytes {
+			t.Errorf("budget = %d bytes while %d are lent, expected %d", f.Keys.GetMemoryBudget(), lentBytes, budgetBytes-lentBytes)
+		}
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -94,6 +95,10 @@ type Store struct {
 	isListingQuarantined  bool
 	isDeletingQuarantined bool
 
+	// lentKeyBytes follows requestedKeyBytes. See LendKeyMemory.
+	lentKeyBytes      uint64
+	requestedKeyBytes atomic.Uint64
+
 	durable     manifest // The last durable checkpoint.
 	metadata    []byte   // Of that checkpoint.
 	checkpoints checkpointState
@@ -160,6 +165,7 @@ func (s *Store) runTick() {
 		return
 	}
 	s.refreshSpace()
+	s.updateLentKeyMemory()
 	s.advanceErasure()
 	s.checkFailedRead()
 	s.startCheckpointIfDue()

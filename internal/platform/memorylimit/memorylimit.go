@@ -40,10 +40,20 @@ type Plan struct {
 	CacheBytes       int // The WAL's cache, the offset index, read-ahead and compaction.
 	ArchiveBytes     int // Objects that are being uploaded, and blocks that are being read.
 	KeyIndexBytes    int // Takes all that the other parts leave.
+
+	// LendableBytes is the part of KeyIndexBytes that connections and calls may borrow beyond their own parts.
+	// A connection that has no memory is refused, while a key that has none only costs a disk read.
+	LendableBytes int
 }
 
 // NewPlan divides totalBytes, which must be at least MinBytes.
 func NewPlan(totalBytes int) Plan {
+	plan := divideMemory(totalBytes)
+	plan.LendableBytes = max(plan.KeyIndexBytes-divideMemory(baseBytes).KeyIndexBytes, 0) / 3 * 2 // The cache of streams keeps its third.
+	return plan
+}
+
+func divideMemory(totalBytes int) Plan {
 	scaleBytes := max(min(totalBytes, baseBytes), totalBytes/2)
 	queueScale, clientScale := min(scaleBytes, maxQueueScaleBytes), min(scaleBytes, maxClientScaleBytes)
 	plan := Plan{
@@ -57,6 +67,17 @@ func NewPlan(totalBytes int) Plan {
 	plan.KeyIndexBytes = totalBytes/16*13 + min(totalBytes, baseBytes)/32 -
 		plan.ConnectionBytes - plan.CallBytes - plan.RequestBytes - plan.ReplicationBytes - plan.CacheBytes
 	return plan
+}
+
+// GetMaxConnectionBytes returns ConnectionBytes and what connections may borrow.
+func (p Plan) GetMaxConnectionBytes() int { return p.ConnectionBytes + p.LendableBytes/3*2 }
+
+// GetMaxCallBytes returns CallBytes and what calls may borrow.
+func (p Plan) GetMaxCallBytes() int { return p.CallBytes + p.LendableBytes/3 }
+
+// ComputeLentBytes returns what the key index must give up while connections and calls use that much memory.
+func (p Plan) ComputeLentBytes(connectionBytes, callBytes int) int {
+	return min(max(connectionBytes-p.ConnectionBytes, 0)+max(callBytes-p.CallBytes, 0), p.LendableBytes)
 }
 
 // WithArchive returns the plan of a node with an archive, which gets a fifth of RequestBytes.

@@ -25,6 +25,22 @@ func TestPartsFitTheLimitAndNeverShrinkWithMoreMemory(t *testing.T) {
 	}
 }
 
+func TestKeyIndexLendsWhatClientsUseBeyondTheirParts(t *testing.T) {
+	for totalBytes, expected := range map[int]int{MinBytes: 32 << 20, 1 << 30: 128 << 20, 4 << 30: 1024 << 20} {
+		p := NewPlan(totalBytes)
+		if actual := p.GetMaxConnectionBytes(); actual != expected {
+			t.Errorf("connections may use %d of %d bytes, expected %d", actual, totalBytes, expected)
+		}
+		lentBytes := p.ComputeLentBytes(p.GetMaxConnectionBytes(), p.GetMaxCallBytes())
+		if lentBytes != p.GetMaxConnectionBytes()+p.GetMaxCallBytes()-p.ConnectionBytes-p.CallBytes || lentBytes > p.KeyIndexBytes/3*2 {
+			t.Errorf("%+v lends %d bytes, expected what full pools use beyond their parts, and at most two thirds of the key index", p, lentBytes)
+		}
+		if actual := p.ComputeLentBytes(p.ConnectionBytes, 0); actual != 0 {
+			t.Errorf("%+v lends %d bytes to clients within their parts, expected 0", p, actual)
+		}
+	}
+}
+
 func TestAvailableMemoryIsFound(t *testing.T) {
 	if actual, err := FindAvailableBytes(); err != nil || actual < MinBytes {
 		t.Errorf("FindAvailableBytes() = %d, %v, expected at least %d", actual, err, MinBytes)

@@ -12,6 +12,9 @@ func (x *Index) SetMemoryBudget(budgetBytes uint64) {
 	}
 }
 
+// GetMemoryBudget returns the budget that is in effect.
+func (x *Index) GetMemoryBudget() uint64 { return x.options.MemoryBudgetBytes }
+
 // Add adds the values of another shard's index.
 func (s *Stats) Add(other Stats) {
 	s.KeyCount += other.KeyCount
