@@ -70,3 +70,26 @@ func TestUploadsThatSendNothingDeferNoOther(t *testing.T) {
 		s.assertTrue(s.now-startTime < 500*time.Millisecond, "the upload took %v, expected under 500ms", s.now-startTime)
 	})
 }
+
+func TestUploadIsNotDeferredBehindThoseThatWouldEndLater(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	sizes := makeScriptSettings()
+	sizes.diskBandwidth, sizes.storage.SegmentBytes = 10e6, 8<<20
+	runScriptWith(t, sizes, func(s *script) {
+		heavy := s.addTenant(&fairlogv1.CreateTenantRequest{Weight: 100, RetentionBytes: 1 << 20})
+		s.workload.isRunning = true
+		for range 6 {
+			s.sendLoadWrite(&load{}, s.newWrite(s.addTenant(&fairlogv1.CreateTenantRequest{RetentionBytes: 1 << 20}), 250, 60_000), func() {})
+		}
+		s.advance(time.Second)
+		startTime := s.now
+		for range 3 {
+			s.store(s.newWrite(heavy, 32, 60_000))
+		}
+		// The disks take 1.2 s for their 5.8 MB, and 3 s for one upload of another tenant.
+		s.assertTrue(s.now-startTime < 3*time.Second, "the uploads with weight 100 took %v, expected under 3s", s.now-startTime)
+		s.settings.diskBandwidth = 1e9
+	})
+}
