@@ -34,6 +34,9 @@ Files are ordered by incarnation, which is the order of each log's first append 
 Keys are now most of what a source reads: about 180 MB for 10 MB. A key run is sorted by log ID, so a group's keys lie among those of 15 other groups, and one pass over the run is cheaper than a search for each log.
 A log with over 8,192 keys to read is still copied alone, at its own size.
 
+At first a log with streams was copied alone too. A batch now has a second page for them. With 30,000 such logs of four appends, 3,000 IOPS and a load average of 150, a refill took 62 s before and 17 s after.
+A drain beside 2,000 appends/s then took 10 s, and every key and one stream of each tenant was read back.
+
 | Not built | Why |
 |---|---|
 | Key runs and index files sorted by group | It would remove that factor of 16, but changes two formats, whose lookups search by ID |
@@ -41,6 +44,9 @@ A log with over 8,192 keys to read is still copied alone, at its own size.
 | Always keep a fixed part of the disk as WAL | No message is needed, but a healthy cluster would write new blocks, whose flushes take 5 operations instead of 2 |
 
 The kept WAL has that cost during an outage. An erasure behaves as before, and ignores a follower after 30 s of silence: with the first version it waited 10 minutes, and then paused for ten times as long.
+
+Another model ran nodes of 256 MiB with one of three down. After 1.5 GB of appends with a retention of 5 s, each had 1.8 GB on disk and a peak of 195 MiB, and one was ready 1.3 s after a kill.
+A deleted tenant left their files after 30 s, and their WAL with it. So any deletion during an outage turns the catch-up into snapshots.
 
 ## Noisy machines
 
@@ -113,6 +119,9 @@ Meanwhile they pinned the WAL, and a change of leader discarded them. These are 
 The runs at 30 MB/s had 12, 35 and 57 handoffs, which were not traced, and payments had a p99 of 23, 24 and 57 ms. In the simulator, 100 imports with a handoff every 10 s stored none in 30 s before, and 29 with the first variant.
 
 The first variant was not kept, because a bulk append of 128 KiB beside 18 importers then had a p99 of 10.8 s instead of 0.5 s. It now has 0.2 s, in a quieter run, and weights of 3 and 1 get 2.9 to 1.
+
+That variant still ignored weights at the start. Beside ten importers of 16 MB on disks of 40 MB/s, a tenant with weight 30 got 3.1 MB/s instead of 18.7, because each of its uploads waited for theirs.
+An upload is now deferred only behind those with fewer remaining bytes for each unit of weight. In the simulator, three uploads with weight 100 took 11.1 s before, and take under 3 s.
 
 | Not built | Why |
 |---|---|

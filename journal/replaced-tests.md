@@ -450,9 +450,15 @@ Checked by another model: as strict. The first test fails if a replaced connecti
 | `TestCallOnAReplacedConnectionContinuesAtTheNextReplica` | Nodes 2 and 3 of its metadata exchange their gRPC addresses. Timing and assertions are the same | Neither address led to a node with that ID, which nodes now refuse |
 | `TestClientConnectsDespiteSlowNameLookups`, `TestConnectionToTheWrongNodeIsReplaced` | No longer expected failures | [Fixed](dialing.md) |
 
+## Scans of the logs
+
+Not yet checked by someone else. `TestLedGroupsShareOneScanOfTheLogsInEachSecond` became `TestLargeLogThresholdComesFromTheLastScan`, with the same three thresholds.
+The sizes now come from [each group's pass](many-tenants.md), so its steps are ticks instead of times. The tests of `ExportBatch` and `MaintainLogs` changed only for their signatures, and the first also compares streams.
+
 ## Catch-up from the log
 
-Not yet checked by someone else.
+Checked by another model: as strict. The first test fails if scattered entries get no snapshot, and if adjacent ones get one. Unlike its predecessor it is skipped with `-short`, so CI runs it without the race detector.
+With the second change, no copy has ended 1 s after its start. The third test fails if the log is freed despite available space, and if a freed log is not listed.
 
 | Test | Change | Reason |
 |---|---|---|
