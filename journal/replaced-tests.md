@@ -493,3 +493,5 @@ Not yet checked by someone else. All are in `internal/engine/admission`. [The de
 | `TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors`, `TestStreamVersionsOutlastTheirRecordsAndKeys` | The first is now `TestStreamEntriesExpireOnlyOnceTheArchiveHasTheirFloors`. Both assert the expiry horizon instead of the key horizon | [Keys no longer wait for floors](streams.md#the-expiry-limit) |
 | `TestReadJSONMatchesProtojson` | It expects no `stream` and `streamVersion` in a record without a stream | With them, `TestRollingUpgradeUnderLoad` failed |
 | `TestReadStreamNeedsTheReadScopeOfItsTenant` | It reads the stream `/` instead of `account` | That name had no route |
+| `TestMovesOfAllGroupsShareTheMemoryOfTheirNode`, `TestCopiesThatCanHaveLargePagesShareAMemoryBudget` | Each also runs with several shards. The case with one is unchanged | Not yet checked by another model |
+| `TestGroupThatIsBusyDuringEveryCopyIsReassigned` | Each copy waits for 40 MB of writes instead of 300 ms for each fsync, which had made the amount depend on the admission. It still fails with a queue of 32 MiB | Not yet checked by another model |

@@ -40,7 +40,7 @@ Surplus shards keep their loops, which are only goroutines, and the same mechani
 The costs: a moved group is written once more, and its drop starts an erasure in the source. Applying the end of the queue pauses all loops, for at most 4 MiB of entries.
 
 The queue first held up to 32 MiB of payloads, and an overflow started another copy, at most once a second. A group above about 32 MB/s therefore never moved.
-It now holds WAL locations, and the target's loop reads and applies them in steps of 1 MiB. In the simulator, a group at 65 MB/s had not moved after 6 s, and now moves in under 2 s.
+It now holds WAL locations, and the target's loop reads and applies them in steps of 1 MiB.
 A tenant can then be created, sorted and dropped in the target long after the source has dropped it, so an erasure waits for the queue to pass the deletion.
 
 ## What failed
@@ -52,6 +52,7 @@ A tenant can then be created, sorted and dropped in the target long after the so
 - **A data race.** The tick stored the same archive pointer into each shard while jobs read it. The simulator cannot see that; the race detector did, in the first run.
 - **A healthy directory was quarantined.** A checkpoint omits an empty surplus shard, but `removed_groups` named that shard until the next tick, and the start took this for damage. Found by reading.
 - **Incomplete usage was not marked.** The switch follows a leader transfer, and forgot the coverage that must be withdrawn if the successor fails within 600 ms. Found by reading.
+- **Memory of copies.** Each shard always admitted one tenant move and one snapshot, of up to 32 MiB each. Six shards held 192 MiB of snapshot pages under a limit of 256 MiB. Both budgets are now the node's.
 - Tests of erasure with crashes still passed when the erasure ignored the other shards' indexes, since those always finished first. A test now fails their writes.
 
 ## Evidence
@@ -62,5 +63,13 @@ A third of the simulator's seeds change each node's shard count at every boot, a
 Three nodes of c141ecf were killed in turn and restarted with four shards, at 20,000 appends/s of 1 KB in 16 groups, on tmpfs and 8 cores with up to 16% steal time. This is one run, without a control.
 Each node moved 12 groups of about 25 to 60 MB, in 0.15 to 0.66 s each. No append was refused or lost. The p99 was 8.0 ms, and 14.7 ms in the worst 5 s, against 5.0 before the first kill. The longest outage was 72 ms, at a kill.
 Not measured: a real disk, and groups of gigabytes.
+
+A second model then tested the moves. Three nodes of c141ecf were restarted in turn with four shards, and then with one, at 43 MB/s in each of three groups (8 KB records, tmpfs, 8 cores, one run).
+All 12 moves needed one copy and 0.6 to 1.1 s. Only the kills failed appends, none was lost, and the p99 of a 5 s window with moves was up to 29 ms, against 11 to 19 without.
+A temporary build moved groups without pause for 10 s after each boot, and read nearly every queue from the WAL. In 300 seeds it made 61,000 moves. The one failure was the final scan, which counts a read that a move interrupts as a retry.
+Nearly 600 scripted cases of recovery, archive, erasure and tenant moves passed with that build; about 40 failed an expectation of their script, such as a fixed leader, and no check of the model. Not all of those were traced.
+Four runs of `fairlog check` passed, for 630 s with 1 to 4 shards drawn at each start: three with the race detector, and one of those with that build.
+
+A fatal error stops its own shard at once, and the others after the control loop's next pause. They can answer in between, as they could have just before the error was found.
 
 There is no fixture with several shards yet, because format version 4 can still change.

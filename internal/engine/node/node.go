@@ -93,8 +93,9 @@ func New(config Config) (*Node, error) {
 func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shard.Shard {
 	host, peers, store := n.GetShardHost(index, own.Loop), n.GetPeers(index), config.Store.Shards[index]
 	var firstArchiver *archiver.Service
+	var firstCopies *logcopy.Service
 	if index > 0 {
-		firstArchiver = n.shards[0].Archiver
+		firstArchiver, firstCopies = n.shards[0].Archiver, n.shards[0].Copies
 	}
 	return shard.New(shard.Config{
 		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: store.WAL, Disk: store, Peers: peers,
@@ -104,7 +105,7 @@ func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shar
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {
 			return logcopy.NewService(logcopy.Config{
 				NodeID: config.NodeID, Loop: own.Loop, Store: store, Metadata: config.Metadata, Random: own.Random,
-				Logger: config.Logger, Caller: peers, Host: copyHost, BootID: host.GetOwnBootID(),
+				Logger: config.Logger, Caller: peers, Host: copyHost, BootID: host.GetOwnBootID(), First: firstCopies,
 			})
 		},
 		NewArchiver: func(archiverHost archiver.Host) *archiver.Service {

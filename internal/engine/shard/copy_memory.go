@@ -1,17 +1,17 @@
 package shard
 
-import (
-	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-)
+// ReserveMoveMemory implements move.Host.
+func (s *Shard) ReserveMoveMemory() bool {
+	s.publishMoveCount()
+	return s.Copies.ReserveMoveMemory()
+}
 
-// HasMemoryForMove implements move.Host. A move holds the page that it stores, and fetches the next. A page is at least
-// one whole append, and its size is unknown before it is read.
-func (s *Shard) HasMemoryForMove() bool {
+func (s *Shard) publishMoveCount() {
 	moveCount := 0
 	for _, g := range s.groups {
 		if g.leadership != nil {
 			moveCount += g.leadership.moves.Count()
 		}
 	}
-	return moveCount == 0 || (moveCount+1)*2*fairlogv1.MaxPayloadBytes <= s.Indexes.Logs.GetCacheBytes()
+	s.Copies.SetMoveCount(moveCount)
 }

@@ -168,6 +168,7 @@ func (s *Shard) Tick(now time.Duration) {
 	}
 	s.limitLogMemory()
 	s.TickUploads(now)
+	s.publishMoveCount()
 	s.Copies.Tick()
 	s.Archiver.Tick(now)
 	s.tickScheduler(now)

@@ -11,7 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
-// maxVerificationCount bounds the segments that a node verifies concurrently. Each takes the memory of one block.
+// maxVerificationCount bounds the segments that a shard verifies concurrently. Each takes the memory of one block.
 const maxVerificationCount = 4
 
 // upgradeListingCount is the size of one listing request. After an upgrade, a leader reads only the head of a chain and

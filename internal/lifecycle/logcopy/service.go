@@ -62,7 +62,7 @@ type Member interface {
 	NeedsCatchUpForQuorum() bool
 }
 
-// Config holds what a Service is built from. Every field is required.
+// Config holds what a Service is built from. Every field but First is required.
 type Config struct {
 	NodeID   uint32
 	BootID   uint64
@@ -73,6 +73,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Caller   Caller
 	Host     Host
+	// First is the Service of the node's first shard, or nil for that one.
+	First *Service
 }
 
 // Responder answers a request, with either a response or a failure.
@@ -84,6 +86,8 @@ type Service struct {
 	groups      []*Group // Sorted by ID.
 	isRepairing bool
 
+	snapshotMemory, moveMemory pageAccount
+
 	isRelocating   bool          // See relocateStagedChunks.
 	nextRelocation time.Duration // No relocation starts earlier.
 
@@ -92,7 +96,13 @@ type Service struct {
 }
 
 // NewService returns a Service without groups.
-func NewService(config Config) *Service { return &Service{config: config} }
+func NewService(config Config) *Service {
+	snapshots, moves, cacheBytes := &pageBudget{}, &pageBudget{}, uint64(config.Store.Logs.GetCacheBytes())
+	if config.First != nil {
+		snapshots, moves = config.First.snapshotMemory.budget, config.First.moveMemory.budget
+	}
+	return &Service{config: config, snapshotMemory: snapshots.openAccount(copyMemoryFactor * cacheBytes), moveMemory: moves.openAccount(cacheBytes)}
+}
 
 // Tick starts the waiting snapshots and repairs that the node has room for, and moves old staged chunks.
 func (s *Service) Tick() {

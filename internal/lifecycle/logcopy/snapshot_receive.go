@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
@@ -14,7 +13,7 @@ import (
 )
 
 const (
-	// A node copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each. One source,
+	// A shard copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each. One source,
 	// whose disk limits the rate, serves at most half of them.
 	maxSnapshotCopies = 8
 	maxLogCopies      = 4
@@ -163,9 +162,9 @@ func (s *incomingSnapshot) countMissingBytes() (missingBytes uint64) {
 	return missingBytes
 }
 
-// getMemoryBytes returns the most that the copy's two pages can take. A page is at least one whole append.
+// getMemoryBytes returns the most that the copy's two pages can take.
 func (s *incomingSnapshot) getMemoryBytes() uint64 {
-	return min(s.missingBytes, 2*fairlogv1.MaxPayloadBytes)
+	return min(s.missingBytes, maxCopyMemoryBytes)
 }
 
 // startSnapshotCopies starts the waiting snapshots that the node has room for.
@@ -180,17 +179,17 @@ func (s *Service) startSnapshotCopies() {
 			countsBySource[metadata.GetNodeID(g.incoming.sourceID)]++
 		}
 	}
+	s.snapshotMemory.setUsedBytes(memoryBytes)
 	for _, g := range s.groups {
 		next, limit := g.incoming, g.getCopyLimit()
 		if next == nil || !next.isReady() || runningCount >= limit {
 			continue
 		}
 		sourceNodeID := metadata.GetNodeID(next.sourceID)
-		lacksMemory := memoryBytes > 0 && next.missingBytes > 0 && memoryBytes+next.getMemoryBytes() > copyMemoryFactor*uint64(g.Store.Logs.GetCacheBytes())
-		if countsBySource[sourceNodeID] >= limit/2 || lacksMemory {
+		if countsBySource[sourceNodeID] >= limit/2 || !s.snapshotMemory.reserveBytes(next.getMemoryBytes()) {
 			continue
 		}
-		runningCount, memoryBytes = runningCount+1, memoryBytes+next.getMemoryBytes()
+		runningCount++
 		countsBySource[sourceNodeID]++
 		g.Logger.Info("copying a snapshot", "group", g.id, "index", next.snapshot.Index, "from", sourceNodeID)
 		next.isStarted = true

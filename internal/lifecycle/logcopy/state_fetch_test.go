@@ -18,7 +18,7 @@ func (c *deferredCaller) Call(_ uint32, request *peerpb.Request, _ time.Duration
 func TestStateFetchesAreLimitedAndUseTheLatestOffer(t *testing.T) {
 	const groupCount, maxCallCount = 100, 16
 	caller, countsByIndex := &deferredCaller{}, map[byte]int{}
-	service := NewService(Config{Caller: caller})
+	service := NewService(Config{Store: newFixture(t, 1, 1).receiver.Store, Caller: caller})
 	for groupID := range uint32(groupCount) {
 		g := service.AddGroup(groupID, nil)
 		for _, index := range []uint64{1, 2} {

@@ -43,8 +43,8 @@ type Host interface {
 	CallLeader(request *peerpb.Request, deadline time.Duration, done func(leaderNodeID uint32, response *peerpb.Response))
 	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
 	CopyLog(round logcopy.Copy, sink logcopy.Sink, done func(ok bool))
-	// HasMemoryForMove reports whether the node can run another move beside those of all its Sets.
-	HasMemoryForMove() bool
+	// ReserveMoveMemory reports whether the node can run another move beside those of all its Sets. That must then start.
+	ReserveMoveMemory() bool
 }
 
 // Set is the moves into one group during one leader term.
@@ -95,7 +95,7 @@ func (s *Set) StartListed() {
 		isCommitted := record.Move != nil && !record.Move.Cancelable
 		// A move of format version 1 has no state, and its release can have sealed it without regard to memory.
 		if record.TargetGroupId != s.groupID || s.moves[record.TargetLogId] != nil || !s.leadership.IsMoveSaved(record) ||
-			!isCommitted && (len(s.moves) >= maxGroupMoves || record.Move != nil && !s.host.HasMemoryForMove()) {
+			!isCommitted && (len(s.moves) >= maxGroupMoves || record.Move != nil && !s.host.ReserveMoveMemory()) {
 			continue
 		}
 		m := &move{set: s, target: s.leadership.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}

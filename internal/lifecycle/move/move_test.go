@@ -37,7 +37,7 @@ func (m *mockSource) ProposeMetadata(command *metadatapb.Command, done func(*fai
 	done(nil)
 }
 
-func (m *mockSource) HasMemoryForMove() bool { return true }
+func (m *mockSource) ReserveMoveMemory() bool { return true }
 
 func (m *mockSource) CopyLog(_ logcopy.Copy, _ logcopy.Sink, done func(bool)) {
 	m.copyCount++
@@ -124,7 +124,7 @@ func TestCommittedMoveWaitsForSavedMetadataUnlessItsLogExists(t *testing.T) {
 
 type hostWithoutMemory struct{ *pausedSource }
 
-func (hostWithoutMemory) HasMemoryForMove() bool { return false }
+func (hostWithoutMemory) ReserveMoveMemory() bool { return false }
 
 func TestMoveOfFormatVersion1WaitsForNoMemoryBecauseItCanBeSealed(t *testing.T) {
 	f, source := startMoves(t, "a", "b")

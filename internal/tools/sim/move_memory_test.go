@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -8,8 +9,14 @@ import (
 )
 
 func TestMovesOfAllGroupsShareTheMemoryOfTheirNode(t *testing.T) {
+	for _, shardCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("shards=%d", shardCount), func(t *testing.T) { checkMoveMemory(t, shardCount) })
+	}
+}
+
+func checkMoveMemory(t *testing.T, shardCount int) {
 	sizes := makeScriptSettings()
-	sizes.groupCount = 7
+	sizes.groupCount, sizes.shardCounts = 7, []int{shardCount}
 	sizes.storage.Logs.CacheBytes = memorylimit.NewPlan(memorylimit.MinBytes).CacheBytes
 	runScriptWith(t, sizes, func(s *script) {
 		for range 12 {

@@ -42,32 +42,29 @@ func TestNodeRestartsAfterTheLastRetainedLogOfASurplusShardIsFreed(t *testing.T)
 	})
 }
 
-// writeUntil stores writes of 500 KB, one after another, and returns their size.
-func (s *script) writeUntil(tenant *tenant, timeout time.Duration, isDone func() bool) (sizeBytes int) {
-	for deadline := s.now + timeout; !isDone(); sizeBytes += 500_000 {
-		s.assertTrue(s.now < deadline, "timeout after %d bytes, with %d snapshots", sizeBytes, s.counts["log: copied a snapshot"])
-		s.store(s.newWrite(tenant, 10, 50_000))
-	}
-	return sizeBytes
-}
-
+// Each copy lasts until the group has written 40 MB more.
 func TestGroupThatIsBusyDuringEveryCopyIsReassigned(t *testing.T) {
+	const bytesPerCopy, writeBytes = 40_000_000, 500_000
 	sizes := makeReassignmentSettings()
 	sizes.groupCount = 2
 	runReassignmentScript(t, sizes, 1, func(s *script) {
 		s.advance(time.Second) // Without a checkpoint, the replay would assign the groups.
-		d := &s.c.disk
+		d, writtenBytes, isWriting := &s.c.disk, 0, true
 		d.memory.SetHook(func(operation vfs.Operation, path string) error {
-			if operation == vfs.OperationSync && strings.Contains(path, "offset-index-1/") && s.counts[finishedReassignments] == 0 {
-				d.sleep(300 * time.Millisecond)
+			isCopy := operation == vfs.OperationWrite && strings.Contains(path, "offset-index-1/") && s.counts["log: copying a snapshot"] > s.counts["log: copied a snapshot"]
+			for isCopy && isWriting && writtenBytes < s.counts["log: copying a snapshot"]*bytesPerCopy && d.sleep(stallPollingTime) {
 			}
 			return d.delayOperation(operation, path)
 		})
 		s.restartWithShards(s.c, 2)
-		s.waitFor("a reassignment", func() bool { return s.counts[startedReassignments] > 0 })
-		sizeBytes := s.writeUntil(s.model.tenants[0], 6*time.Second, func() bool { return s.counts[finishedReassignments] > 0 })
-		s.assertTrue(sizeBytes > 32<<20 && s.counts["log: copied a snapshot"] == 1,
-			"%d bytes were written during %d copies, expected over 32 MiB during one", sizeBytes, s.counts["log: copied a snapshot"])
+		s.waitFor("the copy", func() bool { return s.counts["log: copying a snapshot"] > 0 })
+		for ; s.counts[finishedReassignments] == 0; writtenBytes += writeBytes {
+			s.assertTrue(writtenBytes < 6*bytesPerCopy, "the group has not moved after %d copies", s.counts["log: copied a snapshot"])
+			s.store(s.newWrite(s.model.tenants[0], 10, writeBytes/10))
+		}
+		isWriting = false
+		s.assertTrue(writtenBytes >= bytesPerCopy && s.counts["log: copied a snapshot"] == 1,
+			"%d bytes were written during %d copies, expected at least %d during one", writtenBytes, s.counts["log: copied a snapshot"], bytesPerCopy)
 	})
 }
 
