@@ -162,7 +162,7 @@ func (x *Index) planBatch(ranges []KeyRange) (planned []batchRange, extents []*e
 		addExtents(streamExtents, streams)
 		planned = append(planned, batchRange{keys, streams})
 	}
-	return planned, slices.Concat(append(keyExtents, streamExtents...)...)
+	return planned, slices.Concat(slices.Concat(keyExtents, streamExtents)...)
 }
 
 func encodeBatch(ranges []batchRange) []RangePages {
