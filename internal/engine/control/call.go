@@ -61,7 +61,7 @@ func (n *Node) serveFromAllShards(callerID uint32, request *peerpb.Request, resp
 	n.loop.PauseSiblings()
 	switch request.Method {
 	case peerpb.Request_GET_LOAD:
-		respond(&peerpb.Response{Load: n.describeLoad(request.ListsTenants)}, nil)
+		n.serveLoad(request.ListsTenants, respond)
 	case peerpb.Request_DESCRIBE_TARGET:
 		n.serveDescribeTarget(request, respond)
 	case peerpb.Request_LIST_ACTIVATED_LOGS:

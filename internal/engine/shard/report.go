@@ -62,12 +62,11 @@ func (g *Group) DescribeReplica() *fairlogv1.ReplicaReport {
 	return report
 }
 
-// DescribeLoads returns the load of each group that the shard has led for move.MeasurementPeriod.
-func (s *Shard) DescribeLoads(now time.Duration, listsTenants bool) (loads []*peerpb.GroupLoad) {
-	for _, g := range s.groups {
-		if l := g.leadership; l != nil && now-l.startedAt >= move.MeasurementPeriod {
-			loads = append(loads, move.DescribeGroup(g.ID, l.ListLoads(now), listsTenants))
-		}
+// DescribeLoad returns nil unless the replica has led for move.MeasurementPeriod.
+func (g *Group) DescribeLoad(listsTenants bool) *peerpb.GroupLoad {
+	now, l := g.Shard.loop.Now(), g.leadership
+	if l == nil || now-l.startedAt < move.MeasurementPeriod {
+		return nil
 	}
-	return loads
+	return move.DescribeGroup(g.ID, l.ListLoads(now), listsTenants)
 }

@@ -1,6 +1,9 @@
 package keyindex
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// lateKeyAge covers the retries and queues that delay a time-ordered key. Its log's sections need filters that long.
@@ -11,6 +14,8 @@ const (
 	putWeight = 1.0 / 16
 	// minWeight keeps the filters of idle logs in memory while no other needs the space.
 	minWeight = 1e-3
+	// maxEventSectionCount is the most sections of a flush whose demands one event records, at about 1 µs each.
+	maxEventSectionCount = 1024
 )
 
 // demand predicts the lookups of a log from its latest flushed keys.
@@ -31,16 +36,39 @@ func (d demand) getWeight(s *section, now time.Duration) float64 {
 	return d.weight
 }
 
-// recordDemand updates the demands from a run of new keys.
+// recordDemand updates the demands from a run of new keys, in as many events as that takes. No plan starts meanwhile.
 func (x *Index) recordDemand(flushed *run) {
-	for logID, d := range x.demands {
-		d.weight = max(d.weight*demandDecay, minWeight)
-		x.demands[logID] = d
+	x.decayDemands()
+	var recordFrom func(first int)
+	recordFrom = func(first int) {
+		// Only a current run marks the sections of the logs that are dropped.
+		if end := min(first+maxEventSectionCount, len(flushed.sections)); !x.closed && slices.Contains(x.runs, flushed) {
+			if x.recordSections(flushed, first, end); end < len(flushed.sections) {
+				x.loop.Post(func() { recordFrom(end) })
+				return
+			}
+		}
+		x.recordingCount--
 	}
+	x.recordingCount++
+	recordFrom(0)
+}
+
+func (x *Index) decayDemands() {
+	for logID, d := range x.demands {
+		if d.weight != minWeight {
+			d.weight = max(d.weight*demandDecay, minWeight)
+			x.demands[logID] = d
+		}
+	}
+}
+
+// recordSections updates the demands of the logs of flushed.sections[first:end].
+func (x *Index) recordSections(flushed *run, first, end int) {
 	now := x.loop.Now()
 	// A merged run counts as one flush, or it would outweigh the lookups for a long time.
 	keyWeight := putWeight * min(1, float64(x.options.MemtableKeys)/float64(max(flushed.liveKeyCount, 1)))
-	for index := range flushed.sections {
+	for index := first; index < end; index++ {
 		if flushed.deadSections[index] {
 			continue
 		}
@@ -69,7 +97,8 @@ func (x *Index) restoreDemand() {
 	maxKeyCount := uint64(x.options.MemtableKeys * x.options.MergeFanout * x.options.MergeFanout)
 	for _, r := range x.runs {
 		if r.liveKeyCount <= maxKeyCount {
-			x.recordDemand(r)
+			x.decayDemands()
+			x.recordSections(r, 0, len(r.sections))
 		}
 	}
 }

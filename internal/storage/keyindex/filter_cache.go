@@ -21,8 +21,9 @@ const (
 // filterState is the part of Index that decides which filters are in memory, and with how many columns.
 // It alternates between a plan and its changes.
 type filterState struct {
-	demands       map[uint64]demand
-	isMemoryShort bool // As of the last plan.
+	demands        map[uint64]demand
+	recordingCount int  // Calls of recordDemand that have not ended.
+	isMemoryShort  bool // As of the last plan.
 
 	isPlanning         bool // A plan, its changes or planInterval is in progress.
 	isPlanOutdated     bool
@@ -100,6 +101,10 @@ func (x *Index) endPlanInterval() {
 }
 
 func (x *Index) startFilterPlan() {
+	if x.recordingCount > 0 { // It would evict the new filters of the logs without a demand.
+		x.loop.Post(x.startFilterPlan)
+		return
+	}
 	if x.isPlanning = x.isPlanOutdated && !x.closed; !x.isPlanning {
 		x.scheduleIdlePlan()
 		return
