@@ -12,6 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/directgrpc"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -37,6 +38,7 @@ type caller struct {
 
 	unpaidWork    atomic.Int64                    // A time.Duration. See payForCall.
 	stream        *trackedStream                  // Nil unless the gRPC library serves the call.
+	directCall    *directgrpc.Call                // Nil unless it is a direct gRPC call.
 	directRequest []byte                          // What no messageReader has read of a direct gRPC call.
 	receiver      atomic.Pointer[requestReceiver] // Nil unless a request is arriving. Otherwise it is &ownReceiver.
 

@@ -20,6 +20,16 @@ func (m *trackedMessage) Get(sizeBytes int) *[]byte { return new(make([]byte, si
 // Put implements mem.BufferPool.
 func (m *trackedMessage) Put(*[]byte) { signalWakeup(m.written) }
 
+// iterateSlices is an iter.Seq of the encoding.
+func (m *trackedMessage) iterateSlices(yield func([]byte) bool) {
+	for _, buffer := range m.prefix {
+		if !yield(buffer.ReadOnlyData()) {
+			return
+		}
+	}
+	yield(m.data)
+}
+
 // awaitWritten returns nil once gRPC has written m, and so all earlier messages of its stream.
 func (m *trackedMessage) awaitWritten(ctx context.Context) error {
 	select {

@@ -29,8 +29,8 @@ var errUnauthenticatedBytes = errors.New("connection sent too many bytes without
 // that waits for its handshake, or else the oldest of all.
 type connectionTable struct {
 	maxCount int
-	// defersEviction keeps watchForEviction from closing connections. Only tests set it.
-	defersEviction atomic.Bool
+	// retainsPages keeps each pageReader from dropping its page. Only tests set it.
+	retainsPages atomic.Bool
 	// shortenedPageCount counts the pages that a lack of tenantlimit.ResponseBytes has limited to less than defaultReadBytes.
 	shortenedPageCount atomic.Uint64
 

@@ -27,7 +27,7 @@ const (
 // deliveryQueue passes committed appends from the event loops to the sender of one stream. It has copies, so it pins no buffer
 // of an engine. It never blocks: what it refuses or discards ends its subscription, and is then read from the log.
 //
-// The first chunk needs no reservation. Each other one has tenantlimit.ResponseBytes, of which it leaves half to reads.
+// The first chunk needs no reservation. Each other one has tenantlimit.DeliveryBytes.
 type deliveryQueue struct {
 	account    *tenantlimit.Account
 	wakeup     chan struct{}
@@ -128,8 +128,7 @@ func (q *deliveryQueue) findSpace(sizeBytes int) *deliveryChunk {
 	reservedBytes := 0
 	if len(q.chunks) > 0 || sizeBytes > chunkBytes {
 		reservedBytes = max(sizeBytes, chunkBytes)
-		holder := q.account.GetHolder(tenantlimit.ResponseBytes)
-		if len(q.chunks) == maxQueuedChunkCount || !holder.HasHeadroom() || !holder.TryAcquire(reservedBytes) {
+		if len(q.chunks) == maxQueuedChunkCount || !q.account.GetHolder(tenantlimit.DeliveryBytes).TryAcquire(reservedBytes) {
 			return nil
 		}
 	}
@@ -173,6 +172,18 @@ func (q *deliveryQueue) takeBatch() []*deliveryChunk {
 	return q.batch
 }
 
+// tryReserveEncoding exchanges the reservations of the batch for one of sizeBytes, so that a full queue can still be sent.
+func (q *deliveryQueue) tryReserveEncoding(sizeBytes int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	holder := q.account.GetHolder(tenantlimit.DeliveryBytes)
+	for _, chunk := range q.batch {
+		holder.Release(chunk.reservedBytes)
+		chunk.reservedBytes = 0
+	}
+	return holder.TryAcquire(sizeBytes)
+}
+
 // releaseBatch frees the batch once it is encoded. It can call onEnd, so the sender must keep later messages behind the batch.
 func (q *deliveryQueue) releaseBatch() {
 	q.mutex.Lock()
@@ -196,7 +207,7 @@ func (q *deliveryQueue) releaseChunks(chunks []*deliveryChunk) {
 			}
 		}
 		if chunk.reservedBytes > 0 {
-			q.account.Release(tenantlimit.ResponseBytes, chunk.reservedBytes)
+			q.account.Release(tenantlimit.DeliveryBytes, chunk.reservedBytes)
 		}
 		if clear(chunk.deliveries); cap(chunk.data) == chunkBytes {
 			chunk.data, chunk.deliveries = chunk.data[:0], chunk.deliveries[:0]

@@ -20,12 +20,12 @@ func TestDeliveryQueueIsDiscardedWhileItsSenderStalls(t *testing.T) {
 			first.AcceptAppends(make([]byte, 1000), nil)
 		}
 		queue.awaitBatch(nil)
-		if time.Sleep(stallTimeout - 1); f.leader.getUsed(tenantlimit.ResponseBytes) != 3*chunkBytes {
-			t.Errorf("reserved bytes = %d, expected %d", f.leader.getUsed(tenantlimit.ResponseBytes), 3*chunkBytes)
+		if time.Sleep(stallTimeout - 1); f.leader.getUsed(tenantlimit.DeliveryBytes) != 3*chunkBytes {
+			t.Errorf("reserved bytes = %d, expected %d", f.leader.getUsed(tenantlimit.DeliveryBytes), 3*chunkBytes)
 		}
 		time.Sleep(time.Nanosecond)
 		synctest.Wait()
-		if usedBytes := f.leader.getUsed(tenantlimit.ResponseBytes); usedBytes != 0 || endCount != 1 || newSubscription().AcceptAppends([]byte{0}, nil) {
+		if usedBytes := f.leader.getUsed(tenantlimit.DeliveryBytes); usedBytes != 0 || endCount != 1 || newSubscription().AcceptAppends([]byte{0}, nil) {
 			t.Errorf("reserved bytes = %d and endCount = %d during the stall, expected 0 and 1, and a refusal", usedBytes, endCount)
 		}
 		if queue.finishBatch(); first.AcceptAppends([]byte{0}, nil) || !newSubscription().AcceptAppends([]byte{0}, nil) {

@@ -60,7 +60,7 @@ func (s *Server) startDirectCall(source *connection, call *directgrpc.Call, head
 		return
 	}
 	c := getCaller(ctx)
-	c.directRequest = call.Request
+	c.directCall, c.directRequest = call, call.Request
 	call.SetCancel(c.abort)
 	s.ownHandlers.Add(1)
 	s.workers.Go(func() {

@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"io"
 	"net/http"
 	"strconv"
@@ -85,10 +84,18 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *
 
 // writePage responds with the records of result and then the JSON members, and releases result.
 func writePage(writer http.ResponseWriter, request *http.Request, result *page, members string) {
-	defer result.release()
-	receiver := getCaller(request.Context()).connection
-	defer result.watchForEviction(receiver, base64.StdEncoding.EncodedLen(min(result.reservedBytes, maxResponseBytes)))()
-	_ = writeRecordsJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result.Records, members)
+	metered := &meteredWriter{ResponseWriter: writer, ctx: request.Context()}
+	if result.reservedBytes == 0 || len(result.Records) == 0 {
+		result.release()
+		_ = writeRecordsJSON(metered, result.Records, members)
+		return
+	}
+	reader := newPageReader(request.Context(), result, encodeRecordsJSON)
+	reader.startPart(result, minHoldTime)
+	_ = reader.sendPieces([]byte(recordsJSONPrefix), formatJSONSuffix(members), jsonPieceBytes, func(piece []byte, _ bool) error {
+		_, err := metered.Write(piece)
+		return err
+	})
 }
 
 // meteredWriter sends the pieces of a page. It waits for the caller's processor time before each write but the first.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -22,8 +23,10 @@ const (
 	jsonWhitespace = " \t\r\n"
 	// recordJSONBytes is the usual size of a Record in JSON without its data, key and headers.
 	recordJSONBytes = 224
-	// jsonPieceBytes is the size from which a response is written. base64 does not pad a multiple of 3.
+	// jsonPieceBytes is the size from which a response is written.
 	jsonPieceBytes = 48 << 10
+	// base64ChunkBytes of a record are encoded at a time. base64 does not pad a multiple of 3.
+	base64ChunkBytes = 6 << 10
 )
 
 // unmarshalAppendJSON has the same results as unmarshal, which is protojson.Unmarshal, and passes it no plain records.
@@ -105,42 +108,53 @@ func formatReadMembers(response *fairlogv1.ReadResponse) string {
 		response.NextOffset, response.EndOffset, response.StartOffset, response.TenantId, response.LogEpoch)
 }
 
-// writeRecordsJSON writes an object with records, as encodeJSON would, and members, in pieces. Escapes in the key and headers that each record
-// repeats can make it 3,000 times as large as its append.
-func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members string) (err error) {
-	var (
-		piece        = append(make([]byte, 0, recordJSONBytes), `{"records":[`...)
-		previous     *fairlogv1.Record
-		appendFields []byte
-	)
-	writeFrom := func(minBytes int) {
-		if len(piece) >= minBytes && err == nil {
-			_, err = writer.Write(piece)
+// recordsJSONPrefix and the result of formatJSONSuffix enclose the records of a response.
+const recordsJSONPrefix = `{"records":[`
+
+func formatJSONSuffix(members string) []byte { return []byte("]," + members + "}\n") }
+
+// writeRecordsJSON writes an object with records, as encodeJSON would, and members, in pieces of at least jsonPieceBytes but for the last.
+func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members string) error {
+	piece := append(make([]byte, 0, recordJSONBytes), recordsJSONPrefix...)
+	for encoded := range encodeRecordsJSON(records, true) {
+		if piece = append(piece, encoded...); len(piece) >= jsonPieceBytes {
+			if _, err := writer.Write(piece); err != nil {
+				return err
+			}
 			piece = piece[:0]
 		}
 	}
-	for _, record := range records {
-		if previous != nil {
-			piece = append(piece, ',')
-		}
-		if !repeatsAppendFields(record, previous) {
-			appendFields = encodeAppendFields(appendFields[:0], record)
-		}
-		piece = append(strconv.AppendUint(append(piece, `{"offset":"`...), record.Offset, 10), `","data":"`...)
-		for data := range slices.Chunk(record.Data, jsonPieceBytes) {
-			piece = base64.StdEncoding.AppendEncode(piece, data)
-			if writeFrom(jsonPieceBytes); err != nil {
-				return err
+	_, err := writer.Write(append(piece, formatJSONSuffix(members)...))
+	return err
+}
+
+// encodeRecordsJSON is a recordEncoder. Escapes in the key and headers that each record repeats can make its result
+// 3,000 times as large as the append.
+func encodeRecordsJSON(records []*fairlogv1.Record, isFirst bool) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var (
+			previous           *fairlogv1.Record
+			text, appendFields []byte
+		)
+		for _, record := range records {
+			if text = text[:0]; previous != nil || !isFirst {
+				text = append(text, ',')
+			}
+			if !repeatsAppendFields(record, previous) {
+				appendFields = encodeAppendFields(appendFields[:0], record)
+			}
+			text = append(strconv.AppendUint(append(text, `{"offset":"`...), record.Offset, 10), `","data":"`...)
+			for data := range slices.Chunk(record.Data, base64ChunkBytes) {
+				if !yield(text) {
+					return
+				}
+				text = base64.StdEncoding.AppendEncode(text[:0], data)
+			}
+			if text, previous = append(text, `",`...), record; !yield(text) || !yield(appendFields) {
+				return
 			}
 		}
-		piece, previous = append(append(piece, `",`...), appendFields...), record
-		if writeFrom(jsonPieceBytes); err != nil {
-			return err
-		}
 	}
-	piece = fmt.Appendf(piece, "],%s}\n", members)
-	writeFrom(0)
-	return err
 }
 
 // encodeAppendFields appends the members of record without its offset and data, and the closing brace.

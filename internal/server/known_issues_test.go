@@ -2,13 +2,10 @@ package server
 
 import (
 	"net"
-	"slices"
 	"syscall"
 	"testing"
 
-	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
-	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -61,20 +58,6 @@ func TestReceiveBufferOfAConnectionFitsItsMemory(t *testing.T) {
 	}
 	knownissue.AllowFailure(t, "socket-buffers-outside-memory-limit", bufferBytes > connectionBytes,
 		"receive buffer = %d bytes, expected at most %d", bufferBytes, connectionBytes)
-}
-
-func TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.Memory = memorylimit.NewPlan(256 << 20) })
-	f.leader.connections.defersEviction.Store(true)
-	const recordCount, recordBytes = 15, 1 << 20
-	stored := record.Append{RecordCount: recordCount, Key: []byte("key")}
-	stored.Body = record.EncodeBody(nil, slices.Repeat([][]byte{make([]byte, recordBytes)}, recordCount))
-	stored.BodyBytes = uint32(len(stored.Body))
-	f.runOnLoop(func() { f.cluster.logs[f.leader.metadata.GetTenantByName("alpha").Id] = []record.Append{stored} })
-	openTail(f.admin, f.leader.log, "alpha")
-	f.waitUntil("the page is reserved", func() bool { return f.leader.getUsed(tenantlimit.ResponseBytes) > 0 })
-	isReserved := f.getLeaderAccount("beta").GetHolder(tenantlimit.ResponseBytes).TryAcquire(recordCount * recordBytes)
-	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", !isReserved, "another tenant's page is reserved at once = %t, expected true", isReserved)
 }
 
 // Each valid call, for which its tenant pays tenantlimit.CallWork, is followed by frames that take three times as long.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc/mem"
@@ -10,11 +11,14 @@ import (
 )
 
 const (
-	// Field numbers of ReadResponse.records, TailResponse.records, Record.offset and Record.data.
-	readRecordsField  = 1
-	tailRecordsField  = 2
-	recordOffsetField = 1
-	recordDataField   = 2
+	// Field numbers of ReadResponse.records, TailResponse.records, Record.offset, Record.data, Record.headers and a map entry.
+	readRecordsField   = 1
+	tailRecordsField   = 2
+	recordOffsetField  = 1
+	recordDataField    = 2
+	recordHeadersField = 7
+	entryKeyField      = 1
+	entryValueField    = 2
 
 	// minAliasedBytes is the size from which a record's data is sent without a copy. The runtime cannot
 	// preempt a copy, so one of 16 MiB would prolong a stop of all goroutines for garbage collection.
@@ -43,6 +47,23 @@ func appendMessage(buffer []byte, message sizedMessage, sizeBytes int) []byte {
 
 func appendFieldHeader(buffer []byte, field protowire.Number, sizeBytes int) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(sizeBytes))
+}
+
+// appendRecordFields appends the encoding of record, with sorted headers, so that it is deterministic.
+func appendRecordFields(buffer []byte, record *fairlogv1.Record) []byte {
+	headers := record.Headers
+	if len(headers) <= 1 {
+		return appendMessage(buffer, record, record.SizeVT())
+	}
+	record.Headers = nil
+	buffer, record.Headers = appendMessage(buffer, record, record.SizeVT()), headers
+	for _, name := range slices.Sorted(maps.Keys(headers)) {
+		value := headers[name]
+		entryBytes := protowire.SizeTag(entryKeyField) + protowire.SizeBytes(len(name)) + protowire.SizeTag(entryValueField) + protowire.SizeBytes(len(value))
+		buffer = append(appendFieldHeader(appendFieldHeader(buffer, recordHeadersField, entryBytes), entryKeyField, len(name)), name...)
+		buffer = append(appendFieldHeader(buffer, entryValueField, len(value)), value...)
+	}
+	return buffer
 }
 
 // repeatsAppendFields reports whether record differs from previous, which may be nil, only in its offset and data.
@@ -92,7 +113,7 @@ func encodePage(records []*fairlogv1.Record, recordsField protowire.Number, enve
 		offset, data := record.Offset, record.Data
 		if !repeatsAppendFields(record, previous) {
 			record.Offset, record.Data, previous = 0, nil, record
-			appendFields, aliasedFields = appendMessage(appendFields[:0], record, record.SizeVT()), nil
+			appendFields, aliasedFields = appendRecordFields(appendFields[:0], record), nil
 			if maxRecordHeaderBytes+len(appendFields) > maxRecordMemoryBytes {
 				aliasedFields = mem.SliceBuffer(slices.Clone(appendFields))
 			}

@@ -12,7 +12,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/storage/record"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestReadReturnsShortPagesWhileOtherTenantsHoldAllResponseMemory(t *testing.T) {
@@ -45,7 +44,7 @@ func TestReadReturnsShortPagesWhileOtherTenantsHoldAllResponseMemory(t *testing.
 
 func TestUnreadPagesOfSmallAppendsLeaveRoomForALargeAppend(t *testing.T) {
 	f := startFixture(t)
-	f.leader.connections.defersEviction.Store(true)
+	f.leader.connections.retainsPages.Store(true)
 	ctx, cancel := context.WithCancel(f.admin)
 	defer cancel()
 	body, appends := record.EncodeBody(nil, [][]byte{make([]byte, 16<<10)}), make([]record.Append, 1024)
@@ -65,26 +64,7 @@ func TestUnreadPagesOfSmallAppendsLeaveRoomForALargeAppend(t *testing.T) {
 	}
 }
 
-func TestUnreadPagesOfFourTenantsLeaveRoomForALargeAppend(t *testing.T) {
-	f := startFixture(t)
-	f.leader.connections.defersEviction.Store(true)
-	ctx, cancel := context.WithCancel(f.admin)
-	defer cancel()
-	const appendBytes = 15 << 20
-	stored := record.Append{RecordCount: 1, Key: []byte("key"), Body: record.EncodeBody(nil, [][]byte{make([]byte, appendBytes)})}
-	stored.BodyBytes = uint32(len(stored.Body))
-	for index := range 4 {
-		name := fmt.Sprint("stalled-", index)
-		must(f.leader.cluster.CreateTenant(f.admin, &fairlogv1.CreateTenantRequest{Name: name}))
-		f.runOnLoop(func() { f.cluster.logs[f.leader.metadata.GetTenantByName(name).Id] = []record.Append{stored} })
-		openTail(ctx, fairlogv1.NewLogServiceClient(f.connect(f.leader)), name)
-		f.waitUntil("the page is reserved", func() bool { return f.getLeaderAccount(name).GetHolder(tenantlimit.ResponseBytes).GetUsed() > 0 })
-	}
-	isReserved := f.getLeaderAccount("beta").GetHolder(tenantlimit.ResponseBytes).TryAcquire(appendBytes)
-	knownissue.ExpectFailure(t, "stalled-readers-delay-other-tenants", !isReserved, "another tenant's page is reserved at once = %t, expected true", isReserved)
-}
-
-func TestStalledReaderIsEvictedWhileOtherPagesAreShortened(t *testing.T) {
+func TestUnreadPageIsDroppedWhileOtherPagesAreShortened(t *testing.T) {
 	f := startFixture(t)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(f.admin)) // A deadline would also release the page.
 	defer cancel()

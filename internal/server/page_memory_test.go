@@ -25,6 +25,14 @@ func (s countingSocket) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// countingDialer counts the bytes that its sockets receive.
+type countingDialer struct{ receivedBytes atomic.Int64 }
+
+func (d *countingDialer) dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return countingSocket{socket, &d.receivedBytes}, err
+}
+
 func TestUnreadPageHoldsTheKeyAndHeadersOfAnAppendOnce(t *testing.T) {
 	f := startFixture(t)
 	const recordCount = 4000
@@ -33,14 +41,11 @@ func TestUnreadPageHoldsTheKeyAndHeadersOfAnAppendOnce(t *testing.T) {
 	request.Headers = map[string]string{"name": header}
 	must(f.leader.log.Append(f.admin, request))
 	for _, node := range []*testNode{f.leader, f.follower} {
-		var receivedBytes atomic.Int64
-		connection := f.connect(node, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return countingSocket{socket, &receivedBytes}, err
-		}))
+		socket := new(countingDialer)
+		connection := f.connect(node, grpc.WithContextDialer(socket.dial))
 		tail := openTail(f.admin, fairlogv1.NewLogServiceClient(connection), "alpha")
 		// A forwarded page has a larger reservation while it is fetched and decoded.
-		f.waitUntil("the node is sending the page", func() bool { return receivedBytes.Load() > smallResponseBytes })
+		f.waitUntil("the node is sending the page", func() bool { return socket.receivedBytes.Load() > smallResponseBytes })
 		if actual, limit := node.getUsed(tenantlimit.ResponseBytes), recordCount*(maxRecordMemoryBytes+4); actual == 0 || actual > limit {
 			t.Errorf("response_bytes of node %d = %d, expected 1 to %d", node.options.NodeID, actual, limit)
 		}

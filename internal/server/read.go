@@ -9,7 +9,6 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -35,13 +34,14 @@ const (
 	// maxRepeatedHeaderBytes limits the copies of an append's headers in its records. Above it, only
 	// the first record in the response has them.
 	maxRepeatedHeaderBytes = 16 << 20
-	// evictionDelay is how long a client may hold a reservation while other reads wait for it.
+	// evictionDelay is how long a client may hold a reservation that others need.
 	evictionDelay = 5 * time.Second
 )
 
 // page is a ReadResponse with the reservation of its memory.
 type page struct {
 	*fairlogv1.ReadResponse
+	request       *fairlogv1.ReadRequest
 	account       *tenantlimit.Account
 	reservedBytes int
 	isForwarded   bool
@@ -94,7 +94,7 @@ func (s *Server) serveRead(call grpc.ServerStream) error {
 	if failure != nil {
 		return newStatusError(failure)
 	}
-	return sendPage(call, result, readRecordsField, result.ReadResponse)
+	return sendPage(call, nil, result, readRecordsField, result.ReadResponse)
 }
 
 // readRecords serves a unary or HTTP read. The caller releases the page.
@@ -130,16 +130,34 @@ func limitReadBytes(maxBytes uint32) uint32 {
 	return min(cmp.Or(maxBytes, defaultReadBytes), maxReadBytes)
 }
 
-// readPage reads with the caller's part of the node's reads and response memory. The size of a
-// response is known only after the read, so one that does not fit is dropped, and read again with a
-// lower request.MaxBytes, or once its memory is reserved.
+// readPage is fetchPage for a request of a client.
 func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode) (*page, *fairlogv1.Failure) {
 	if failure := s.checkBareOffset(ctx, request.TenantId, request.LogEpoch, request.Offset); failure != nil {
 		return nil, failure
 	}
-	result := &page{account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
-	holder := result.account.GetHolder(tenantlimit.ResponseBytes)
 	fullPageBytes := min(request.MaxBytes, defaultReadBytes)
+	result, failure := s.fetchPage(ctx, request, mode)
+	if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED && request.Stream == nil {
+		s.recordPage(ctx, request.TenantId, pageBounds{nextOffset: failure.StartOffset})
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	if request.MaxBytes < fullPageBytes && result.NextOffset < result.EndOffset {
+		s.connections.shortenedPageCount.Add(1)
+	}
+	if request.Stream == nil {
+		s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
+	}
+	return result, nil
+}
+
+// fetchPage reads with the caller's part of the node's reads and response memory. The size of a
+// response is known only after the read, so one that does not fit is dropped, and read again with a
+// lower request.MaxBytes, or once its memory is reserved.
+func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode) (*page, *fairlogv1.Failure) {
+	result := &page{request: request, account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
+	holder := result.account.GetHolder(tenantlimit.ResponseBytes)
 	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
 	for previousBytes := math.MaxInt; ; {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
@@ -147,21 +165,11 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 			sizeBytes, failure = s.readFromLeader(ctx, request, mode, result)
 		}
 		// The page can have records that were appended after the token had ended.
-		failure = cmp.Or(s.checkCallToken(ctx), failure)
-		if failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED && request.Stream == nil {
-			s.recordPage(ctx, request.TenantId, pageBounds{nextOffset: failure.StartOffset})
-		}
-		if failure != nil {
+		if failure = cmp.Or(s.checkCallToken(ctx), failure); failure != nil {
 			result.release()
 			return nil, failure
 		}
 		if result.ReadResponse != nil {
-			if request.MaxBytes < fullPageBytes && result.NextOffset < result.EndOffset {
-				s.connections.shortenedPageCount.Add(1)
-			}
-			if request.Stream == nil {
-				s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
-			}
 			return result, nil
 		}
 		// The log can grow during the wait, so the reservation covers max_bytes.
@@ -353,44 +361,4 @@ func buildReadResponse(result nodeapi.ReadResult, offset uint64) *fairlogv1.Read
 		}
 	}
 	return response
-}
-
-// sendPage sends envelope with the records of result in recordsField, and releases result once gRPC has written it.
-func sendPage(call grpc.ServerStream, result *page, recordsField protowire.Number, envelope sizedMessage) error {
-	defer result.release()
-	records := result.Records
-	result.Records = nil
-	tracked := encodePage(records, recordsField, envelope, result.omitsRepeats)
-	defer result.watchForEviction(getCaller(call.Context()).connection, tracked.prefix.Len()+len(tracked.data))()
-	if err := call.SendMsg(tracked); err != nil {
-		return err
-	}
-	return tracked.awaitWritten(call.Context())
-}
-
-// watchForEviction closes the connection of a client that receives p at under 1 MB/s while other
-// reads wait for its memory or get shortened pages. gRPC has no other way to discard a queued message.
-func (p *page) watchForEviction(receiver *connection, encodedBytes int) (stop func()) {
-	if p.reservedBytes == 0 {
-		return func() {}
-	}
-	ticker := time.NewTicker(evictionDelay + time.Duration(encodedBytes)*time.Microsecond)
-	stopped := make(chan struct{})
-	holder, shortenedCount := p.account.GetHolder(tenantlimit.ResponseBytes), receiver.table.shortenedPageCount.Load()
-	go func() {
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-ticker.C:
-				previousCount := shortenedCount
-				shortenedCount = receiver.table.shortenedPageCount.Load()
-				isShorteningPages := shortenedCount > previousCount && computePageLimit(holder.Pool) < defaultReadBytes
-				if (holder.IsDelayingOthers() || isShorteningPages) && !receiver.table.defersEviction.Load() {
-					_ = receiver.Close()
-				}
-			}
-		}
-	}()
-	return func() { close(stopped) }
 }

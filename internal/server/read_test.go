@@ -104,8 +104,7 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	defer cancel()
 	const tailCount = 1000
 	tenantLimit := f.leader.getCapacity(tenantlimit.ResponseBytes)/4 + len(payload)
-	// On two cores the tenant's processor time can make the reads outlast evictionDelay, which would end the tails.
-	f.leader.connections.defersEviction.Store(true)
+	f.leader.connections.retainsPages.Store(true)
 	stalled := fairlogv1.NewLogServiceClient(f.connect(f.leader))
 	for range tailCount {
 		openTail(ctx, stalled, "alpha")
@@ -125,8 +124,8 @@ func TestTailsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	if actual := f.leader.getUsed(tenantlimit.TailPositions); actual < tailCount {
 		t.Errorf("tail_positions after the other reads = %d, expected at least %d", actual, tailCount)
 	}
-	// This read waits until the stalled connection is closed.
-	f.leader.connections.defersEviction.Store(false)
+	// This read waits until the stalled pages have been dropped.
+	f.leader.connections.retainsPages.Store(false)
 	must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"}))
 	cancel()
 	f.waitUntilReleased()

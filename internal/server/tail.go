@@ -351,7 +351,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
 		return nil
 	}
-	if err := sendPage(t.call, result, tailRecordsField, position.newResponse(nil)); err != nil {
+	if err := sendPage(t.call.ServerStream, &t.call.mutex, result, tailRecordsField, position.newResponse(nil)); err != nil {
 		return err
 	}
 	if isBehind {

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -79,17 +80,18 @@ func (t *tailStream) sendDeliveries() error {
 
 // sendBatch returns once gRPC has written the next batch. Meanwhile it holds only the encoding.
 func (t *tailStream) sendBatch() error {
-	reservation := &page{account: t.caller.account}
-	defer reservation.release()
 	t.call.mutex.Lock() // A worker can get a position as soon as its appends are encoded.
 	unlock := sync.OnceFunc(t.call.mutex.Unlock)
 	defer unlock()
-	buffer, messages := t.encodeBatch(reservation)
+	buffer, messages, reservedBytes := t.encodeBatch()
+	if reservedBytes > 0 {
+		defer t.caller.account.Release(tenantlimit.DeliveryBytes, reservedBytes)
+		defer t.watchForEviction(len(buffer.Data))()
+	}
 	// The batch can have records that were appended after the token had ended.
 	if failure := t.server.checkStream(t.caller); failure != nil || len(messages) == 0 {
 		return newStatusError(failure)
 	}
-	defer reservation.watchForEviction(t.caller.connection, len(buffer.Data))()
 	last := &trackedMessage{data: messages[len(messages)-1], written: make(chan struct{}, 1)}
 	for _, message := range messages[:len(messages)-1] {
 		if err := t.call.ServerStream.SendMsg(grpccodec.Encoded{mem.SliceBuffer(message)}); err != nil {
@@ -106,21 +108,41 @@ func (t *tailStream) sendBatch() error {
 	return err
 }
 
-// encodeBatch takes the next batch, and returns its messages in buffer, for which it grows reservation.
-func (t *tailStream) encodeBatch(reservation *page) (buffer *bufferpool.Buffer, messages [][]byte) {
+// watchForEviction closes the connection of a client that receives a batch of sizeBytes at under 1 MB/s while
+// tenantlimit.DeliveryBytes is scarce. gRPC has no other way to discard a queued message.
+func (t *tailStream) watchForEviction(sizeBytes int) (stop func()) {
+	var timer atomic.Pointer[time.Timer] // Nil once stopped.
+	timer.Store(time.AfterFunc(evictionDelay+time.Duration(sizeBytes)*time.Microsecond, func() {
+		switch running := timer.Load(); {
+		case running == nil:
+		case t.caller.account.GetHolder(tenantlimit.DeliveryBytes).Pool.IsScarce():
+			_ = t.caller.connection.Close()
+		default:
+			running.Reset(evictionDelay)
+		}
+	}))
+	return func() { timer.Swap(nil).Stop() }
+}
+
+// encodeBatch takes the next batch, and returns its messages in buffer, for which it has reservedBytes of tenantlimit.DeliveryBytes.
+func (t *tailStream) encodeBatch() (buffer *bufferpool.Buffer, messages [][]byte, reservedBytes int) {
 	builder := batchBuilderPool.Get().(*batchBuilder)
 	defer t.deliveries.releaseBatch()
 	defer builder.release()
 	builder.metadata, builder.maxPageBytes = t.server.metadata, int(t.maxBytes)
 	builder.addChunks(t.deliveries.takeBatch())
-	if len(builder.pages) == 0 || !reservation.tryReserve(builder.sizeBytes) {
+	if builder.sizeBytes > smallResponseBytes {
+		reservedBytes = builder.sizeBytes
+	}
+	if len(builder.pages) == 0 || reservedBytes > 0 && !t.deliveries.tryReserveEncoding(reservedBytes) {
 		for _, unsent := range builder.pages {
 			unsent.subscription.EndSubscription()
 		}
-		return nil, nil
+		return nil, nil, 0
 	}
 	t.advancePositions(builder)
-	return builder.encodeMessages(t.acceptsBatches)
+	buffer, messages = builder.encodeMessages(t.acceptsBatches)
+	return buffer, messages, reservedBytes
 }
 
 // advancePositions moves the positions past their pages, and charges their tenants.

@@ -155,7 +155,8 @@ func checkStalledLiveTail(t *testing.T, selectNode func(*fixture) *testNode) {
 		l.commitAppends(names, 1, make([]byte, 60_000))
 	}
 	l.waitUntil("the node holds at most a batch and a page", func() bool {
-		return selectNode(l.fixture).getUsed(tenantlimit.ResponseBytes) <= maxEncodedBatchBytes+usualForwardedFactor*defaultReadBytes
+		node := selectNode(l.fixture)
+		return node.getUsed(tenantlimit.ResponseBytes)+node.getUsed(tenantlimit.DeliveryBytes) <= maxEncodedBatchBytes+usualForwardedFactor*defaultReadBytes
 	})
 	l.receiveRecords(2 * roundCount)
 	l.waitUntil("an append arrives without a read", func() bool {

@@ -117,18 +117,27 @@ var (
 
 // SendMessage copies the response to the connection's queue as the windows permit, or fails when ctx ends.
 func (c *Call) SendMessage(ctx context.Context, message mem.BufferSlice) error {
-	connection, reader := c.connection, message.Reader()
+	reader := message.Reader()
 	defer func() { _ = reader.Close() }()
+	var prefixBuffer [messagePrefixBytes]byte
+	return c.sendData(ctx, binary.BigEndian.AppendUint32(prefixBuffer[:1], uint32(reader.Remaining())), reader, 0)
+}
+
+// SendPiece is SendMessage for the next bytes of the response, which includes its prefix, and has laterBytes more.
+func (c *Call) SendPiece(ctx context.Context, piece []byte, laterBytes int) error {
+	return c.sendData(ctx, piece, new(mem.Reader), laterBytes)
+}
+
+func (c *Call) sendData(ctx context.Context, prefix []byte, reader *mem.Reader, laterBytes int) error {
+	connection := c.connection
 	getSendableBytes := func() int {
-		return min(c.unsentBytes, maxFrameBytes, connection.windowBytes, connection.streamWindowBytes+c.windowOffsetBytes)
+		return min(c.unsentBytes-laterBytes, maxFrameBytes, connection.windowBytes, connection.streamWindowBytes+c.windowOffsetBytes)
 	}
 	isReady := func() bool { return c.isReset || getSendableBytes() > 0 && connection.hasRoom(c.unsentBytes) }
-	var prefixBuffer [messagePrefixBytes]byte
-	prefix := binary.BigEndian.AppendUint32(prefixBuffer[:1], uint32(reader.Remaining()))
 
 	connection.mutex.Lock()
 	defer connection.unlock()
-	for c.unsentBytes = len(prefix) + reader.Remaining(); c.unsentBytes > 0; {
+	for c.unsentBytes = len(prefix) + reader.Remaining() + laterBytes; c.unsentBytes > laterBytes; {
 		if err := connection.await(ctx, connection.config.SendTimeout, isReady); err != nil {
 			return err
 		} else if c.isReset {

@@ -20,6 +20,7 @@ const (
 	BulkBytes                     // Unary and HTTP bulk appends.
 	UnreadBytes                   // What gRPC buffers, or may buffer, for calls that do not read.
 	ResponseBytes                 // Large Read and Tail responses that the client has not received.
+	DeliveryBytes                 // New records that live tails have not sent. Nothing waits for it.
 	Connections
 	Calls
 	Reads          // Running reads, whose size is not yet known.
@@ -50,7 +51,8 @@ func (l *Limiter) createPools() {
 		MessageBytes:   {"message_bytes", 2 * tenthBytes},
 		BulkBytes:      {"bulk_bytes", 3 * tenthBytes},
 		UnreadBytes:    {"unread_bytes", tenthBytes},
-		ResponseBytes:  {"response_bytes", 2 * tenthBytes},
+		ResponseBytes:  {"response_bytes", 3 * tenthBytes / 2},
+		DeliveryBytes:  {"delivery_bytes", tenthBytes / 2},
 		Connections:    {"connections", l.options.ConnectionCount},
 		Calls:          {"calls", l.options.CallCount},
 		Reads:          {"reads", 256},
