@@ -104,8 +104,12 @@ func (r *readScheduler) enqueueRead(request *readRequest) bool {
 	return true
 }
 
+// canReserve permits a reservation above the limit beside small ones, which would otherwise starve it.
 func (r *readScheduler) canReserve(sizeBytes int) bool {
-	return len(r.active) == 0 || sizeBytes <= smallReservationBytes || r.reservedBytes+sizeBytes <= r.maxReservedBytes
+	if sizeBytes <= smallReservationBytes || r.reservedBytes+sizeBytes <= r.maxReservedBytes {
+		return true
+	}
+	return !slices.ContainsFunc(r.active, func(active *readRequest) bool { return active.reservedBytes > smallReservationBytes })
 }
 
 // PauseReads keeps a log's reads that need a job queued for delay, unless they are paused already.
@@ -125,7 +129,10 @@ func (r *readScheduler) activateReads() {
 	s := r.store
 	for len(r.active) < maxActiveReadCount && !s.isClosed {
 		index := selectRead(r.queued, (*readRequest).canActivate)
-		if index < 0 || !r.canReserve(r.queued[index].reservedBytes) {
+		if index >= 0 && !r.canReserve(r.queued[index].reservedBytes) { // Only small reservations pass it, so it cannot starve.
+			index = selectRead(r.queued, func(queued *readRequest) bool { return queued.canActivate() && queued.reservedBytes <= smallReservationBytes })
+		}
+		if index < 0 {
 			return
 		}
 		request := r.queued[index]

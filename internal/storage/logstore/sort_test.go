@@ -263,6 +263,33 @@ func TestNewLogsKeepTheCacheOnlyIfTheirAppendsLast(t *testing.T) {
 	}
 }
 
+func TestSmallReadPassesALargeOneThatWaitsForItsReservation(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 50, 0)
+	h.writeSteadily(50, 1000)
+	h.crashAndRestart()
+	reads := &h.store.reads
+	reads.maxReservedBytes = 128 << 10
+	for logID, maxBytes := range []int{reads.maxReservedBytes, reads.maxReservedBytes, 1} {
+		h.store.Read(uint64(logID), 0, math.MaxUint64, maxBytes, 1, func([]byte, error) {})
+	}
+	if len(reads.active) != 2 || !reads.active[1].isSmall() {
+		t.Errorf("active read count = %d, expected the first and the small read", len(reads.active))
+	}
+}
+
+func TestSmallReadsDoNotStarveOneAboveTheReservationLimit(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 50, 0)
+	h.writeSteadily(50, 1000)
+	h.crashAndRestart()
+	h.store.reads.maxReservedBytes = 128 << 10
+	for logID, maxBytes := range []int{1, 1 << 20} {
+		h.store.Read(uint64(logID), 0, math.MaxUint64, maxBytes, 1, func([]byte, error) {})
+	}
+	if actual := len(h.store.reads.active); actual != 2 {
+		t.Errorf("active read count = %d, expected 2", actual)
+	}
+}
+
 func TestSmallReadDoesNotWaitForTheReservationOfALargeOne(t *testing.T) {
 	h := newHarness(t, 1, 1<<20, 50, 0)
 	h.writeSteadily(50, 1000)
