@@ -495,3 +495,13 @@ Not yet checked by someone else. All are in `internal/engine/admission`. [The de
 | `TestReadStreamNeedsTheReadScopeOfItsTenant` | It reads the stream `/` instead of `account` | That name had no route |
 | `TestMovesOfAllGroupsShareTheMemoryOfTheirNode`, `TestCopiesThatCanHaveLargePagesShareAMemoryBudget` | Each also runs with several shards. The case with one is unchanged | Not yet checked by another model |
 | `TestGroupThatIsBusyDuringEveryCopyIsReassigned` | Each copy waits for 40 MB of writes instead of 300 ms for each fsync, which had made the amount depend on the admission. It still fails with a queue of 32 MiB | Not yet checked by another model |
+
+## Stalled readers
+
+Not yet checked by someone else.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestUnreadPagesOfFourTenantsLeaveRoomForALargeAppend`, `TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit` | They were expected to fail, and required a reservation without any wait. They now require that a real read ends while the stalled tails stay open, and that those then get their records | [A page is freed](stalled-readers.md) when a read waits for it, not before |
+| `TestStalledReaderIsEvictedWhileOtherPagesAreShortened` | Renamed to `TestUnreadPageIsDroppedWhileOtherPagesAreShortened` | The connection stays open |
+| `TestDeliveryQueueIsDiscardedWhileItsSenderStalls`, `TestStalledLiveTailFreesItsQueueAndRejoins` | They count `delivery_bytes`, and the second one both pools | The queue has its own pool |

@@ -8,7 +8,6 @@
 and [forwarded reads](forwarded-read-exceeds-memory.md). That run was never reproduced, so which of them it was, if any, is unknown.
 
 **Open.** Kernel buffers are bounded only by `connections` times `net.ipv4.tcp_rmem`. A fixed `SO_RCVBUF` within a connection's 64 KiB would limit an import to 3 MB/s at a round trip of
-20 ms, so none is set. The kernel shrinks the buffers under memory pressure. A slow reader is closed after 5 s plus 1 s per MB while others wait. Below a limit of 1 GiB, one page
-can be three quarters of `response_bytes`, and then delays other tenants' pages above the remaining quarter for that long.
+20 ms, so none is set. The kernel shrinks the buffers under memory pressure. A slow reader [no longer keeps its page](../stalled-readers.md).
 
-**Expected to fail.** `TestReceiveBufferOfAConnectionFitsItsMemory`, `TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit`.
+**Expected to fail.** `TestReceiveBufferOfAConnectionFitsItsMemory`.

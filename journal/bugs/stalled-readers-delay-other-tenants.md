@@ -26,6 +26,4 @@ A large append that must wait is read once more. On a busy machine, 48 healthy r
 
 **Tests.** `TestReadReturnsShortPagesWhileOtherTenantsHoldAllResponseMemory`, `TestUnreadPagesOfSmallAppendsLeaveRoomForALargeAppend`.
 
-**Open.** A page has whole appends. So large appends, or reads that start at the same moment, still fill the pool, and another tenant's append above 32 KiB waits.
-By the code, it waits once more for each set of stalled reads that is ahead in the queue and has not timed out. A fix must send an append in pieces from the disk, and was not attempted.
-An earlier eviction would only shorten the wait, and would close slow clients that are within the documented limit. `TestUnreadPagesOfFourTenantsLeaveRoomForALargeAppend` is expected to fail.
+**The rest.** A page has whole appends, so large appends still filled the pool. [A page is now dropped and read again](../stalled-readers.md).

@@ -11,4 +11,4 @@ That took 0.9 to 2.2 s on loopback instead of about 0.3 s, and the status had no
 
 **Cost.** A client that receives less than 1 MB/s loses its connection in more cases: also while a quarter to a half of the pool is free. At 256 MiB, its own append of over 9 MiB and another reader suffice. The SDK's `Tail` resumes.
 
-**Test.** `TestStalledReaderIsEvictedWhileOtherPagesAreShortened`.
+**Test.** `TestUnreadPageIsDroppedWhileOtherPagesAreShortened`. The same condition now [drops the page](../stalled-readers.md) instead of closing the connection.
