@@ -48,6 +48,28 @@ func (s *Server) selectReadPeers(account *tenantlimit.Account) *peerClient {
 	return s.peers
 }
 
+// minForwardedHoldTime is how long a forwarded read keeps a reservation that others wait for. It doubles with each repetition.
+const minForwardedHoldTime = time.Second
+
+// readFromLeaderOrYield is readFromLeader, but releases the reservation and reports hasYielded if other reads wait for it after holdTime.
+// The leader's read can be among them: the leader may be forwarding to this node, or this node may have become the leader.
+func (s *Server) readFromLeaderOrYield(
+	ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page, holdTime time.Duration,
+) (sizeBytes int, failure *fairlogv1.Failure, hasYielded bool) {
+	if target.reservedBytes == 0 && !target.account.HasReadLargePage() { // It will have no reservation.
+		sizeBytes, failure = s.readFromLeader(ctx, request, mode, target)
+		return sizeBytes, failure, false
+	}
+	attempt, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer watchCondition(holdTime, target.account.GetHolder(tenantlimit.ResponseBytes).IsDelayingOthers, cancel)()
+	sizeBytes, failure = s.readFromLeader(attempt, request, mode, target)
+	if hasYielded = failure != nil && attempt.Err() != nil && ctx.Err() == nil; hasYielded {
+		target.release()
+	}
+	return sizeBytes, failure, hasYielded
+}
+
 // readFromLeader is readLocally for a tenant that another node leads.
 func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
 	if failure := startRead(ctx, target.account, tenantlimit.ForwardedReads); failure != nil {

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -87,4 +89,19 @@ func TestTailOfSeveralTenantsDelaysOnlyTheOneInDebt(t *testing.T) {
 		t.Errorf("the first page is of tenant %s, expected one that beta has paid for", actual)
 	}
 	f.waitUntil("the position of alpha is in its queue for processor time", func() bool { return f.leader.limiter.GetDelayedCount() == 1 })
+}
+
+func TestForwardedReadLeavesItsReservationToTheReadThatItCauses(t *testing.T) {
+	var readCount atomic.Int32
+	f := startFixtureWithReadHook(t, func(f *fixture, _ nodeapi.ReadRequest, _ func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		// The follower becomes the leader after it has reserved the page's memory, so it forwards the read to itself.
+		if f.follower.getUsed(tenantlimit.ResponseBytes) > 0 && f.follower.getUsed(tenantlimit.ForwardedReads) > 0 && readCount.Add(1) == 1 {
+			f.cluster.leaderNodeID = f.follower.options.NodeID
+		}
+		return false
+	})
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", strings.Repeat("x", 15<<20))))
+	if _, err := f.follower.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"}); err != nil || readCount.Load() == 0 {
+		t.Errorf("Read = %v after %d reads with a reservation, expected a page after at least 1", err, readCount.Load())
+	}
 }

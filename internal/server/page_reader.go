@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"iter"
 	"sync"
@@ -10,7 +11,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
-	"github.com/hollowmere/fairlog/internal/platform/crc32c"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -169,7 +169,7 @@ func (r *pageReader) copyFromPart(buffer []byte) (byteCount int, err error) {
 			stepBytes = copy(buffer[byteCount:], r.unread)
 			byteCount += stepBytes
 		}
-		r.decoded = encodingPosition{r.decoded.sizeBytes + stepBytes, crc32c.Update(r.decoded.checksum, r.unread[:stepBytes])}
+		r.decoded = encodingPosition{r.decoded.sizeBytes + stepBytes, crc32.Update(r.decoded.checksum, crc32.IEEETable, r.unread[:stepBytes])}
 		if r.unread = r.unread[stepBytes:]; skippedBytes == 0 {
 			r.returned = r.decoded
 		} else if stepBytes == skippedBytes && r.decoded != r.returned {

@@ -159,10 +159,14 @@ func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, 
 	result := &page{request: request, account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
 	holder := result.account.GetHolder(tenantlimit.ResponseBytes)
 	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
-	for previousBytes := math.MaxInt; ; {
+	for previousBytes, holdTime := math.MaxInt, minForwardedHoldTime; ; {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
 		if result.isForwarded = !mode.isLocalOnly && shouldForward(ctx, failure); result.isForwarded {
-			sizeBytes, failure = s.readFromLeader(ctx, request, mode, result)
+			var hasYielded bool
+			if sizeBytes, failure, hasYielded = s.readFromLeaderOrYield(ctx, request, mode, result, holdTime); hasYielded {
+				holdTime *= 2
+				continue
+			}
 		}
 		// The page can have records that were appended after the token had ended.
 		if failure = cmp.Or(s.checkCallToken(ctx), failure); failure != nil {

@@ -3,7 +3,6 @@ package server
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -111,17 +110,8 @@ func (t *tailStream) sendBatch() error {
 // watchForEviction closes the connection of a client that receives a batch of sizeBytes at under 1 MB/s while
 // tenantlimit.DeliveryBytes is scarce. gRPC has no other way to discard a queued message.
 func (t *tailStream) watchForEviction(sizeBytes int) (stop func()) {
-	var timer atomic.Pointer[time.Timer] // Nil once stopped.
-	timer.Store(time.AfterFunc(evictionDelay+time.Duration(sizeBytes)*time.Microsecond, func() {
-		switch running := timer.Load(); {
-		case running == nil:
-		case t.caller.account.GetHolder(tenantlimit.DeliveryBytes).Pool.IsScarce():
-			_ = t.caller.connection.Close()
-		default:
-			running.Reset(evictionDelay)
-		}
-	}))
-	return func() { timer.Swap(nil).Stop() }
+	isScarce := t.caller.account.GetHolder(tenantlimit.DeliveryBytes).Pool.IsScarce
+	return watchCondition(evictionDelay+time.Duration(sizeBytes)*time.Microsecond, isScarce, func() { _ = t.caller.connection.Close() })
 }
 
 // encodeBatch takes the next batch, and returns its messages in buffer, for which it has reservedBytes of tenantlimit.DeliveryBytes.
