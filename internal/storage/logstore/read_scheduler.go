@@ -130,7 +130,9 @@ func (r *readScheduler) activateReads() {
 	for len(r.active) < maxActiveReadCount && !s.isClosed {
 		index := selectRead(r.queued, (*readRequest).canActivate)
 		if index >= 0 && !r.canReserve(r.queued[index].reservedBytes) { // Only small reservations pass it, so it cannot starve.
-			index = selectRead(r.queued, func(queued *readRequest) bool { return queued.canActivate() && queued.reservedBytes <= smallReservationBytes })
+			index = selectRead(r.queued, func(queued *readRequest) bool {
+				return queued.canActivate() && queued.reservedBytes <= smallReservationBytes
+			})
 		}
 		if index < 0 {
 			return
