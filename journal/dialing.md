@@ -45,6 +45,12 @@ One Go client, three local nodes on 8 cores, SIGSTOP, five freezes in each run. 
 
 Each run of either version has one freeze near `SilenceTimeout`, which was not traced.
 
+## An address swap under load
+
+Three local nodes, with the Go SDK, the TypeScript SDK and forwarded unary calls. Two nodes were killed and restarted at each other's gRPC and HTTP addresses, and a new node ID later took a lost node's addresses.
+No SDK append failed or had a wrong offset. The SDKs' appends to the two nodes waited until `node update`, and resumed within a second of it. The swap needs a third address, because each belongs to one node.
+Until then, the status says `no_leader` for a group whose leader sends no report. A swap of peer addresses was not tried.
+
 ## Limits
 
 - A client learns the cluster ID from its first route lookup. If that reaches another cluster, the call gets `UNAUTHENTICATED`.

@@ -78,4 +78,18 @@ on objects that a stream creates once and a call each time. Sockets and TLS take
   Its seeds found that `net/http` skips a line break after a POST, which the direct path now does too. Each ran for about 100,000 inputs.
 - `fairlog check --tls` passed for 30 s with all faults, and again with the race detector.
 - With grpcio, `node:http2`, `http.client`, `node:http` and curl on loopback, every call that could be direct was: 60 of 60 by gRPC, and 39 of 39 by HTTP. The first HTTP request after a large or other one is not.
-- Not tried: a proxy such as Envoy or nginx, Java's client, and a network on which headers and data arrive more than 5 ms apart. Such a call goes to the library.
+- Not tried: Envoy, Java's client, and a network on which headers and data arrive more than 5 ms apart. Such a call goes to the library.
+
+### A second review
+
+| Defect | Fix |
+|---|---|
+| A `DATA` frame of the library waited until all of it fitted into the send window. A client that returns none of a partly used window stalled every call of the library | The frame is split |
+| A connection that sent no `SETTINGS` got direct calls while the library was in its handshake, so it had no keepalive and got no `GOAWAY` | It is closed |
+
+- Appends, reads of 1 MB, tails, resets and short deadlines shared connections, with and without nginx 1.22 and HAProxy 2.6, through eight graceful restarts. No refused append was stored, and the race detector found nothing in a run without restarts.
+- HAProxy 2.6.12 sometimes closes a backend connection with "Unrecoverable error decoding H2 HEADERS", and a stored append is then sent again and answered as a duplicate. In one run of 20 s each, it closed 9 connections,
+  and 2 with 97e72d84, which has no direct path. The cause was not found.
+- 35 unusual HTTP requests got the same responses from both servers, but for two differences: a redirect is chunked, and a half-closed connection cancels a direct request only after 100 ms.
+- 1,000 connections without a token, at `--memory-limit 512MiB`, raised the peak RSS from 39 MiB to 76 when idle, 258 with unfinished calls, 363 with unread refusals and 161 by HTTP.
+  97e72d84 reached 71, 209, 391 and 120. So both stay within the limit, and both exceed the 64 KiB that a connection is budgeted.
