@@ -68,7 +68,8 @@ A second model then tested the moves. Three nodes of c141ecf were restarted in t
 All 12 moves needed one copy and 0.6 to 1.1 s. Only the kills failed appends, none was lost, and the p99 of a 5 s window with moves was up to 29 ms, against 11 to 19 without.
 A temporary build moved groups without pause for 10 s after each boot, and read nearly every queue from the WAL. In 300 seeds it made 61,000 moves. The one failure was the final scan, which counts a read that a move interrupts as a retry.
 Nearly 600 scripted cases of recovery, archive, erasure and tenant moves passed with that build; about 40 failed an expectation of their script, such as a fixed leader, and no check of the model. Not all of those were traced.
-Four runs of `fairlog check` passed, for 630 s with 1 to 4 shards drawn at each start: three with the race detector, and one of those with that build.
+Five runs of `fairlog check` passed, for 780 s with 1 to 4 shards drawn at each start: four with the race detector, and one of those with that build.
+At 64 MB/s, 26 kills with changing shard counts interrupted 6 of 38 moves, and no append failed or was lost.
 
 A fatal error stops its own shard at once, and the others after the control loop's next pause. They can answer in between, as they could have just before the error was found.
 
