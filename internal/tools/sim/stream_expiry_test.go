@@ -163,3 +163,25 @@ func TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords(t *testing.T) {
 		knownissue.ExpectFailure(t, "recovery-keeps-floor-of-lost-records", actual > expected, "version = %d, expected %d", actual, expected)
 	})
 }
+
+func TestStreamVersionsOutlastMovesBetweenRenewals(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.archiveStreams(streamNameCount)
+		for round := range uint32(2) {
+			s.trimAndExpireKeys(s.tenant.endOffset)
+			groupID := scriptGroupID + 1 - round
+			s.waitFor("the move", func() bool {
+				s.moveTenant(s.tenant, groupID)
+				record := s.metadata.GetTenant(s.tenant.id)
+				return record.GroupId == groupID && record.TargetLogId == 0
+			})
+			s.advance(520 * archiveInterval)
+			log := s.getAppliedLog()
+			s.assertTrue(log.GetExpiryHorizon() > log.Start.PreviousCommitTime, "round %d: the entries of the trimmed appends have not expired", round)
+			s.openBucketView().compareArchivedStreams(s.tenant)
+			s.appendToStreams(2, 10)
+		}
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
