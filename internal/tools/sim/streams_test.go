@@ -137,3 +137,19 @@ func TestNewLeaderHasCachedTheVersionsOfStreams(t *testing.T) {
 		}
 	})
 }
+
+func TestSnapshotInvalidatesTheCachedVersionsOfStreams(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.appendToStreams(streamNameCount, 10)
+		s.waitForRest()
+		s.c.setIsolated(true)
+		s.appendToStreams(streamNameCount, 10)
+		s.compactLogs(s.a, s.b)
+		s.c.setIsolated(false)
+		s.waitFor("the snapshot", func() bool { return s.counts["log: copied a snapshot"] > 0 })
+		s.waitForRest()
+		s.moveLeader(s.c)
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
