@@ -47,9 +47,28 @@ The model ran each step in seconds. Its throttled disk is `vfs.Throttle` with a 
 | Lateness without elastic usage is noise | At the start of a flood the usage lags, and stalls of 30 ms were excused for 6 s |
 | Credit ends when a majority has flushed | The leader's own disk then had 12 ms of credit on a path of 30 ms, and floods got 40% of their rate |
 
+## After a review
+
+Another model's probes of f31a2efa found that floods which establish their rates while they fit kept them. Payments then waited for up to 3.4 s, and were refused. The figures are the worst p99 of a second in the model, in ms.
+
+| Change | Before | After |
+|---|---|---|
+| A brief slow flag, which each stall of a throttled volume sets, no longer counts as noise or blocks the detection of an overload. A long backlog that did not grow bars a tenant from showing an open loop | Real processes: floods got shares in 6 of 12 runs of two variants, and the p99 was 89 to 207 | See below |
+| A delay over the target that grows steeply, or has come with more load and lasts, is an overload, not a longer path | Open loops that ramp past a throttled disk: 1,000 to 1,600, and up to 4,139 refused | 400 to 700, none refused |
+| In a queue, the in-share pacer allows 0.9 of the committed rate, and those furthest above their guarantees wait | Established closed loops on a FIFO disk: 22 to 60 without end | 60 for a second, then 12. The ramp above: 185 |
+| Fast growth at once for the backlog of tenants that were writing before | A step of five payers: 441, and 666 refused | 55, none refused |
+| A pause counts as a closed loop only while in-share work exceeds the elastic rate | A pool of callers lost its share after one stall at 28 of 30 seeds | 0 |
+
+| Failed | Result |
+|---|---|
+| The pacer's 0.9 without that order | Small payers waited behind the floods, and 2,900 were refused |
+| For 8 s after an overload, every standing delay is one | A delay that keeps changing refused thousands |
+| An isolated late flush only pauses, and lowers no rate | `overload.yaml` stored 99,000/s instead of 95,000. With an exponent of 0.5, 88,500 |
+| A pause of two or three times the excess over 8 ms | 20 to 21 ms after the disks slow down. Its gain was not measured |
+
 ## Results
 
-One run each, alternating with 97e72d84, on 32 virtual cores with steal time. The first three workloads shared the host, on separate cores, and the others were shortened. Latencies are the payers' p99 and that of the worst tenant, in ms. No payer was refused.
+These are of f31a2efa, before that review. One run each, alternating with 97e72d84, on 32 virtual cores with steal time. The first three workloads shared the host, on separate cores, and the others were shortened. Latencies are the payers' p99 and that of the worst tenant, in ms. No payer was refused.
 
 | Workload | Before | After |
 |---|---|---|

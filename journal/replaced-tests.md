@@ -482,6 +482,7 @@ Not yet checked by someone else. All are in `internal/engine/admission`. [The de
 | The goodput bounds of floods and imports | **Weaker:** 50 to 60% of the capacity instead of 70 to 85%; a third instead of half on slow disks; 22% and 85% instead of 25% and 90% for hundreds of imports. A lone writer is measured 2 s later | The rate stays below the last late one |
 | The payments' p99 when floods start or one grows | **Weaker:** 17 ms instead of 13.3. Beside simultaneous bursts, 20 instead of 17 | The signal is a delay of 12 ms |
 | The tests that name `admission-transients` or call `expectGoodputMiss` | **Allowed to fail** within looser hard bounds | [Two](bugs/admission-transients.md) [open bugs](bugs/elastic-goodput-below-capacity.md) |
+| `TestCapacityIsALowerBoundUntilTheDiskIsSaturated` | It allows 1.4 times the bandwidth instead of 1.3 | The capacity of a disk that is not the limit may be 1.25 times the usage, and grows for a tick more |
 | `TestFloodsGiveWayOnADiskThatStallsUnderLoad`, `TestQueueOfGrownSharesDrainsOnALongPath` | Stricter: no seed may fail | Fixed |
 ## Groups that move between shards
 

@@ -29,9 +29,15 @@ func (t *Tenant) schedulePoints() {
 }
 
 // getInShareTag returns the time in seconds at which the share will have covered all that the tenant has sent, so a
-// burst waits behind steady writers.
+// burst waits behind steady writers. While the shares exceed the disks, the tenants that are furthest above their
+// guaranteed rates wait behind all others.
 func (t *Tenant) getInShareTag() float64 {
-	return t.group.scheduler.now.Seconds() + (t.shareBucket.spent+float64(t.points.SizeBytes))/t.shareRate
+	s := t.group.scheduler
+	leadSeconds := (t.shareBucket.spent + float64(t.points.SizeBytes)) / t.shareRate
+	if s.now < s.inShare.slowedUntil {
+		leadSeconds += s.getSeconds(maxLagTime * t.shareRate / t.guaranteedRate)
+	}
+	return s.now.Seconds() + leadSeconds
 }
 
 // schedulePromotion makes the oldest append due once the share has covered it, counted from promotionStart.

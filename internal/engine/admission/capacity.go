@@ -30,11 +30,13 @@ type capacityMeter struct {
 	safeRate float64
 	// severity is how late recent flushes have been, from 0 to 1. The higher it is, the more a probe of the limit costs.
 	severity float64
+	calmRate float64 // The in-share rate while no delay has stood.
 	episode  episode
 
 	tickLowestDelay time.Duration // 0 without a flush since the last tick.
 	idleAt          time.Duration // The last tick at which no elastic work waited.
 	queuedUntil     time.Duration // Until this time, a standing queue of elastic work counts as evidence of a real limit.
+	lateAtFloorAt   time.Duration // The last flush that was late without elastic work, whatever the baseline and the noise.
 	sampledAt       time.Duration // The last tick with a flush.
 }
 
@@ -58,6 +60,9 @@ func (m *capacityMeter) recordFlush(t timing, now, delay time.Duration, u usage)
 	if m.tickLowestDelay == 0 || delay < m.tickLowestDelay {
 		m.tickLowestDelay = delay
 	}
+	if delay > t.getTime(confirmationCount*shortDelay) && u.isAtFloor() {
+		m.lateAtFloorAt = now
+	}
 	lateDelay := m.getLateDelay(t)
 	if delay <= lateDelay {
 		return
@@ -71,7 +76,7 @@ func (m *capacityMeter) recordFlush(t timing, now, delay time.Duration, u usage)
 	}
 	if !u.isAtFloor() {
 		m.decreaseRate(divideDurations(lateDelay, delay), u)
-	} else if m.standingDelay == 0 { // The bound keeps one stall from excusing all later ones.
+	} else if m.standingDelay == 0 && now >= m.overloadedUntil { // The bound keeps one stall from excusing all later ones.
 		excess := delay - m.getQueueDelay(t) - t.getTime(shortDelay)
 		m.noiseDelay = max(m.noiseDelay, min(delay+excess, scaleDuration(m.episode.lateDelay, 1+minorFraction)))
 		m.excuseDecreases()
@@ -134,6 +139,7 @@ func (m *capacityMeter) tick(t timing, now, period time.Duration, u usage, growt
 	}
 	if lowestDelay > 0 || now-m.sampledAt > rateTimeConstant {
 		m.standingDelay, m.previousDelay = 0, 0
+		m.calmRate += (u.inShareRate - m.calmRate) * min(divideDurations(period, rateTimeConstant), 1)
 	}
 	if m.safeRate < u.inShareRate { // The disk takes at least what it is taking on time.
 		m.rate, m.safeRate = max(m.rate, (1+minorFraction)*u.inShareRate), 0
@@ -150,13 +156,13 @@ func (m *capacityMeter) handleStandingDelay(t timing, now time.Duration, u usage
 	if !u.isAtFloor() {
 		m.startEpisode(t, now, u)
 		m.decreaseRate(divideDurations(m.getQueueDelay(t)-t.getTime(shortDelay)/2, m.lastDelay), u)
-		m.standingSince, m.standingDelay, m.queuedUntil = now, m.lastDelay, now+confirmationCount*MaxQueueTime
+		m.standingSince, m.standingDelay, m.queuedUntil = now, m.lastDelay, now+settlingTime
 		return false
 	}
 	if now-m.standingSince < settlingTime {
 		return false
 	}
-	isLonger, isOverloaded := m.endStandingPeriod(t, now)
+	isLonger, isOverloaded := m.endStandingPeriod(t, now, u.inShareRate > m.calmRate+floorFraction*u.peakRate)
 	if isLonger {
 		m.excuseDecreases()
 	} else if isOverloaded {

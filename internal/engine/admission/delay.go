@@ -18,10 +18,13 @@ type delayLimits struct {
 	standingSince, standingDelay, previousDelay time.Duration
 	lastDelay                                   time.Duration // The lowest of the last tick.
 	growthCount                                 int           // The successive ticks at which lastDelay has risen.
+	suspectCount                                int           // The periods in which it may have been an overload, and the baseline has not followed.
 
 	// The successive rises of the baseline, the time of the last one, and the baseline before the first.
 	riseCount                int
 	risenAt, earlierBaseline time.Duration
+	// Until overloadedUntil, a delay beyond the latency target is the rest of an overload, not noise or a longer path.
+	overloadedUntil time.Duration
 }
 
 // getQueueDelay returns the delay that shows a queue, if no entry is faster.
@@ -57,7 +60,7 @@ func (d *delayLimits) decayNoise(period time.Duration) {
 // may be the end of a stall.
 func (d *delayLimits) recordStandingDelay(t timing, now, delay time.Duration) (isStanding bool) {
 	if d.standingDelay == 0 {
-		d.standingSince, d.standingDelay, d.lastDelay, d.growthCount = now, delay, delay, 0
+		d.standingSince, d.standingDelay, d.lastDelay, d.growthCount, d.suspectCount = now, delay, delay, 0, 0
 		return false
 	}
 	if d.growthCount++; delay < d.lastDelay+t.getTime(shortDelay)/2 {
@@ -68,9 +71,9 @@ func (d *delayLimits) recordStandingDelay(t timing, now, delay time.Duration) (i
 }
 
 // endStandingPeriod judges a delay that has stood without elastic work. Unless a queue is draining, the path has become
-// longer, and the baseline follows. But a path does not lengthen again and again, beyond the
-// latency target: that is an overload by in-share work.
-func (d *delayLimits) endStandingPeriod(t timing, now time.Duration) (isLonger, isOverloaded bool) {
+// longer, and the baseline follows. But beyond the latency target, a delay that keeps growing, or has come with more load and lasts,
+// is an overload by in-share work.
+func (d *delayLimits) endStandingPeriod(t timing, now time.Duration, hasLoadRisen bool) (isLonger, isOverloaded bool) {
 	lowestDelay, isDraining := d.standingDelay, d.lastDelay < d.previousDelay-t.getTime(shortDelay)
 	d.standingSince, d.standingDelay, d.previousDelay = now, d.lastDelay, d.lastDelay
 	if isDraining {
@@ -79,10 +82,19 @@ func (d *delayLimits) endStandingPeriod(t timing, now time.Duration) (isLonger, 
 	if now-d.risenAt > noiseTimeConstant || d.baseline < d.earlierBaseline+t.getTime(shortDelay) {
 		d.riseCount, d.earlierBaseline = 0, d.baseline
 	}
-	if d.riseCount, d.risenAt = d.riseCount+1, now; max(d.riseCount, d.growthCount) <= confirmationCount || d.lastDelay < t.latencyTarget {
-		d.baseline = lowestDelay
+	isGrowing := max(d.riseCount+1, d.growthCount) > confirmationCount || d.growthCount > 1 && d.lastDelay-lowestDelay > t.getTime(maxLagTime)
+	isSuspect := hasLoadRisen || now < d.overloadedUntil || d.lastDelay > t.getTime(stallTime)
+	if d.lastDelay < t.latencyTarget || !isGrowing && !isSuspect {
+		d.baseline, d.riseCount, d.risenAt = lowestDelay, d.riseCount+1, now
 		return true, false
 	}
+	if d.suspectCount++; !isGrowing && d.suspectCount < confirmationCount {
+		return false, false
+	}
+	if isGrowing || now >= d.overloadedUntil {
+		d.overloadedUntil = now + noiseTimeConstant
+	}
+	d.toleratedDelay, d.suspectCount = 0, 0
 	d.baseline, d.noiseDelay, d.riseCount, d.previousDelay = d.earlierBaseline, 0, 0, time.Hour
 	return false, true
 }

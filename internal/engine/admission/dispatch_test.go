@@ -88,6 +88,24 @@ func TestSmallWindowIsSpentOnFewGroups(t *testing.T) {
 	}
 }
 
+// Its client's window shrinks and opens again, on a path whose lateness has taken the elastic rate away.
+func TestFloodWhoseQueueGrowsAgainEstablishesNoRate(t *testing.T) {
+	f := newFixture()
+	for _, member := range f.members {
+		member.Window.Grant.Others = admission.Demand{Capacity: 1, NoiseDelay: 5 * latencyTarget}
+	}
+	flood := f.credits.AddTenant(admission.Share{GuaranteedRate: 1000, PointCapacity: 64e6})
+	f.enqueuePoints(flood, f.manualGroup, 2000, 10_000)
+	f.runRounds(3 * time.Second)
+	for range 100 {
+		f.enqueuePoints(flood, f.manualGroup, 20, 10_000)
+		f.runRounds(10 * time.Millisecond)
+	}
+	if actual := flood.GetShareRate(f.now); actual > 1e6 {
+		t.Errorf("share = %.0f, expected at most 1000000", actual)
+	}
+}
+
 // startSteadyLoad returns a function that enqueues one append of each of 300 tenants of 21 groups, and commits a round.
 // With isBacklogged, each tenant is over its share and keeps further appends queued.
 func startSteadyLoad(isBacklogged bool) (runRound func()) {

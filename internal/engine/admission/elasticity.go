@@ -18,8 +18,9 @@ type elasticity struct {
 	steadyCount int
 	steadyAt    time.Duration
 
-	// refusedUntil follows a refusal. The queue of a surge that is refused in turns grows again and again.
-	refusedUntil time.Duration
+	// Until floodUntil, its backlog is no evidence of an open loop. That follows a refusal, or a long backlog that did not grow:
+	// the queue of a flood that is refused in turns, or whose window changes, grows again and again.
+	floodUntil time.Duration
 
 	backlog backlog
 }
@@ -48,9 +49,12 @@ func (t *Tenant) hasLongBacklog() bool {
 
 // KeepsWindow reports whether a steady tenant's backlog has yet to show whether it grows. Small client windows would
 // make an open loop look closed.
-func (t *Tenant) KeepsWindow() bool { return t.isSteady() && t.limitRate == 0 && !t.hasLongBacklog() }
+func (t *Tenant) KeepsWindow() bool {
+	return t.isSteady() && t.limitRate == 0 && t.group.scheduler.tickedAt >= t.floodUntil && !t.hasLongBacklog()
+}
 
 // observeArrival takes the established rate from a tenant whose appends have paused during a late commit.
+// A stall also fills a steady tenant's pool of callers, so a pause counts only if in-share work may have caused it.
 func (t *Tenant) observeArrival(item *Item) {
 	g, s := t.group, t.group.scheduler
 	if item.ArrivedAt-t.steadyAt > settlingTime && item.ArrivedAt-t.backlog.observedAt > settlingTime {
@@ -59,7 +63,7 @@ func (t *Tenant) observeArrival(item *Item) {
 	lateTime, gap, hasSentLate := g.lateTime-t.lateTime, item.ArrivedAt-t.arrivedAt, t.hasSentLate
 	t.arrivedAt, t.lateTime, t.hasSentLate = item.ArrivedAt, g.lateTime, g.commitLag > s.latencyTarget
 	switch {
-	case s.now < t.openUntil:
+	case s.now < t.openUntil || !g.isMostlyInShare:
 	case hasSentLate || g.lastDelay > s.getTime(stallTime)/2: // Its client's window may have filled.
 		t.missedCount = 0
 	case lateTime == 0 && !g.isLate || gap > headroomFactor*(lateTime+s.getTime(shortDelay)) || t.hasLongBacklog(): // A pause has another cause.
@@ -88,8 +92,13 @@ func (t *Tenant) observeBacklog(now time.Duration) {
 	if b.observedAt = now; now-b.judgedAt >= settlingTime || t.isSteady() && b.growthCount > 1 && now-b.judgedAt >= usageTimeConstant {
 		t.judgeBacklog(now)
 	}
+	// Shares add up to more than what has fitted, so floods that have one must give it up when nothing else can give way.
+	if t.group.isLateAtFloor && t.hasLongBacklog() && b.establishedAt == 0 {
+		t.establishedRate.rate *= 1 - floorFraction
+	}
 	// If noise has taken the elastic rate away, an open loop gets its own rate. Only a growing queue of commits then slows it.
-	if s := t.group.scheduler; now < b.openUntil && t.group.isSuppressed && now >= s.overloadedUntil && b.arrivalRate > t.establishedRate.rate {
+	isDelayNoise := t.group.isSuppressed || t.group.isNoisy && t.isSteady()
+	if s := t.group.scheduler; now < b.openUntil && isDelayNoise && now >= s.overloadedUntil && b.arrivalRate > t.establishedRate.rate {
 		t.closedUntil, t.openUntil, b.establishedAt = 0, now+memoryTimeConstant, now
 		s.inShare.expect(now, b.arrivalRate-max(t.establishedRate.get(now), t.promptRate.Get(now)))
 		t.establishedRate.raise(now, b.arrivalRate)
@@ -104,10 +113,12 @@ func (t *Tenant) judgeBacklog(now time.Duration) {
 	case b.establishedAt > 0 && now-b.establishedAt > confirmationCount*MaxQueueTime: // An open loop would have drained its queue.
 		t.markClosedLoop(now)
 		b.establishedAt = 0
-	case isGrowing && (t.isSteady() || b.periodStart > b.startedAt && now >= t.refusedUntil):
+	case isGrowing && now >= t.floodUntil && (t.isSteady() || b.periodStart > b.startedAt):
 		b.arrivalRate, b.openUntil = float64(b.servedBytes+sizeBytes-b.startBytes)/(now-b.periodStart).Seconds(), now+MaxQueueTime
 	case t.hasLongBacklog() && b.establishedAt == 0:
-		t.steadyCount = 0
+		if t.steadyCount = 0; now-b.startedAt > headroomFactor*MaxQueueTime {
+			t.floodUntil = now + memoryTimeConstant
+		}
 	}
 	if b.judgedAt = now; isGrowing || b.periodStart == b.startedAt { // Otherwise a slow growth adds up.
 		b.periodStart, b.startBytes, b.servedBytes, b.growthCount = now, sizeBytes, 0, 0

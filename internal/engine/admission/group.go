@@ -57,10 +57,13 @@ type Group struct {
 	guaranteedRate   float64 // Of its tenants.
 
 	// As of the last Scheduler.Tick, on the disk that has least. A level is a cost per second and unit of weight.
-	peakRate     float64 // What all leaders have written.
-	fairLevel    float64 // What the elastic rate gives a tenant that waits, or unlimitedRate if none does.
-	isSuppressed bool    // Late commits keep the elastic rate far below peakRate.
-	peakLevel    float64 // peakRate for the weights that wait, or unlimitedRate. Late commits do not lower it.
+	peakRate        float64 // What all leaders have written.
+	fairLevel       float64 // What the elastic rate gives a tenant that waits, or unlimitedRate if none does.
+	isLateAtFloor   bool    // Flushes have just been late without elastic work.
+	isMostlyInShare bool    // In-share work exceeds the elastic rate, so lowering that rate may not end late commits.
+	isNoisy         bool    // Flushes miss the latency target without elastic work.
+	isSuppressed    bool    // Late commits keep the elastic rate far below peakRate.
+	peakLevel       float64 // peakRate for the weights that wait, or unlimitedRate. Late commits do not lower it.
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
@@ -78,6 +81,7 @@ type Group struct {
 	needsSlowDisk bool          // No majority is both reachable and not slow.
 	commitLag     time.Duration // The age of its oldest unflushed entry.
 	isLate        bool          // Its oldest unflushed entry is older than the baseline explains.
+	hasLongQueue  bool          // hasQueue, by more than elastic work keeps.
 	hasQueue      bool          // Entries are outstanding, and lastDelay shows a queue.
 	hasLateMember bool          // A replica that is neither slow nor stalled is maxLagTime behind the commits.
 }
@@ -219,7 +223,8 @@ func (g *Group) readSource(now time.Duration) {
 	}
 	slices.Sort(queueDelays)
 	queueDelay := queueDelays[len(queueDelays)/2]
-	g.needsSlowDisk, g.hasQueue = fastMargin <= 0, g.flushedCount < len(g.ledger) && g.lastDelay > queueDelay+s.getTime(shortDelay)
+	g.needsSlowDisk, g.hasQueue = fastMargin <= 0, g.flushedCount < len(g.ledger) && g.lastDelay > queueDelay
+	g.hasLongQueue = g.hasQueue && g.lastDelay > queueDelay+s.getTime(shortDelay)
 	if g.isStalled = g.getAgeAfter(now, g.committedCount-1) > s.getTime(stallTime)+queueDelay; !g.isStalled {
 		s.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
 	}
@@ -263,13 +268,16 @@ func (g *Group) observeBacklogs(now time.Duration) {
 			entry.tenant.schedulePoints()
 		}
 	}
-	backlogBytes := 0
+	backlogBytes, steadyBytes := 0, 0
 	for _, entry := range g.queues[pointQueue] {
 		entry.tenant.observeBacklog(now)
-		backlogBytes += entry.tenant.points.SizeBytes
+		if backlogBytes += entry.tenant.points.SizeBytes; entry.tenant.KeepsWindow() {
+			steadyBytes += entry.tenant.points.SizeBytes
+		}
 	}
 	for _, member := range g.members {
 		member.Window.backlogBytes += backlogBytes
+		member.Window.steadyBacklogBytes += steadyBytes
 	}
 }
 
@@ -291,10 +299,13 @@ func (g *Group) addWaitingWeights() {
 
 func (g *Group) updateLevels(now time.Duration) {
 	g.peakRate, g.fairLevel, g.peakLevel = unlimitedRate, unlimitedRate, unlimitedRate
-	g.isSuppressed = false
+	g.isSuppressed, g.isLateAtFloor, g.isMostlyInShare, g.isNoisy = false, false, false, false
 	for _, member := range g.members {
 		if w := member.Window; g.isLimitedBy(member) {
+			g.isLateAtFloor = g.isLateAtFloor || now-w.capacity.lateAtFloorAt < usageTimeConstant
 			g.isSuppressed = g.isSuppressed || w.isSuppressed(g.scheduler.timing, now)
+			g.isMostlyInShare = g.isMostlyInShare || w.getUsage().inShareRate > w.getElasticRate()
+			g.isNoisy = g.isNoisy || max(w.capacity.noiseDelay, w.capacity.otherNoiseDelay) > g.scheduler.latencyTarget
 			weight, peakRate := w.getPointWeight(), w.peakRate.get(now)
 			level := w.getElasticRate() / max(weight, 1)
 			g.peakRate = min(g.peakRate, peakRate)
@@ -322,7 +333,7 @@ func (g *Group) canServe(kind queueKind) bool {
 // The guaranteed rates may exceed the disks, so backlogged tenants give way to a queue.
 func (g *Group) hasInShareRoom(kind queueKind) bool {
 	t := g.queues[kind][0].tenant
-	isGivingWay := kind == promotionQueue && g.scheduler.hasQueue && t.shareRate == t.guaranteedRate
+	isGivingWay := kind == promotionQueue && g.hasLongQueue && t.shareRate == t.guaranteedRate
 	return g.scheduler.inShare.tokens >= g.getRequiredTokens(kind) && !isGivingWay
 }
 

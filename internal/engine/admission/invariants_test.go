@@ -105,6 +105,31 @@ func TestShallowClosedLoopsLoseTheirEstablishedRatesAfterStalls(t *testing.T) {
 	})
 }
 
+// Their shares add up to more than the disks take.
+func TestFloodsThatHaveEstablishedRatesLoseThem(t *testing.T) {
+	type scenario struct {
+		machine    hardware
+		isOpenLoop bool
+	}
+	runCases(t, map[string]scenario{
+		"FIFO, closed loops": {smallDisk, false}, "FIFO, open loops": {smallDisk, true},
+		"throttled, closed loops": {throttledDisk, false}, "throttled, open loops": {throttledDisk, true},
+	}, func(t *testing.T, s scenario) {
+		c, payments := startPayments(s.machine)
+		floods := c.addPopulation(load{tenantCount: 30, rate: 10_000, cost: 8000})
+		if c.runFor(3 * time.Second); s.isOpenLoop {
+			floods.rate *= 2
+		} else {
+			floods.rate = 0
+			floods.setConcurrency(64)
+		}
+		c.runFor(6 * time.Second)
+		payments.expectLatency(t, admission.MaxQueueTime)
+		c.runFor(3 * time.Second)
+		payments.expectLateFraction(t, 0.02)
+	})
+}
+
 // The load exceeds point_capacity, and the path is late at any load.
 func TestNoPayerIsRefusedAtAStepOnANoisyPath(t *testing.T) {
 	runProperty(t, map[string]int{"alone": 0, "beside floods": 64}, func(t *testing.T, depth int, seed uint64, random *rand.Rand) {
@@ -153,7 +178,7 @@ func TestCapacityIsALowerBoundUntilTheDiskIsSaturated(t *testing.T) {
 	isMeasured := false
 	for _, n := range c.nodes {
 		actual := n.windows[n.index].GetCapacity()
-		if isMeasured = isMeasured || actual.Source == "measured"; actual.Rate < 0.7*throttledDisk.bandwidth || actual.Rate > 1.3*throttledDisk.bandwidth {
+		if isMeasured = isMeasured || actual.Source == "measured"; actual.Rate < 0.7*throttledDisk.bandwidth || actual.Rate > 1.4*throttledDisk.bandwidth {
 			t.Errorf("capacity of node %d beside floods = %+v, expected about %.0f", n.index, actual, throttledDisk.bandwidth)
 		}
 	}

@@ -46,7 +46,7 @@ func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, shardBytes int) Refu
 	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > maxExpectedWait
 	isTooSlow := hasWaited && t.estimateDrainTime(now, tenantBytes) > maxExpectedWait
 	if isTooSlow || tenantBytes > (maxNodeQueueBytes-shardBytes*t.group.scheduler.shardCount)/8 {
-		t.refusedUntil = now + noiseTimeConstant
+		t.floodUntil = max(t.floodUntil, now+noiseTimeConstant)
 		return Refusal{"the tenant is over its share, and its queue is full", t.EstimateRetryDelay(now, tenantBytes)}
 	}
 	return Refusal{}

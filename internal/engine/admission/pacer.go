@@ -2,11 +2,14 @@ package admission
 
 import "time"
 
-// inSharePacer spreads the bursts of the in-share band. Its rate has headroom above the band's recent peak, and follows
-// no delay, so neither a stall nor a longer path makes a steady tenant wait.
+// inSharePacer spreads the bursts of the in-share band. Its rate has headroom above the band's recent peak. While commits
+// show a queue, it is a tenth below the rate from before or the committed one. That drains a real queue, and on a longer
+// path costs little until the baseline follows.
 type inSharePacer struct {
-	guaranteedRate float64 // Of all the scheduler's tenants.
-	promptRate     Rate    // Of the point appends that have not waited, in any band.
+	guaranteedRate float64       // Of all the scheduler's tenants.
+	promptRate     Rate          // Of the point appends that have not waited, in any band.
+	calmRate       float64       // promptRate before the queue.
+	slowedUntil    time.Duration // It follows a queue.
 	peakRate       peak
 	rate, tokens   float64
 	burstBytes     float64
@@ -15,9 +18,11 @@ type inSharePacer struct {
 func (p *inSharePacer) refill(s *Scheduler, elapsed time.Duration) {
 	usedRate := p.promptRate.Get(s.now)
 	if s.hasQueue {
-		p.rate = max(p.guaranteedRate, (1+floorFraction)*p.peakRate.get(s.now), minElasticRate)
+		p.slowedUntil = s.now + rateTimeConstant
+		p.rate = max(p.guaranteedRate, (1-floorFraction)*max(p.calmRate, s.commitRate), minElasticRate)
 	} else {
 		p.peakRate.raise(s.now, usedRate)
+		p.calmRate = usedRate
 		p.rate = max(p.guaranteedRate, headroomFactor*p.peakRate.rate, minElasticRate)
 	}
 	p.burstBytes = p.rate * s.getSeconds(shortDelay)

@@ -65,7 +65,7 @@ type Scheduler struct {
 	commitRate     float64
 	committedBytes int
 	// As of the last readGroups.
-	hasQueue       bool // Most groups with outstanding entries have a queue.
+	hasQueue       bool // Most groups with outstanding entries have a queue that less elastic work may not drain.
 	unappliedBytes int  // Elastic cost that a majority has flushed, and the leader has not applied.
 
 	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the in-share
@@ -159,7 +159,7 @@ func (s *Scheduler) readGroups(now time.Duration) {
 	for _, g := range s.groups {
 		g.readSource(now)
 		s.inShare.guaranteedRate += g.guaranteedRate
-		if g.hasQueue {
+		if g.hasQueue && g.isMostlyInShare {
 			queueMargin++
 		} else if g.flushedCount < len(g.ledger) {
 			queueMargin--

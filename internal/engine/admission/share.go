@@ -21,7 +21,10 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 		return t.guaranteedRate
 	}
 	g := t.group
-	if rate = min(rate, minorFraction*max(t.pointCapacity, g.peakRate)); !g.isSuppressed { // Otherwise the peak is not the capacity.
+	if now >= t.openUntil {
+		rate = min(rate, minorFraction*max(t.pointCapacity, g.peakRate))
+	}
+	if !g.isSuppressed { // Otherwise the peak is not the capacity.
 		rate = min(rate, maxShareFactor*max(t.guaranteedRate, t.weight*g.peakLevel))
 	}
 	return max(min(rate, cmp.Or(t.limitRate, rate)), t.guaranteedRate)
@@ -49,19 +52,19 @@ func (s *Scheduler) revokeShares(now time.Duration) {
 	tenants := slices.Concat(s.establishedTenants, slices.DeleteFunc(slices.Clone(s.announcedTenants), func(t *Tenant) bool {
 		return t.listedAt == s.announcementCount
 	}))
+	getRate := func(t *Tenant) float64 { return max(t.establishedRate.get(now), t.promptRate.Get(now)) }
 	excessRate := -max((1-minorFraction)*s.commitRate, minElasticRate)
 	for _, t := range tenants {
-		t.establishedRate.raise(now, 0)
-		excessRate += t.establishedRate.rate
+		excessRate += getRate(t)
 	}
 	slices.SortFunc(tenants, func(a, b *Tenant) int {
-		return cmp.Or(cmp.Compare(b.establishedRate.rate/b.weight, a.establishedRate.rate/a.weight), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(getRate(b)/b.weight, getRate(a)/a.weight), cmp.Compare(a.id, b.id))
 	})
 	// One overload may be a passing fault, so it spares small tenants, and open loops soon get their rates back.
 	isRepeated := s.overloadedUntil > 0 && now < s.overloadedUntil+noiseTimeConstant
 	for _, t := range tenants {
-		if excessRate > 0 && (isRepeated || t.establishedRate.rate > maxShareFactor*t.guaranteedRate) {
-			excessRate -= t.establishedRate.rate
+		if excessRate > 0 && (isRepeated || getRate(t) > maxShareFactor*t.guaranteedRate) {
+			excessRate -= getRate(t)
 			t.establishedRate, t.promptRate = peak{}, Rate{}
 		}
 	}

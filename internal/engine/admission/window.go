@@ -22,7 +22,9 @@ type Window struct {
 	averageElasticRate                 Rate
 	lanes                              [bandCount]lane
 	backlogBytes, previousBacklogBytes int           // The point appends that wait beyond the shares, at this tick and the last.
-	isUrgent                           bool          // backlogBytes is near the refusals, and has grown at each tick since.
+	steadyBacklogBytes                 int           // The part of backlogBytes that is new, and of tenants that were writing before.
+	isUrgent                           bool          // backlogBytes is near the refusals or delays steady tenants, and has grown at each tick since.
+	slowTime                           time.Duration // For how long Slow has been set. One stall of a throttled volume sets it briefly.
 	pausedUntil                        time.Duration // Of elastic work.
 	creditBytes                        int           // The most elastic cost that a lane may have outstanding.
 
@@ -105,11 +107,11 @@ func (w *Window) getElasticRate() float64 {
 }
 
 // isSuppressed reports whether late flushes keep the elastic rate at under half of what the disk has taken.
-// That is the mark of noise: at a real limit, the lateness ends after a small decrease. A slow disk that a majority needs counts too.
+// That is the mark of noise: at a real limit, the lateness ends after a small decrease.
 func (w *Window) isSuppressed(t timing, now time.Duration) bool {
 	m, rate := &w.capacity, w.getElasticRate()
 	isLate := now-m.episode.startedAt < MaxQueueTime || m.isNoisy(t)
-	return w.needsSlowDisk || isLate && now >= m.queuedUntil && rate != w.Grant.ElasticRate && headroomFactor*rate < max(w.peakRate.get(now), initialCapacity)
+	return isLate && now >= m.queuedUntil && rate != w.Grant.ElasticRate && headroomFactor*rate < max(w.peakRate.get(now), initialCapacity)
 }
 
 func (w *Window) getPointWeight() float64 { return w.demand.PointWeight + w.Grant.Others.PointWeight }
@@ -133,9 +135,13 @@ func (w *Window) tick(t timing, now, period time.Duration) (isOverloaded bool) {
 		w.meanDelay, w.meanDelayAt = w.totalDelay/time.Duration(w.delayCount), now
 		w.totalDelay, w.delayCount = 0, 0
 	}
+	if w.slowTime += period; !w.Slow {
+		w.slowTime = 0
+	}
 	servedBytes, rate := float64(w.lanes[OverShare].admittedBytes), w.lanes[OverShare].rate
-	w.isUrgent = (w.isUrgent || float64(w.backlogBytes) > rate*rateTimeConstant.Seconds()) && w.backlogBytes > w.previousBacklogBytes
-	w.previousBacklogBytes, w.backlogBytes = w.backlogBytes, 0
+	isLong := float64(w.backlogBytes) > rate*rateTimeConstant.Seconds() || float64(w.steadyBacklogBytes) > rate*t.getSeconds(shortDelay)
+	w.isUrgent = (w.isUrgent || isLong) && w.backlogBytes > w.previousBacklogBytes
+	w.previousBacklogBytes, w.backlogBytes, w.steadyBacklogBytes = w.backlogBytes, 0, 0
 	w.updateDemand(now, period)
 	u, total := w.getUsage(), w.demand.Add(w.Grant.Others)
 	w.peakRate.raise(now, u.inShareRate+u.elasticRate)
@@ -156,7 +162,7 @@ func (w *Window) tick(t timing, now, period time.Duration) (isOverloaded bool) {
 		w.demand.Capacity = m.rate
 	}
 	w.divideElasticRate(t, now)
-	if isOverloaded = isOverloaded && !w.Slow; isOverloaded {
+	if isOverloaded {
 		w.peakRate = peak{}
 	}
 	return isOverloaded
@@ -214,7 +220,7 @@ func (w *Window) getReleaseTime(t timing, band Band) time.Duration {
 // hasCredit reports whether band may have more outstanding. Its credit lasts until an entry is late, so a stall stops it.
 func (w *Window) hasCredit(t timing, band Band) bool {
 	l := &w.lanes[band]
-	if w.needsSlowDisk { // The queue of a shared device looks like a long path.
+	if w.needsSlowDisk && w.slowTime > rateTimeConstant { // The queue of a shared device looks like a long path.
 		return l.outstandingBytes == 0
 	}
 	return float64(l.outstandingBytes) < l.rate*w.capacity.getLateDelay(t).Seconds() && w.laggingBytes < diskCreditBytes/(1+w.Grant.elasticSiblingCount)
