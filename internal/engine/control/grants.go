@@ -23,6 +23,7 @@ func (n *Node) updateGrants(now time.Duration) {
 			writers, demands, elasticRate = append(writers, p), append(demands, demand), elasticRate+demand.AverageElasticRate
 		}
 	}
+	n.hasElasticBacklog = slices.ContainsFunc(demands, func(d admission.Demand) bool { return d.PointWeight+d.BulkWeight > 0 })
 	n.grantRate = n.store.GetIOScheduler().GetGrant(elasticRate)
 	for index, grant := range admission.ComputeGrants(n.grantRate, demands) {
 		writers[index].SetGrant(grant)

@@ -155,7 +155,8 @@ func (leadership *Leadership) AppendMembers(members []admission.Member) []admiss
 // GetCredits returns the group's admission state.
 func (leadership *Leadership) GetCredits() *admission.Group { return leadership.credits }
 
-// GetPointRate returns the cost per second of the group's in-share appends.
+// GetPointRate returns the cost per second of the group's point appends. A tenant beyond its share takes whatever is
+// left on any node, so it counts with its guaranteed rate.
 func (leadership *Leadership) GetPointRate(now time.Duration) float64 {
 	return leadership.pointRate.Get(now)
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
+// loadBurst is the size of tenantUsage.overShareLoad, as a time at the guaranteed rate.
+const loadBurst = 100 * time.Millisecond
+
 // statistics holds a node's measurements.
 type statistics struct {
 	recorder      usage.Recorder
@@ -20,8 +23,10 @@ type statistics struct {
 // tenantUsage holds a leader's measurements of one tenant.
 type tenantUsage struct {
 	pointRate, bulkRate admission.Rate
-	meter               usage.Meter
-	firstMoveRefusalAt  time.Duration // 0 while the tenant is served.
+	// overShareLoad limits what the appends beyond the share add to the group's load to the guaranteed rate.
+	overShareLoad      admission.Bucket
+	meter              usage.Meter
+	firstMoveRefusalAt time.Duration // 0 while the tenant is served.
 }
 
 // SetUsageSink implements nodeapi.Shard.
@@ -69,7 +74,8 @@ func (t *tenant) recordStored(op *operation, now time.Duration) {
 	}
 	t.usage.meter.RecordArrival(cost, op.arrivedAt)
 	t.usage.pointRate.Add(now, cost)
-	if isInShare {
+	guaranteedRate := float64(t.usage.meter.GuaranteedRate)
+	if isInShare || t.usage.overShareLoad.Take(now, cost, guaranteedRate, guaranteedRate*loadBurst.Seconds()) == 0 {
 		t.leadership.pointRate.Add(now, cost)
 	}
 }
