@@ -11,6 +11,9 @@ snapshot for good.
 that applies nothing, and slow uploads. Dropping the chunks when a snapshot is offered would be wrong, because the replica can return to a replay. Retaining
 only their segments would not help against many slow uploads, which touch all segments.
 
+The copies wait on a congested disk, and since [floods are paced](../admission.md) also while floods or imports wait, because those no longer congest it.
+Waiting on every disk with free space was tried, and breaks the bound of the test below.
+
 **Tests.** `TestStagedChunksDoNotPinTheWAL`, which also publishes the moved chunks after a crash.
 
 **Cost.** Up to about half of the WAL's writes again while very slow uploads run, and twice that while space is low.
