@@ -86,8 +86,10 @@ on objects that a stream creates once and a call each time. Sockets and TLS take
 |---|---|
 | A `DATA` frame of the library waited until all of it fitted into the send window. A client that returns none of a partly used window stalled every call of the library | The frame is split |
 | A connection that sent no `SETTINGS` got direct calls while the library was in its handshake, so it had no keepalive and got no `GOAWAY` | It is closed |
+| After a client had reduced its HPACK table, a running direct call answered without the size update that RFC 7541 requires. No stock client was seen to fail | Each direct block repeats the size, so such a client's later calls are direct too |
+| `grpc-message` escaped `,`, `/`, `;`, `?` and `#`, which the `decodeURI` of grpc-js leaves as `%2C` and so on | Only what the protocol requires is escaped |
 
-- Appends, reads of 1 MB, tails, resets and short deadlines shared connections, with and without nginx 1.22 and HAProxy 2.6, through eight graceful restarts. No refused append was stored, and the race detector found nothing in a run without restarts.
+- Appends, reads of 1 MB, tails, resets and short deadlines shared connections, with and without nginx 1.22 and HAProxy 2.6, through eight graceful restarts. No refused append was stored, and the race detector found nothing.
 - HAProxy 2.6.12 sometimes closes a backend connection with "Unrecoverable error decoding H2 HEADERS", and a stored append is then sent again and answered as a duplicate. In one run of 20 s each, it closed 9 connections,
   and 2 with 97e72d84, which has no direct path. The cause was not found.
 - 35 unusual HTTP requests got the same responses from both servers, but for two differences: a redirect is chunked, and a half-closed connection cancels a direct request only after 100 ms.

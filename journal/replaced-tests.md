@@ -506,3 +506,4 @@ Not yet checked by someone else.
 | `TestUnreadPagesOfFourTenantsLeaveRoomForALargeAppend`, `TestUnreadPageLeavesRoomForThatOfAnotherTenantAtTheSmallestLimit` | They were expected to fail, and required a reservation without any wait. They now require that a real read ends while the stalled tails stay open, and that those then get their records | [A page is freed](stalled-readers.md) when a read waits for it, not before |
 | `TestStalledReaderIsEvictedWhileOtherPagesAreShortened` | Renamed to `TestUnreadPageIsDroppedWhileOtherPagesAreShortened` | The connection stays open |
 | `TestDeliveryQueueIsDiscardedWhileItsSenderStalls`, `TestStalledLiveTailFreesItsQueueAndRejoins` | They count `delivery_bytes`, and the second one both pools | The queue has its own pool |
+| `TestUnusualCallsGoToTheLibrary` | It no longer expects a call after a reduced HPACK table at the library | Such a call is direct now: `TestDirectResponseAnnouncesASmallerHeaderTable` |

@@ -5,8 +5,8 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"io"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -145,7 +145,7 @@ func (c *Call) sendData(ctx context.Context, prefix []byte, reader *mem.Reader, 
 		}
 		output, sizeBytes := ensureBuffer(&connection.output), getSendableBytes()
 		if !c.hasSentHeaders {
-			output.writeHeaderBlock(c.streamID, responseHeaders, false)
+			connection.queueHeaderBlock(c.streamID, responseHeaders, false)
 			c.hasSentHeaders = true
 		}
 		output.payload = slices.Grow(output.payload[:0], sizeBytes)[:sizeBytes]
@@ -178,9 +178,9 @@ func (c *Call) End(err error, release func()) {
 	case c.unsentBytes > 0:
 		_ = ensureBuffer(&connection.output).framer.WriteRSTStream(c.streamID, http2.ErrCodeCancel)
 	case c.hasSentHeaders:
-		ensureBuffer(&connection.output).writeHeaderBlock(c.streamID, trailers, true)
+		connection.queueHeaderBlock(c.streamID, trailers, true)
 	default:
-		ensureBuffer(&connection.output).writeHeaderBlock(c.streamID, slices.Concat(responseHeaders, trailers), true)
+		connection.queueHeaderBlock(c.streamID, slices.Concat(responseHeaders, trailers), true)
 	}
 	delete(connection.calls, c.streamID)
 	connection.unlock()
@@ -195,10 +195,23 @@ func encodeStatus(err error) []byte {
 	}
 	fields := []hpack.HeaderField{
 		{Name: "grpc-status", Value: strconv.Itoa(int(converted.Code()))},
-		{Name: "grpc-message", Value: url.PathEscape(converted.Message())},
+		{Name: "grpc-message", Value: escapeMessage(converted.Message())},
 	}
 	if details, err := proto.Marshal(converted.Proto()); err == nil && converted.Code() != codes.OK {
 		fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(details)})
 	}
 	return encodeFields(fields...)
+}
+
+// escapeMessage escapes only the bytes that the protocol requires, because grpc-js decodes no escape of a reserved character.
+func escapeMessage(message string) string {
+	escaped := make([]byte, 0, len(message))
+	for _, next := range []byte(message) {
+		if next < ' ' || next > '~' || next == '%' {
+			escaped = fmt.Appendf(escaped, "%%%02X", next)
+		} else {
+			escaped = append(escaped, next)
+		}
+	}
+	return string(escaped)
 }

@@ -4,7 +4,7 @@
 // A [Connection] is the socket that the library sees. The state that both sides need is shared as follows:
 //
 //   - HPACK. Connection decodes each header block of the client, and encodes those that it passes on again.
-//     Its own responses use no dynamic table.
+//     Its own responses use no dynamic table, and only repeat the size of one that the client has reduced.
 //   - Stream IDs. The library requires ascending ones, so a call is held only until its request is complete or
 //     another frame goes to the library. A GOAWAY of the library is raised to the last direct call.
 //   - The receive window. Each side returns the bytes that it has received.
@@ -72,16 +72,22 @@ type Connection struct {
 	isFlushPosted bool // Config.Go has flushTask.
 	waiters       []*waiter
 
-	windowBytes       int   // The send window, after output.
-	withheldBytes     int   // What the library's view of that window exceeds it by.
-	streamWindowBytes int   // The acknowledged SETTINGS_INITIAL_WINDOW_SIZE.
-	pendingWindows    []int // Its value in each SETTINGS frame that is not acknowledged yet, or -1.
+	windowBytes     int              // The send window, after output.
+	withheldBytes   int              // What the library's view of that window exceeds it by.
+	clientSettings                   // The acknowledged ones.
+	pendingSettings []clientSettings // Those after each SETTINGS frame that is not acknowledged yet.
+}
+
+type clientSettings struct {
+	streamWindowBytes int
+	tableBytes        uint32 // The lowest SETTINGS_HEADER_TABLE_SIZE so far, because the library's encoder never enlarges its table.
 }
 
 // NewConnection wraps a socket from which http2.ClientPreface is read next.
 func NewConnection(socket net.Conn, config Config) *Connection {
 	c := &Connection{
-		Conn: socket, config: config, calls: map[uint32]*Call{}, windowBytes: defaultWindowBytes, streamWindowBytes: defaultWindowBytes,
+		Conn: socket, config: config, calls: map[uint32]*Call{}, windowBytes: defaultWindowBytes,
+		clientSettings: clientSettings{streamWindowBytes: defaultWindowBytes, tableBytes: headerTableBytes},
 	}
 	c.flushTask = c.flush
 	c.reader, c.passedBytes = bufio.NewReaderSize(socket, config.ReadBufferBytes), len(http2.ClientPreface)

@@ -24,6 +24,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/hollowmere/fairlog/internal/server/http2frame"
 )
 
 const (
@@ -60,11 +62,12 @@ type fixture struct {
 	unblock                    chan struct{}
 	directCount, canceledCount atomic.Int32
 
-	socket  net.Conn
-	framer  *http2.Framer
-	block   bytes.Buffer
-	encoder *hpack.Encoder
-	frames  chan func() // Each applies a received frame.
+	socket   net.Conn
+	framer   *http2.Framer
+	block    bytes.Buffer
+	encoder  *hpack.Encoder
+	received bytes.Buffer // The frame that readFrames is reading.
+	frames   chan func()  // Each applies a received frame.
 
 	windowBytes, streamWindowBytes int
 	pendingWindows                 []int
@@ -73,6 +76,7 @@ type fixture struct {
 	returnedBytes, pingCount       int
 	goAwayIDs                      []uint32
 	isClosed                       bool
+	lastBlockStart                 byte // The first byte of the last header block.
 }
 
 type clientStream struct {
@@ -159,7 +163,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		defer time.Sleep(time.Minute)
 		defer f.server.Stop()
 		defer func() { _ = f.socket.Close() }()
-		f.framer, f.encoder = http2.NewFramer(f.socket, f.socket), hpack.NewEncoder(&f.block)
+		f.framer, f.encoder = http2.NewFramer(f.socket, io.TeeReader(f.socket, &f.received)), hpack.NewEncoder(&f.block)
 		f.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
 		must(io.WriteString(f.socket, http2.ClientPreface))
 		go f.readFrames()
@@ -172,6 +176,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 
 func (f *fixture) readFrames() {
 	for {
+		f.received.Reset()
 		frame, err := f.framer.ReadFrame()
 		if err != nil {
 			f.frames <- func() { f.isClosed = true }
@@ -180,6 +185,8 @@ func (f *fixture) readFrames() {
 		var data []byte
 		if frame, ok := frame.(*http2.DataFrame); ok {
 			data = bytes.Clone(frame.Data())
+		} else {
+			data = bytes.Clone(f.received.Bytes()[http2frame.HeaderBytes:])
 		}
 		f.frames <- func() { f.applyFrame(frame, data) }
 	}
@@ -194,7 +201,7 @@ func (f *fixture) applyFrame(received http2.Frame, data []byte) {
 			f.Fatalf("stream %d: windows = %d and %d after %d bytes, expected at least 0", s.id, f.windowBytes, streamBytes, len(data))
 		}
 	case *http2.MetaHeadersFrame:
-		s.status = Header(frame.Fields).GetValue("grpc-status")
+		s.status, f.lastBlockStart = Header(frame.Fields).GetValue("grpc-status"), data[0]
 	case *http2.RSTStreamFrame:
 		if s.status == "" {
 			s.status = frame.ErrCode.String()
@@ -354,8 +361,7 @@ func TestUnusualCallsGoToTheLibrary(t *testing.T) {
 		late := f.sendHeaders(directPath)
 		time.Sleep(time.Second)
 		f.sendRequest(late, 2, 0)
-		f.setStreamWindow(defaultWindowBytes, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 100})
-		f.expectResponse(f.call(directPath, 3), 3)
+		f.settle()
 		f.expectResponse(late, 2)
 		expectEqual(f, "direct calls", f.directCount.Load(), 0)
 	})
@@ -521,6 +527,25 @@ func TestLibraryUsesAWindowThatIsSmallerThanItsFrame(t *testing.T) {
 	})
 }
 
+func TestDirectResponseAnnouncesASmallerHeaderTable(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.expectResponse(f.call(libraryPath, 1), 1)
+		running := f.call(directPath, blockedSize)
+		for _, tableBytes := range []uint32{100, 0, headerTableBytes} {
+			f.setStreamWindow(defaultWindowBytes, http2.Setting{ID: http2.SettingHeaderTableSize, Val: tableBytes})
+		}
+		f.settle()
+		close(f.unblock)
+		f.settle()
+		expectEqual(f, "status", running.status, strconv.Itoa(int(codes.Aborted)))
+		expectEqual(f, "first byte of the header block", f.lastBlockStart, 0x20) // A table size update to 0.
+		for _, path := range []string{libraryPath, directPath, libraryPath} {
+			f.expectResponse(f.call(path, 1), 1)
+		}
+		expectEqual(f, "direct calls", f.directCount.Load(), 2)
+	})
+}
+
 // Until it has a SETTINGS frame, the library has neither its keepalive nor the connection's graceful stop.
 func TestConnectionMustStartWithSettings(t *testing.T) {
 	frames := bytes.NewBufferString(http2.ClientPreface)
@@ -530,5 +555,13 @@ func TestConnectionMustStartWithSettings(t *testing.T) {
 	config := newTestConfig(func(*Call, Header) { t.Error("a call before SETTINGS was served") })
 	if _, err := io.ReadAll(NewConnection(recordedSocket{input: frames}, config)); !strings.Contains(err.Error(), "expected SETTINGS") {
 		t.Errorf("error = %v, expected one that names SETTINGS", err)
+	}
+}
+
+// The decodeURI of grpc-js leaves the escapes of ",/;?#" in the text.
+func TestStatusMessageEscapesOnlyWhatTheProtocolRequires(t *testing.T) {
+	fields := must(hpack.NewDecoder(0, nil).DecodeFull(encodeStatus(status.Error(codes.Aborted, "a, b/c; d? #100% é\n"))))
+	if actual, expected := Header(fields).GetValue("grpc-message"), "a, b/c; d? #100%25 %C3%A9%0A"; actual != expected {
+		t.Errorf("grpc-message = %q, expected %q", actual, expected)
 	}
 }

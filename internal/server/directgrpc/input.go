@@ -275,16 +275,19 @@ func (c *Connection) handleReset(frame *http2.RSTStreamFrame) {
 func (c *Connection) handleSettings(frame *http2.SettingsFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	settings, windowBytes := make([]http2.Setting, frame.NumSettings()), -1
+	settings, next := make([]http2.Setting, frame.NumSettings()), c.clientSettings
+	if len(c.pendingSettings) > 0 {
+		next = c.pendingSettings[len(c.pendingSettings)-1]
+	}
 	for index := range settings {
 		switch settings[index] = frame.Setting(index); settings[index].ID {
 		case http2.SettingInitialWindowSize:
-			windowBytes = int(settings[index].Val)
-		case http2.SettingHeaderTableSize: // The next header block must announce a smaller table, which only the library's encoder can.
-			c.isDisabled = c.isDisabled || settings[index].Val < headerTableBytes
+			next.streamWindowBytes = int(settings[index].Val)
+		case http2.SettingHeaderTableSize:
+			next.tableBytes = min(next.tableBytes, settings[index].Val)
 		default:
 		}
 	}
-	c.pendingWindows = append(c.pendingWindows, windowBytes)
+	c.pendingSettings = append(c.pendingSettings, next)
 	_ = ensureBuffer(&c.queued).framer.WriteSettings(settings...)
 }

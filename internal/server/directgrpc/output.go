@@ -120,6 +120,19 @@ func (c *Connection) queueControlFrame(write func(*http2.Framer) error) error {
 	return write(output.framer)
 }
 
+// queueHeaderBlock requires c.mutex. The first block after a reduction of the client's table must announce it, and any other may.
+func (c *Connection) queueHeaderBlock(streamID uint32, block []byte, endsStream bool) {
+	if c.tableBytes < headerTableBytes {
+		const sizeUpdateFlag, maxPrefixValue = 0x20, 0x1f // RFC 7541, sections 5.1 and 6.3.
+		update := []byte{sizeUpdateFlag | byte(min(c.tableBytes, maxPrefixValue))}
+		if c.tableBytes >= maxPrefixValue {
+			update = binary.AppendUvarint(update, uint64(c.tableBytes-maxPrefixValue))
+		}
+		block = append(update, block...)
+	}
+	ensureBuffer(&c.output).writeHeaderBlock(streamID, block, endsStream)
+}
+
 // Write takes frames of the library. It queues only complete frames and header blocks, so that a response can follow each.
 func (c *Connection) Write(data []byte) (int, error) {
 	rest := data
@@ -169,11 +182,8 @@ func (c *Connection) queueLibraryFrames(frames []byte) error {
 	output := ensureBuffer(&c.output)
 	_, _ = output.Write(frames)
 	switch {
-	case header.GetType() == http2.FrameSettings && header.HasFlag(http2.FlagSettingsAck) && len(c.pendingWindows) > 0:
-		if c.pendingWindows[0] >= 0 {
-			c.streamWindowBytes = c.pendingWindows[0]
-		}
-		c.pendingWindows = c.pendingWindows[1:]
+	case header.GetType() == http2.FrameSettings && header.HasFlag(http2.FlagSettingsAck) && len(c.pendingSettings) > 0:
+		c.clientSettings, c.pendingSettings = c.pendingSettings[0], c.pendingSettings[1:]
 	case header.GetType() == http2.FrameGoAway: // A client repeats each call above the last stream ID as unprocessed.
 		payload := output.Bytes()[output.Len()-header.GetLength():]
 		binary.BigEndian.PutUint32(payload, max(binary.BigEndian.Uint32(payload), c.lastCallID))
