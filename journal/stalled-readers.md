@@ -10,7 +10,7 @@ When the client has taken the piece, the node reads the records again, skips wha
 
 | Question | Choice | Alternative, and why not |
 |---|---|---|
-| When to drop | While others wait, after 50 ms, which doubles up to 400 ms | At every stall: a slow consumer would double the reads of an idle node, and a trim would break its response. A fixed time is either long for stalled clients, or repeats a read of 16 MiB for each window of a distant one |
+| When to drop | While others wait, after 500 ms, or after a pause of 50 ms, which doubles | At every stall: a slow consumer would double the reads of an idle node, and a trim would break its response. A fixed time is either long for stalled clients, or repeats a read of 16 MiB for each window of a distant one |
 | A shorter second read | The response continues with further reads, because the encodings of appends add up | Requiring the same page fails once the records have moved to other files |
 | A second read that fails or differs | The connection is closed, as it was for every such client | No status can follow half of a message |
 | Writing half of a message | `Write` of grpc-go's transport stream, by reflection, because a parameter has an internal type | A buffer that loads itself would block the writer of the whole connection |
@@ -22,7 +22,7 @@ None of the alternatives was built.
 
 ## Measurements
 
-Three processes on a machine with a load above 100, one run each. Twelve tenants had two stalled tails each, and then one of them had 80 more.
+Three processes on a machine with a load above 100, one run each of 715f2baf. Twelve tenants had two stalled tails each, and then one of them had 80 more.
 
 | Limit, and the appends | Another tenant's read | A read of the tenant with 82 stalled tails | Stalled tails that later got their record |
 |---|---|---|---|
@@ -32,6 +32,17 @@ Three processes on a machine with a load above 100, one run each. Twelve tenants
 | 256 MiB, 1 MB | 33 ms | 3.8 s | 24 of 24 |
 
 At 256 MiB, 36 clients paused for up to 0.7 s in each `Read`, `Tail`, HTTP read and `ReadStream`, at all three nodes and through a kill of the leader. The nodes repeated 2,300 reads, and all 3,600 responses equalled the log.
+
+**Cost.** Eight healthy clients read appends of 8 MB, which kept the pool full, on that busy machine. The leader's processor time in ns for each byte, in alternating runs:
+
+| Build | `Read` | `Tail` | HTTP |
+|---|---|---|---|
+| Before | 2.1, 2.2, 2.1, 2.2, 2.0 | 2.4, 2.3, 2.3, 2.3, 2.3 | 1.7, 1.8, 1.9, 1.7, 1.7 |
+| Dropped after 50 ms, even while its client reads (715f2baf) | 3.3, 3.7 | 4.8, 5.2 | 2.1, 2.3 |
+| **After a pause of 50 ms** | 2.7, 3.3, 2.9 | 3.3, 3.6, 3.7 | 2.0, 2.1, 2.2 |
+
+The second row halved the throughput. In the last, it was 0.66 to 1.12 times that of the first. Without contention, two clients with appends of 32 KB cost 5 to 28% more.
+That is the copy, the checksum, and a hand-off for each piece. An idle machine was not tried.
 
 ## A deadlock that this load found
 

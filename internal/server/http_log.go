@@ -91,7 +91,7 @@ func writePage(writer http.ResponseWriter, request *http.Request, result *page, 
 		return
 	}
 	reader := newPageReader(request.Context(), result, encodeRecordsJSON)
-	reader.startPart(result, minHoldTime)
+	reader.startPart(result, 0)
 	_ = reader.sendPieces([]byte(recordsJSONPrefix), formatJSONSuffix(members), jsonPieceBytes, func(piece []byte, _ bool) error {
 		_, err := metered.Write(piece)
 		return err

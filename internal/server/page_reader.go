@@ -17,10 +17,10 @@ import (
 // A page with a reservation is only a cache of its log. It is sent in copied pieces, so it can be dropped while other reads
 // need its memory, and be read again once its client has taken the last piece. See journal/stalled-readers.md.
 
-// A page is kept for minHoldTime. That doubles with each drop, so that a slow client causes few reads.
+// A page is kept for maxHoldTime, unless its client takes no piece for minIdleTime. That doubles with each drop, so that a distant client causes few reads.
 const (
-	minHoldTime = 50 * time.Millisecond
-	maxHoldTime = 400 * time.Millisecond
+	minIdleTime = 50 * time.Millisecond
+	maxHoldTime = 500 * time.Millisecond
 )
 
 var errPageChanged = errors.New("the log no longer has the records of a partly sent response")
@@ -47,7 +47,7 @@ type pageReader struct {
 	ctx      context.Context
 	encode   recordEncoder
 	request  *fairlogv1.ReadRequest
-	holdTime time.Duration
+	idleTime time.Duration
 
 	mutex      sync.Mutex
 	part       *page // Nil while none is in memory.
@@ -57,12 +57,13 @@ type pageReader struct {
 	unread     []byte
 	nextSlice  func() ([]byte, bool)
 	stopSlices func()
+	copyTime   time.Time // Of the last piece.
 	holdTimer  *time.Timer
 }
 
 // newPageReader takes the records and the reservation of source. The caller must call startPart, and then sendPieces.
 func newPageReader(ctx context.Context, source *page, encode recordEncoder) *pageReader {
-	r := &pageReader{ctx: ctx, encode: encode, request: source.request, holdTime: minHoldTime}
+	r := &pageReader{ctx: ctx, encode: encode, request: source.request, idleTime: minIdleTime}
 	r.request.LogEpoch, r.request.Since, r.request.ReservedBytes = source.LogEpoch, nil, 0
 	r.start = pageCheckpoint{cursor: r.getCursor(source.Records[0]), remainingCount: len(source.Records)}
 	return r
@@ -75,8 +76,8 @@ func (r *pageReader) getCursor(record *fairlogv1.Record) uint64 {
 	return record.Offset
 }
 
-// startPart takes over part, whose records follow r.start, and keeps it for at least holdTime.
-func (r *pageReader) startPart(part *page, holdTime time.Duration) {
+// startPart takes over part, whose records follow r.start, and keeps it longer by extraTime.
+func (r *pageReader) startPart(part *page, extraTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	records := part.Records[:min(len(part.Records), r.start.remainingCount)]
@@ -88,19 +89,24 @@ func (r *pageReader) startPart(part *page, holdTime time.Duration) {
 	r.nextSlice, r.stopSlices = iter.Pull(r.encode(records, r.start.sizeBytes == 0))
 	table := getCaller(r.ctx).connection.table
 	shortenedCount := table.shortenedPageCount.Load()
-	r.holdTimer = time.AfterFunc(holdTime, func() {
+	holdDeadline := time.Now().Add(maxHoldTime + extraTime)
+	r.holdTimer = time.AfterFunc(r.idleTime+extraTime, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if r.part != part || part.reservedBytes == 0 {
+			return
+		}
+		if remaining := min(r.idleTime-time.Since(r.copyTime), time.Until(holdDeadline)); remaining > 0 {
+			r.holdTimer.Reset(remaining)
 			return
 		}
 		holder := part.account.GetHolder(tenantlimit.ResponseBytes)
 		isShorteningPages := table.shortenedPageCount.Load() > shortenedCount && computePageLimit(holder.Pool) < defaultReadBytes
 		if (holder.IsDelayingOthers() || isShorteningPages) && !table.retainsPages.Load() {
 			r.releasePart()
-			r.holdTime = min(2*r.holdTime, maxHoldTime)
+			r.idleTime = min(2*r.idleTime, maxHoldTime)
 		} else {
-			r.holdTimer.Reset(r.holdTime)
+			r.holdTimer.Reset(r.idleTime)
 		}
 	})
 }
@@ -133,7 +139,7 @@ func (r *pageReader) readPart() error {
 	}
 	// The tenant first pays for this read, and for encoding again what has been sent.
 	part.account.ChargeWork(time.Duration(r.returned.sizeBytes-r.start.sizeBytes) * tenantlimit.ByteWork / 2)
-	r.startPart(part, r.holdTime+min(part.account.GetDelay(), maxHoldTime))
+	r.startPart(part, min(part.account.GetDelay(), maxHoldTime))
 	return nil
 }
 
@@ -176,7 +182,7 @@ func (r *pageReader) copyFromPart(buffer []byte) (byteCount int, err error) {
 			return 0, errPageChanged
 		}
 	}
-	if r.start.remainingCount > 0 {
+	if r.copyTime = time.Now(); r.start.remainingCount > 0 {
 		return byteCount, nil
 	} else if r.decoded != r.returned {
 		return 0, errPageChanged

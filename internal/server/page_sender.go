@@ -39,7 +39,7 @@ func sendPage(call grpc.ServerStream, sendMutex *sync.Mutex, result *page, recor
 		recordsBytes = encoded.prefix.Len() + len(encoded.data)
 		return encoded.iterateSlices
 	})
-	reader.startPart(result, minHoldTime)
+	reader.startPart(result, 0)
 	suffix := appendMessage(nil, envelope, envelope.SizeVT())
 	prefix := binary.BigEndian.AppendUint32([]byte{0}, uint32(recordsBytes+len(suffix)))
 	writer := newMessageWriter(ctx, len(prefix)+recordsBytes+len(suffix))
