@@ -38,19 +38,13 @@ func (b budget) computeNext(now time.Time) budget {
 	return b
 }
 
-// coverScan returns the allocation until the next collection, which will scan scannedBytes. A heap with many pointers
-// would otherwise be collected almost continuously. See journal/many-tenants.md.
-func (b budget) coverScan(scannedBytes uint64) uint64 {
-	return max(b.sizeBytes, min(scannedBytes, b.maxBytes))
-}
-
 // adjustPercent sets the collector's percentage, now and after each collection.
 func adjustPercent(previous budget) {
 	next := previous.computeNext(time.Now())
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	// The runtime's minimum heap goal is 4 MiB times the percentage, so a smaller size would overshoot.
 	liveBytes := max(samples[0].Value.Uint64(), 8<<20)
-	debug.SetGCPercent(int(max(minPercent, 100*next.coverScan(samples[1].Value.Uint64())/liveBytes)))
+	debug.SetGCPercent(int(max(minPercent, 100*next.sizeBytes/liveBytes)))
 	runtime.AddCleanup(new([64]byte), adjustPercent, next)
 }
