@@ -120,7 +120,9 @@ The runs at 30 MB/s had 12, 35 and 57 handoffs, which were not traced, and payme
 
 The first variant was not kept, because a bulk append of 128 KiB beside 18 importers then had a p99 of 10.8 s instead of 0.5 s. It now has 0.2 s, in a quieter run, and weights of 3 and 1 get 2.9 to 1.
 
-That variant still ignored weights at the start. Beside ten importers of 16 MB on disks of 40 MB/s, a tenant with weight 30 got 3.1 MB/s instead of 18.7, because each of its uploads waited for theirs.
+A similar run with the paced admission, 2,000 payments/s and disks of 30 MB/s logged no handoff in 60 s. Payments had a p99 of 16 ms, and 111 ms in one window. Imports stored 3.5 MB/s, and 281 of 308 were refused.
+
+The variant that was kept still ignored weights at the start. Beside ten importers of 16 MB on disks of 40 MB/s, a tenant with weight 30 got 3.1 MB/s instead of 18.7, because each of its uploads waited for theirs.
 An upload is now deferred only behind those with fewer remaining bytes for each unit of weight. In the simulator, three uploads with weight 100 took 11.1 s before, and take under 3 s.
 
 | Not built | Why |

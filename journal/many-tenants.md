@@ -18,6 +18,14 @@ An idle node spent 23% of its event loop on three passes over all logs in each s
 | Spread each pass evenly over its second | Not built: a tick would still take 11 ms |
 | **Visit at most 512 logs in a tick, and fold the sizes and the unlisted logs into the other two passes** | The cost no longer grows. A pass over 100,000 logs takes 10 s |
 
+Two more events grew with the logs: the report of loads, with about 25 ms, and the update of the key index's demands after a flush, with 75 ms. Each now yields after 1,024 logs.
+[The checkpoint's capture](bugs/checkpoints-pause-for-many-logs.md) remains.
+
+## The collector
+
+With 100,000 tenants, a collection scans about 400 MB, and ran after each 96 MiB of allocation. Allowing as much allocation as a collection scans, up to 256 MiB, was tried in "Let a node allocate as much between collections as one scans".
+At 5,000 appends/s on saturated cores it gave 4 collections in 20 s instead of 11, but 2.9 s of the collector's time instead of 3.3, and a peak of 1,082 MB instead of 741. It was not kept.
+
 ## Connections
 
 A node of 4 GiB accepted 3,276 connections, because they had a sixteenth of the limit, while the key index had 1.8 GiB whether it needed them or not.
@@ -28,5 +36,8 @@ A node of 4 GiB accepted 3,276 connections, because they had a sixteenth of the 
 | A larger fixed part | Rejected: a node with few connections would lose 1.1 GiB of filters |
 | Take it from the key index if `--max-connections` is set | Rejected: the default would still refuse them |
 | **Borrow from the key index while they are open** | 13,107 connections. Filters are dropped and loaded again as that budget changes |
+
+18,000 clients of the Go SDK, each with its own tenant and token, connected to three nodes in 16 s. At 3,000 appends/s in all, on 8 cores with the clients, their p99 was 14 ms, and the largest node had 6,757 connections and a peak of 743 MB.
+The host's limit of 20,000 descriptors allows 8,000, so no run has reached 13,107, or 12 nodes.
 
 Clients can now raise the disk reads of random keys by opening connections. One tenant gets a quarter of the pool, which at 4 GiB is within the connections' own part.
