@@ -8,7 +8,7 @@ populations:
   - {name: transfers, tenants: 1, streams: 10000000, rate: 15000, record_bytes: 500, records_per_append: 2, in_share: true}
 expect: {p99: 20ms, max_node_rss: 2GiB}
 variants:
-  new-leader: # It has cached no version, so most checks read the disk.
+  new-leader: # It has cached the versions as a follower.
     faults: [{at: 1s, kind: kill, target: "leader_of:1"}]
     populations.transfers.retry: {attempts: 10}
   saturated: # Its goodput should be 70% of that of saturated-without-streams.
