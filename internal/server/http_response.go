@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 const shortResponseBytes = 128
 
 var jsonEncoder = protojson.MarshalOptions{EmitUnpopulated: true}
+
+// emptyVersionsPattern matches a member that protojson cannot omit alone. A string has no unescaped quote, so none matches.
+var emptyVersionsPattern = regexp.MustCompile(`,\s*"currentVersions":\s*\{\}`)
 
 // Responses share these header values, which nothing modifies.
 var (
@@ -33,7 +37,7 @@ func writeFailure(writer http.ResponseWriter, failure *fairlogv1.Failure) {
 	if failure.Reason == fairlogv1.Reason_UNAUTHENTICATED {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeMessage(writer, getStatusCodes(failure).http, failure)
+	writeJSON(writer, getStatusCodes(failure).http, emptyVersionsPattern.ReplaceAll(encodeJSON(failure), nil))
 }
 
 func writeMessage(writer http.ResponseWriter, statusCode int, message proto.Message) {

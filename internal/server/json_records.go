@@ -113,7 +113,8 @@ const recordsJSONPrefix = `{"records":[`
 
 func formatJSONSuffix(members string) []byte { return []byte("]," + members + "}\n") }
 
-// writeRecordsJSON writes an object with records, as encodeJSON would, and members, in pieces of at least jsonPieceBytes but for the last.
+// writeRecordsJSON writes an object with records, as encodeJSON would but without empty streams, and members,
+// in pieces of at least jsonPieceBytes but for the last.
 func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members string) error {
 	piece := append(make([]byte, 0, recordJSONBytes), recordsJSONPrefix...)
 	for encoded := range encodeRecordsJSON(records, true) {
@@ -165,8 +166,10 @@ func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
 	if len(record.Headers) > 0 {
 		headers, _ = json.Marshal(record.Headers)
 	}
-	stream, _ := json.Marshal(record.Stream)
-	buffer = fmt.Appendf(buffer, `"stream":%s,"streamVersion":"%d",`, stream, record.StreamVersion)
+	if record.Stream != "" {
+		stream, _ := json.Marshal(record.Stream)
+		buffer = fmt.Appendf(buffer, `"stream":%s,"streamVersion":"%d",`, stream, record.StreamVersion)
+	}
 	return fmt.Appendf(buffer, `"idempotencyKey":%s,"commitTime":%s,"appendFirstOffset":"%d","appendRecordCount":%d,"headers":%s,"binaryIdempotencyKey":"%s"}`,
 		key, commitTime, record.AppendFirstOffset, record.AppendRecordCount, headers, base64.StdEncoding.EncodeToString(record.BinaryIdempotencyKey))
 }

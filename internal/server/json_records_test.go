@@ -52,6 +52,12 @@ func TestReadJSONMatchesProtojson(t *testing.T) {
 		must(0, writeRecordsJSON(&body, response.Records, formatReadMembers(response)))
 		must(0, json.Unmarshal(body.Bytes(), &actual))
 		must(0, json.Unmarshal(encodeJSON(response), &expected))
+		for _, record := range expected.(map[string]any)["records"].([]any) {
+			if members := record.(map[string]any); members["stream"] == "" {
+				delete(members, "stream")
+				delete(members, "streamVersion")
+			}
+		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("JSON of %d records = %v, expected %v", recordCount, actual, expected)
 		}
