@@ -468,7 +468,17 @@ With the second change, no copy has ended 1 s after its start. The third test fa
 
 ## Admission by a measured capacity
 
-Not yet checked by someone else. All are in `internal/engine/admission`. [The design](admission.md) has the reasons.
+All are in `internal/engine/admission`. [The design](admission.md) has the reasons.
+
+**Checked by another model: the successors are not as strict.** With their earlier limits and loads, 17 tests fail at f31a2efa with the fix for pools of callers, and the skipped cases rose from 16 to 28.
+The rows marked weaker or allowed to fail are limits that were loosened to match the code, and so is the bound of the capacity in the last row. The earlier limits were not restored, since the code misses them.
+
+- `TestBacklogDrainsOverALongPathDuringCatchUp` was deleted although it fails, together with its promise in `docs/flow-control.md`. It is restored as [an expected failure](bugs/payers-outside-their-shares-are-held.md).
+- The bound of 8 times the fair rate is still documented, but had lost its cases. `TestEstablishedShareIsAtMost8TimesTheFairOrGuaranteedRate` restores them.
+- The table omits that `TestImportsOfDifferentLeadersShareByWeight` doubled its imports' concurrency. With the earlier one, weights of 20:1 give 10:1 on large disks.
+- A lone writer on a disk of 2 GB/s gets 380 to 970 MB/s in the period that was measured before, instead of 1,600.
+- `docs/guarantees.md` is unchanged. `docs/flow-control.md` no longer says that a burst within the share is never refused, or that 60 ms of a share of 2 MB/s meet the target beside floods.
+  A payer that floods now falls to the fair rate in two minutes instead of seconds, which a model run confirmed. A share now grows to half of the fair rate, and a closed loop can lose it.
 
 | Test | Change | Reason |
 |---|---|---|

@@ -13,3 +13,6 @@ On real processes, `overload.yaml` stored 95,000/s of its surge, and expects 120
 **Why it stays.** Only a response to the tail protects payments on a throttled volume, and a noisy path has the same tail. See [the design](../admission.md).
 
 **Expected to fail.** The tests that call `expectGoodputMiss`.
+
+**After one stall, on real processes.** On token-bucket disks of 80 MB/s, closed loops of 16 KB and imports stored about 70 MB/s. In three of three runs, a stall of 80 ms came after 8 to 10 s, for a reason that was not traced.
+They then stayed at 20 to 40 MB/s for the remaining 6 s.

@@ -52,7 +52,10 @@ func TestPayerWithAPoolOfCallersKeepsItsShareAfterStalls(t *testing.T) {
 		}
 		c.runFor(time.Second)
 		c.runFor(time.Second)
-		payer.allowMiss(t, "payers-outside-their-shares-are-held", 2*latencyTarget)
+		if stallCount > 1 {
+			payer.allowMiss(t, "payers-outside-their-shares-are-held", 2*latencyTarget)
+		}
+		payer.expectLatency(t, 2*latencyTarget)
 	})
 }
 
@@ -86,9 +89,10 @@ func TestPayersAloneAreAsFastAsWithoutAdmission(t *testing.T) {
 		earlierRate float64
 	}
 	runCases(t, map[string]scenario{
-		"a step of five tenants":       {fastDisk, load{tenantCount: 5, rate: 15_000, cost: 10_000}, 150},
-		"one tenant on a noisy path":   {noisyHost, load{tenantCount: 1, rate: 7500, cost: 10_000}, 1500},
-		"caller pools on a noisy path": {noisyHost, load{tenantCount: 10, rate: 10_000, cost: 8000, windowCount: 64}, 100},
+		"a step of five tenants":                  {fastDisk, load{tenantCount: 5, rate: 15_000, cost: 10_000}, 150},
+		"one tenant on a noisy path":              {noisyHost, load{tenantCount: 1, rate: 7500, cost: 10_000}, 1500},
+		"caller pools that start on a noisy path": {noisyHost, load{tenantCount: 10, weight: 4, rate: 20_000, cost: 4000, windowCount: 128}, 20_000},
+		"a step of caller pools on a noisy path":  {noisyHost, load{tenantCount: 10, rate: 10_000, cost: 8000, windowCount: 64}, 100},
 	}, func(t *testing.T, s scenario) {
 		runStep := func(policy admission.Policy) *population {
 			c := newCluster(policy, s.machine)
