@@ -88,6 +88,8 @@ def node() -> Iterator[MockNode]:
         (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.OFFSET_MISMATCH, fairlog.OutcomeUnknownError),
         (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.TENANT_NOT_FOUND, fairlog.OutcomeUnknownError),
         (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.KEY_CONFLICT, fairlog.KeyConflictError),
+        (Failure(outcome=NOT_STORED, reason=Reason.NOT_LEADER), Reason.VERSION_MISMATCH, fairlog.VersionMismatchError),
+        (Failure(outcome=UNKNOWN, reason=Reason.TIMEOUT), Reason.VERSION_MISMATCH, fairlog.OutcomeUnknownError),
         (None, Reason.DISK_FULL, fairlog.OutcomeUnknownError),
     ],
 )
@@ -105,6 +107,19 @@ def test_outcome_of_a_refused_retry(
     assert first.idempotency_key == second.idempotency_key == error.key
     assert first.first_sent_time.ToDatetime(UTC) == second.first_sent_time.ToDatetime(UTC) == error.first_sent_time
     assert error.tenant_id == 7
+
+
+@pytest.mark.parametrize("options", [{"key": "k", "streams": ["s"]}, {"key": b"\xff", "expected_versions": {"s": 0}}])
+def test_node_without_streams_finds_no_key(node: MockNode, options: fairlog.AppendOptions) -> None:
+    outcome = node.executor.submit(node.client.append, "t", [b"a"], **options)
+    request = node.receive_append()
+    assert (request.idempotency_key, request.binary_idempotency_key) == ("", b"")
+    assert request.stream_idempotency_key == (b"k" if "streams" in options else b"\xff")
+    message = "idempotency_key is empty"
+    node.fail_append(request, Failure(outcome=NOT_STORED, reason=Reason.INVALID_ARGUMENT, message=message))
+    error = outcome.exception(TIMEOUT)
+    assert type(error) is fairlog.NotStoredError
+    assert (error.reason, error.key) == ("FAILED_PRECONDITION", options["key"])
 
 
 def test_status_without_a_failure_is_unknown(node: MockNode) -> None:

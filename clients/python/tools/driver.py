@@ -22,6 +22,9 @@ def convert_error(error: fairlog.FairlogError) -> failure_pb2.Failure:
     failure = error.failure
     is_unknown = isinstance(error, fairlog.OutcomeUnknownError)
     failure.outcome = failure_pb2.UNKNOWN if is_unknown else failure_pb2.NOT_STORED
+    failure.current_versions.clear()
+    if isinstance(error, fairlog.VersionMismatchError):
+        failure.current_versions.update(error.current_versions)
     return failure
 
 
@@ -31,6 +34,8 @@ def convert_records(records: Iterable[fairlog.Record]) -> list[log_pb2.Record]:
         message = log_pb2.Record(
             offset=record.offset,
             data=record.data,
+            stream=record.stream,
+            stream_version=record.stream_version,
             headers=record.headers,
             binary_idempotency_key=record.key.encode() if isinstance(record.key, str) else record.key,
             append_first_offset=record.append_first_offset,
@@ -45,6 +50,8 @@ def convert_options(request: log_pb2.AppendRequest) -> fairlog.AppendOptions:
     expected_position = fairlog.Position(log_epoch=request.log_epoch, offset=request.expected_offset)
     return {
         "key": request.idempotency_key or request.binary_idempotency_key,
+        "streams": request.streams,
+        "expected_versions": request.expected_versions,
         "headers": request.headers,
         "expected_offset": expected_position if request.HasField("expected_offset") else None,
         "after_key": request.after_key or request.binary_after_key or None,
@@ -86,6 +93,8 @@ class DriverCall:
                 await self.write_outcome(self.append_records())
             case "Read":
                 await self.write_outcome(self.read_page())
+            case "ReadStream":
+                await self.write_outcome(self.read_stream())
             case "Trim":
                 await self.write_outcome(self.trim_log())
             case "ResolveKey" | "LookupKey":
@@ -112,6 +121,23 @@ class DriverCall:
             next_offset=page.next_position.offset,
             start_offset=page.start_offset,
             end_offset=page.end_offset,
+        )
+
+    async def read_stream(self) -> Message:
+        request = ParseDict(self.line["request"], log_pb2.ReadStreamRequest())
+        page = await self.client.read_stream(
+            request.tenant,
+            request.stream,
+            request.from_version,
+            backward=request.backward,
+            max_bytes=request.max_bytes,
+            retry=self.retry,
+        )
+        return log_pb2.ReadStreamResponse(
+            records=convert_records(page.records),
+            version=page.version,
+            next_version=page.next_version,
+            end_offset=page.end_position.offset,
         )
 
     async def trim_log(self) -> Message:

@@ -82,7 +82,7 @@ type session struct {
 	admin      *client.Client
 	httpClient *http.Client
 	tenants    []*tenant
-	hasStreams bool                                    // Unless the cluster's format version or the driver lacks them.
+	hasStreams bool                                    // Unless the cluster's format version lacks them.
 	driver     *driver                                 // Nil without a ClientCommand.
 	nodes      atomic.Pointer[[]*fairlogv1.NodeStatus] // From the latest status.
 }
@@ -118,7 +118,7 @@ func RecordHistory(ctx context.Context, options Options) (operations []*history.
 	if err != nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
-	s.hasStreams = len(options.ClientCommand) == 0 && metadata.CheckStreamFormat(status.FormatVersion) == nil
+	s.hasStreams = metadata.CheckStreamFormat(status.FormatVersion) == nil
 	if err := s.createTenants(ctx); err != nil {
 		return nil, err
 	}

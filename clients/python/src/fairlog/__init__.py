@@ -13,6 +13,7 @@ from fairlog._errors import (
     PositionDiscardedError,
     TenantNotFoundError,
     ThrottledError,
+    VersionMismatchError,
 )
 from fairlog._keys import generate_key
 from fairlog._types import (
@@ -26,6 +27,8 @@ from fairlog._types import (
     Position,
     Record,
     RetryPolicy,
+    StreamOptions,
+    StreamPage,
     TailBatch,
 )
 from fairlog._writer import AsyncWriter
@@ -52,9 +55,12 @@ __all__ = [
     "PositionDiscardedError",
     "Record",
     "RetryPolicy",
+    "StreamOptions",
+    "StreamPage",
     "TailBatch",
     "TenantNotFoundError",
     "ThrottledError",
+    "VersionMismatchError",
     "Writer",
     "generate_key",
 ]

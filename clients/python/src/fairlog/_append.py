@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 
 from fairlog._call import Call
-from fairlog._errors import FairlogError, create_argument_error
+from fairlog._errors import FairlogError, create_argument_error, create_refusal
 from fairlog._keys import choose_first_sent_time, generate_key, set_timestamp, split_key
+from fairlog._streams import compute_stream_cost
 from fairlog._types import AppendOptions, AppendResult, Key, Position, RetryPolicy, convert_position
 from fairlog.v1 import log_pb2
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
@@ -22,6 +23,9 @@ BULK_TIMEOUT = 600.0
 BULK_ATTEMPT_TIMEOUT = 120.0
 MAX_TIMEOUT_MILLISECONDS = (1 << 32) - 1
 _OPTION_NAMES = AppendOptions.__optional_keys__
+_STREAMS_UNSUPPORTED = create_refusal(
+    Reason.FAILED_PRECONDITION, "the tenant's leader runs a release without streams: upgrade every node first"
+)
 
 
 class Append(Call):
@@ -33,6 +37,9 @@ class Append(Call):
         if isinstance(records, bytes | bytearray | memoryview | str):
             raise TypeError(f"records is of type {type(records).__name__}, expected a sequence of bytes")
         self.cost = _compute_cost(records, options)
+        streams, expected_versions = options.get("streams") or (), options.get("expected_versions")
+        if has_streams := bool(streams or expected_versions):
+            self.cost += compute_stream_cost(len(records), streams, expected_versions or {})
         self.is_bulk = options.get("bulk", False) or self.cost > MAX_POINT_COST
         self.on_progress = options.get("on_progress")
         self.result: AppendResult | None = None  # Of any send, even one whose attempt has ended.
@@ -43,7 +50,12 @@ class Append(Call):
         self.first_sent_time = options.get("first_sent_time") or choose_first_sent_time("" if key is None else text_key)
         self.request = request = log_pb2.AppendRequest(tenant=tenant, idempotency_key=text_key, records=records)
         set_timestamp(request.first_sent_time, self.first_sent_time, "first_sent_time")
-        if binary_key:
+        if has_streams:
+            # A node that does not know these fields finds no key, and refuses the append instead of skipping the check.
+            request.idempotency_key, request.stream_idempotency_key = "", binary_key or text_key.encode()
+            request.streams.extend(streams)
+            request.expected_versions.update(expected_versions or {})
+        elif binary_key:
             request.binary_idempotency_key = binary_key
         if headers := options.get("headers"):
             request.headers.update(headers)
@@ -98,6 +110,8 @@ class Append(Call):
         return self.result
 
     def create_error(self, last_failure: Failure) -> FairlogError:
+        if self.request.stream_idempotency_key and last_failure.message.startswith("idempotency_key is empty"):
+            last_failure = _STREAMS_UNSUPPORTED
         error = super().create_error(last_failure)
         error.key, error.first_sent_time = self.key, self.first_sent_time
         return error

@@ -13,6 +13,7 @@ from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError
 from fairlog._keys import set_timestamp, split_key
 from fairlog._node import Node, Session
+from fairlog._streams import measure_stream_name
 from fairlog._tail import Tail, report_error
 from fairlog._types import (
     AppendOptions,
@@ -24,6 +25,8 @@ from fairlog._types import (
     Page,
     Position,
     RetryPolicy,
+    StreamOptions,
+    StreamPage,
     TailBatch,
     convert_position,
     convert_records,
@@ -83,6 +86,7 @@ class AsyncClient:
 
         Raises:
             NotStoredError: No attempt of this call was stored, or ever will be.
+            VersionMismatchError: The `NotStoredError` of `expected_versions`.
             OutcomeUnknownError: The append may be stored. Repeat it with the error's key, or call `resolve_key`.
             KeyConflictError: The key is stored with other records.
         """
@@ -160,6 +164,44 @@ class AsyncClient:
             return Page(convert_records(page.records), next_position, page.start_offset, page.end_offset)
 
         call = Call(tenant, start.tenant_id, retry or self._retry, default_attempt_timeout=math.inf)
+        return await self._dispatcher.run_call(call, send_request)
+
+    async def read_stream(
+        self, tenant: str, stream: str, from_version: int = 0, **options: Unpack[StreamOptions]
+    ) -> StreamPage:
+        """Return a page of one stream. The stream includes every append that was acknowledged before the call.
+
+        Args:
+            from_version: The first version to return. 0 is the oldest retained one, or the newest with `backward`.
+
+        Raises:
+            OffsetTrimmedError: The read is forward, and `from_version` is trimmed.
+        """
+        return await self._read_stream(tenant, stream, from_version, **options)
+
+    async def _read_stream(
+        self,
+        tenant: str,
+        stream: str,
+        from_version: int,
+        *,
+        backward: bool = False,
+        max_bytes: int = 1 << 20,
+        tenant_id: int = 0,
+        retry: RetryPolicy | None = None,
+    ) -> StreamPage:
+        measure_stream_name(stream)
+        request = log_pb2.ReadStreamRequest(
+            tenant=tenant, stream=stream, from_version=from_version, backward=backward, max_bytes=max_bytes
+        )
+
+        async def send_request(call: Call, node: Node) -> StreamPage:
+            request.tenant_id = call.tenant_id
+            page = await send_unary(call, node, "ReadStream", request, log_pb2.ReadStreamResponse, has_effect=False)
+            end_position = Position(tenant_id=call.tenant_id, log_epoch=page.log_epoch, offset=page.end_offset)
+            return StreamPage(convert_records(page.records), page.version, page.next_version, end_position)
+
+        call = Call(tenant, tenant_id, retry or self._retry, default_attempt_timeout=math.inf)
         return await self._dispatcher.run_call(call, send_request)
 
     async def trim(self, tenant: str, position: Position | int, *, retry: RetryPolicy | None = None) -> int:

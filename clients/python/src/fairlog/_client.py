@@ -23,6 +23,8 @@ from fairlog._types import (
     Page,
     Position,
     RetryPolicy,
+    StreamOptions,
+    StreamPage,
     TailBatch,
 )
 from fairlog._writer import AsyncWriter
@@ -169,6 +171,12 @@ class Client:
     ) -> Page:
         """Return a page of committed records. See `AsyncClient.read`."""
         return self._thread.wait_for_result(self._client.read(tenant, position, max_bytes=max_bytes, retry=retry))
+
+    def read_stream(
+        self, tenant: str, stream: str, from_version: int = 0, **options: Unpack[StreamOptions]
+    ) -> StreamPage:
+        """Return a page of one stream. See `AsyncClient.read_stream`."""
+        return self._thread.wait_for_result(self._client.read_stream(tenant, stream, from_version, **options))
 
     def trim(self, tenant: str, position: Position | int, *, retry: RetryPolicy | None = None) -> int:
         """Drop the whole appends before `position`, and return the log's new start offset."""

@@ -160,7 +160,7 @@ async def send_unary(
     call: Call, node: Node, method: str, request: Message, response_type: type[Response], *, has_effect: bool
 ) -> Response:
     """Send one attempt of a unary method of LogService."""
-    lane = Lane.READ if method == "Read" else Lane.MAIN
+    lane = Lane.READ if method in ("Read", "ReadStream") else Lane.MAIN
     await node.connect_channel(lane)
     call.open_send_count += has_effect
     try:

@@ -84,8 +84,17 @@ class OffsetMismatchError(NotStoredError):
         return self._get_position(self.failure.end_offset)
 
 
+class VersionMismatchError(NotStoredError):
+    """A stream's version differs from that in `expected_versions`."""
+
+    @property
+    def current_versions(self) -> dict[str, int]:
+        """The version of each stream in `expected_versions`, as of one moment during the call."""
+        return dict(self.failure.current_versions)
+
+
 class OffsetTrimmedError(NotStoredError):
-    """A read began below the start of the log."""
+    """A read began below the start of the log, or at a trimmed version of a stream."""
 
     @property
     def start_position(self) -> Position:
@@ -110,6 +119,7 @@ _REFUSAL_TYPES: dict[int, type[NotStoredError]] = {
     Reason.TENANT_NOT_FOUND: TenantNotFoundError,
     Reason.THROTTLED: ThrottledError,
     Reason.TOO_LARGE: InvalidArgumentError,
+    Reason.VERSION_MISMATCH: VersionMismatchError,
 }
 
 

@@ -2,7 +2,7 @@
 
 import enum
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Self, TypeAlias, TypedDict
@@ -64,12 +64,16 @@ class AppendOptions(TypedDict, total=False):
     """The idempotency key. The default is `generate_key()`."""
     headers: Mapping[str, str]
     """At most 16 entries, of 4 KiB in total."""
+    streams: Sequence[str] | None
+    """The stream of each record: 1 to 255 bytes of UTF-8. The append then has at most 1,000 records."""
+    expected_versions: Mapping[str, int] | None
+    """Stores the append only if these streams have these versions. With `streams`, at most 100 distinct names."""
     expected_offset: Position | int | None
     """Stores the append only if this is the end of the log."""
     after_key: Key | None
     """Stores the append only after the one with this key. A writer sets it itself."""
     after_position: Position | None
-    """The `next_position` of an earlier append. This append fails if a recovery has discarded a record before it."""
+    """The position after an earlier append or read. This append fails if a recovery discarded a record before it."""
     fence_token: int
     """The token from `resolve_key`, if that has fenced `key`."""
     first_sent_time: datetime | None
@@ -89,6 +93,18 @@ class KeyOptions(TypedDict, total=False):
     tenant_id: int
     first_sent_time: datetime | None
     """Without it or a UUIDv7 key, a missing key is `EXPIRED` once the tenant has forgotten any key."""
+    retry: RetryPolicy | None
+
+
+class StreamOptions(TypedDict, total=False):
+    """The keyword arguments of a read of a stream."""
+
+    backward: bool
+    """The versions descend."""
+    max_bytes: int
+    """The default is 1 MiB, and the maximum 16 MiB. It counts whole appends, and a page has at least one."""
+    tenant_id: int
+    """If not 0, it must be the ID of the tenant. Take it from the `end_position` of the previous page."""
     retry: RetryPolicy | None
 
 
@@ -141,6 +157,10 @@ class Record:
 
     offset: int
     data: bytes
+    stream: str
+    """Empty for a record without a stream."""
+    stream_version: int
+    """Counts from 1 in each stream. It is 0 without a stream."""
     commit_time_ns: int
     """Nanoseconds since the Unix epoch."""
     key: Key
@@ -165,6 +185,24 @@ class Page:
 
 
 @dataclass(slots=True)
+class StreamPage:
+    """Records of one stream, with consecutive versions."""
+
+    records: list[Record]
+    version: int
+    """The stream's current version, even if its records are trimmed. It is 0 if the stream has never had a record."""
+    next_version: int
+    """`from_version` of the next page."""
+    end_position: Position
+    """The position at which the stream had `version`. An append that depends on it can pass it as `after_position`."""
+
+    @property
+    def has_more(self) -> bool:
+        """Whether the stream continues at `next_version`, in the direction of the read."""
+        return 0 < self.next_version <= self.version
+
+
+@dataclass(slots=True)
 class TailBatch:
     """Whole appends of one tenant, and the position at which to resume after them."""
 
@@ -184,6 +222,16 @@ def convert_records(messages: Iterable[log_pb2.Record]) -> list[Record]:
             key: Key = message.idempotency_key or message.binary_idempotency_key
             headers = dict(message.headers)
         records.append(
-            Record(message.offset, message.data, commit_time, key, headers, append_first_offset, record_count)
+            Record(
+                message.offset,
+                message.data,
+                message.stream,
+                message.stream_version,
+                commit_time,
+                key,
+                headers,
+                append_first_offset,
+                record_count,
+            )
         )
     return records
