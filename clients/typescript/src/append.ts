@@ -3,11 +3,12 @@
 import { isUint8Array } from "node:util/types";
 import { create } from "@bufbuild/protobuf";
 import { Call, DEFAULT_TIMEOUTS, mergeOptions } from "./call.js";
-import { createArgumentError, createUnknownFailure, type FairlogError } from "./errors.js";
+import { createArgumentError, createRefusal, createUnknownFailure, type FairlogError } from "./errors.js";
 import { type Failure, Reason } from "./generated/fairlog/v1/failure_pb.js";
 import * as log from "./generated/fairlog/v1/log_pb.js";
 import { chooseFirstSentTime, convertDate, generateKey, measureText, normalizeKey, splitKey } from "./keys.js";
 import { convertPosition, convertUint64, Position } from "./position.js";
+import { convertStreamFields } from "./streams.js";
 import type { AppendOptions, AppendResult, CallOptions, Key, RecordData } from "./types.js";
 
 // The limits and the cost model of docs/api.md.
@@ -21,6 +22,10 @@ const MAX_POINT_COST = 64 << 10;
 
 const BULK_TIMEOUTS = { timeoutMs: 600_000, attemptTimeoutMs: 120_000 };
 const MAX_UINT32 = 2 ** 32 - 1;
+const STREAMS_UNSUPPORTED = createRefusal(
+  Reason.FAILED_PRECONDITION,
+  "the tenant's leader runs a release without streams: upgrade every node first",
+);
 // A misspelled `key` or `expectedOffset` would otherwise drop a guarantee without an error.
 const OPTION_NAMES: Record<keyof AppendOptions, true> = {
   afterKey: true,
@@ -28,6 +33,7 @@ const OPTION_NAMES: Record<keyof AppendOptions, true> = {
   attemptTimeoutMs: true,
   bulk: true,
   expectedOffset: true,
+  expectedVersions: true,
   fenceToken: true,
   firstSentTime: true,
   headers: true,
@@ -35,6 +41,7 @@ const OPTION_NAMES: Record<keyof AppendOptions, true> = {
   maxAttempts: true,
   onProgress: true,
   signal: true,
+  streams: true,
   tenantId: true,
   timeoutMs: true,
 };
@@ -55,7 +62,9 @@ export class Append extends Call {
     for (const name in options) {
       if (!Object.hasOwn(OPTION_NAMES, name)) throw new TypeError(`append has the unknown option ${name}`);
     }
-    const cost = measureRecords(records) + measureHeaders(options.headers) + APPEND_COST + records.length * RECORD_COST;
+    const payloadBytes = measureRecords(records) + measureHeaders(options.headers);
+    const streamFields = convertStreamFields(records.length, options);
+    const cost = payloadBytes + APPEND_COST + records.length * RECORD_COST + (streamFields?.cost ?? 0);
     const isBulk = Boolean(options.bulk) || cost > MAX_POINT_COST;
     const expected = options.expectedOffset === undefined ? undefined : convertPosition(options.expectedOffset);
     const after = options.afterPosition === undefined ? undefined : convertPosition(options.afterPosition);
@@ -75,7 +84,14 @@ export class Append extends Call {
     request.bulk = isBulk;
     request.firstSentTime = convertDate(this.firstSentTime, "firstSentTime");
     request.fenceToken = convertUint64(options.fenceToken ?? 0n, "fenceToken");
-    [request.idempotencyKey, request.binaryIdempotencyKey] = splitKey(this.key);
+    if (streamFields) {
+      // A node that does not know these fields finds no key, and refuses the append instead of skipping the check.
+      request.streamIdempotencyKey = Buffer.from(this.key);
+      request.streams = streamFields.streams;
+      request.expectedVersions = streamFields.expectedVersions;
+    } else {
+      [request.idempotencyKey, request.binaryIdempotencyKey] = splitKey(this.key);
+    }
     if (options.headers) request.headers = { ...options.headers };
     if (expected) request.expectedOffset = expected.offset;
     if (after) [request.afterLogEpoch, request.afterOffset] = [after.logEpoch, after.offset];
@@ -112,7 +128,10 @@ export class Append extends Call {
   }
 
   override createError(lastFailure: Failure, cause?: unknown): FairlogError {
-    return Object.assign(super.createError(lastFailure, cause), { key: this.key, firstSentTime: this.firstSentTime });
+    const isUnsupported =
+      this.request.streamIdempotencyKey.length > 0 && lastFailure.message.startsWith("idempotency_key is empty");
+    const error = super.createError(isUnsupported ? STREAMS_UNSUPPORTED : lastFailure, cause);
+    return Object.assign(error, { key: this.key, firstSentTime: this.firstSentTime });
   }
 }
 

@@ -8,6 +8,7 @@ import { convertDate, normalizeKey, splitKey } from "./keys.js";
 import { Session } from "./node.js";
 import { convertPosition, convertUint64, type Offset, Position } from "./position.js";
 import { convertRecords, validateMaxBytes } from "./records.js";
+import { measureStreamName } from "./streams.js";
 import { Tail } from "./tail.js";
 import type * as types from "./types.js";
 import { Writer } from "./writer.js";
@@ -54,6 +55,7 @@ export class Client {
    * Stores 1 to 65,536 `records` of at most 16 MiB atomically. Concurrent appends are batched, and have no order.
    *
    * @throws {NotStoredError} No attempt of this call was stored, or ever will be.
+   * @throws {VersionMismatchError} The `NotStoredError` of `expectedVersions`.
    * @throws {OutcomeUnknownError} The append may be stored. Repeat it with the error's key, or call `resolveKey`.
    * @throws {KeyConflictError} The key is stored with other records.
    */
@@ -107,6 +109,31 @@ export class Client {
       nextPosition: new Position({ tenantId: call.tenantId, logEpoch: page.logEpoch, offset: page.nextOffset }),
       startOffset: page.startOffset,
       endOffset: page.endOffset,
+    };
+  }
+
+  /**
+   * Returns a page of one stream. The stream includes every append that was acknowledged before the call.
+   *
+   * @throws {OffsetTrimmedError} The read is forward, and `fromVersion` is trimmed.
+   */
+  async readStream(tenant: string, stream: string, options: types.StreamOptions = {}): Promise<types.StreamPage> {
+    if (typeof options !== "object") throw new TypeError(`options is of type ${typeof options}, expected an object`);
+    measureStreamName(stream);
+    const fromVersion = convertUint64(options.fromVersion ?? 0n, "fromVersion");
+    const maxBytes = validateMaxBytes(options.maxBytes);
+    const request = { tenant, stream, fromVersion, backward: Boolean(options.backward), maxBytes };
+    const tenantId = convertUint64(options.tenantId ?? 0n, "tenantId");
+    const call = new Call(tenant, tenantId, mergeOptions(this.#defaults, options), READ_TIMEOUTS);
+    const { records, version, nextVersion, logEpoch, endOffset } = await this.#dispatcher.runCall(call, (_, node) =>
+      sendUnary(call, node, LogService.method.readStream, { ...request, tenantId: call.tenantId }),
+    );
+    return {
+      records: convertRecords(records),
+      version,
+      nextVersion,
+      hasMore: nextVersion > 0n && nextVersion <= version,
+      endPosition: new Position({ tenantId: call.tenantId, logEpoch, offset: endOffset }),
     };
   }
 

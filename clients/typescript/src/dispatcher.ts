@@ -141,7 +141,7 @@ export async function sendUnary<Input extends DescMessage, Output extends DescMe
   method: Method<Input, Output>,
   request: MessageInitShape<Input>,
 ): Promise<MessageShape<Output>> {
-  const isRead = method.name === LogService.method.read.name;
+  const isRead = method.name === LogService.method.read.name || method.name === LogService.method.readStream.name;
   const hasEffect = !isRead && method.name !== LogService.method.lookupKey.name;
   const lane = isRead ? "read" : "main";
   await call.waitFor(node.connectChannel(lane));

@@ -86,7 +86,15 @@ export class OffsetMismatchError extends NotStoredError {
   }
 }
 
-/** A read began below the start of the log. */
+/** A stream's version differs from that in `expectedVersions`. */
+export class VersionMismatchError extends NotStoredError {
+  /** The version of each stream in `expectedVersions`, as of one moment during the call. */
+  get currentVersions(): Readonly<Record<string, bigint>> {
+    return this.failure.currentVersions;
+  }
+}
+
+/** A read began below the start of the log, or at a trimmed version of a stream. */
 export class OffsetTrimmedError extends NotStoredError {
   /** The position of the first retained record. */
   get startPosition(): Position {
@@ -111,6 +119,7 @@ const REFUSAL_TYPES: { [reason in Reason]?: new (failure: Failure, options?: { c
   [Reason.TENANT_NOT_FOUND]: TenantNotFoundError,
   [Reason.THROTTLED]: ThrottledError,
   [Reason.TOO_LARGE]: InvalidArgumentError,
+  [Reason.VERSION_MISMATCH]: VersionMismatchError,
 };
 
 /** Returns the error of a `failure` that has the outcome of a whole call. */

@@ -10,6 +10,7 @@ export {
   PositionDiscardedError,
   TenantNotFoundError,
   ThrottledError,
+  VersionMismatchError,
 } from "./errors.js";
 export { generateKey } from "./keys.js";
 export { type Offset, Position } from "./position.js";

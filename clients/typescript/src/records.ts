@@ -17,15 +17,26 @@ export function validateMaxBytes(maxBytes = 0): number {
 export function convertRecords(messages: log.Record[]): LogRecord[] {
   let first: LogRecord | undefined;
   return messages.map((message) => {
-    const { offset, appendFirstOffset, appendRecordCount } = message;
+    const { offset, stream, streamVersion, appendFirstOffset, appendRecordCount } = message;
     const data = Buffer.from(message.data.buffer, message.data.byteOffset, message.data.length);
-    if (first?.appendFirstOffset === appendFirstOffset) return { ...first, offset, data };
+    if (first?.appendFirstOffset === appendFirstOffset) return { ...first, offset, data, stream, streamVersion };
     const { seconds = 0n, nanos = 0 } = message.commitTime ?? {};
     const commitTimeNs = seconds * 1_000_000_000n + BigInt(nanos);
     const commitTime = new Date(Number(commitTimeNs / 1_000_000n));
     const key = message.idempotencyKey || Buffer.from(message.binaryIdempotencyKey);
     const { headers } = message;
-    first = { offset, data, commitTime, commitTimeNs, key, headers, appendFirstOffset, appendRecordCount };
+    first = {
+      offset,
+      data,
+      stream,
+      streamVersion,
+      commitTime,
+      commitTimeNs,
+      key,
+      headers,
+      appendFirstOffset,
+      appendRecordCount,
+    };
     return first;
   });
 }

@@ -9,6 +9,9 @@ export type Key = string | Uint8Array;
 /** The data of a record. A string is stored as UTF-8. */
 export type RecordData = string | Uint8Array;
 
+/** The version of a stream. A number must be a safe integer. */
+export type Version = bigint | number;
+
 /** The limits of a call. Redirects and the wait for a leader are part of one attempt. */
 export interface RetryOptions {
   /** Limit of the call. The default is 30 s, and 600 s for a bulk append. */
@@ -29,11 +32,15 @@ export interface AppendOptions extends CallOptions {
   key?: Key;
   /** At most 16 entries, of 4 KiB in total. */
   headers?: Readonly<Record<string, string>>;
+  /** The stream of each record: 1 to 255 bytes of UTF-8. The append then has at most 1,000 records. */
+  streams?: readonly string[];
+  /** Stores the append only if these streams have these versions. With `streams`, at most 100 distinct names. */
+  expectedVersions?: Readonly<Record<string, Version>> | ReadonlyMap<string, Version>;
   /** Stores the append only if this is the end of the log. */
   expectedOffset?: Position | Offset;
   /** Stores the append only after the one with this key. */
   afterKey?: Key;
-  /** The `nextPosition` of an earlier append. This append fails if a recovery has discarded a record before it. */
+  /** The position after an earlier append or read. This append fails if a recovery has discarded a record before it. */
   afterPosition?: Position;
   /** The token from `resolveKey`, if that has fenced `key`. */
   fenceToken?: bigint;
@@ -90,6 +97,10 @@ export interface LogRecord {
   offset: bigint;
   /** A view of the response's buffer. Copy it to keep a small record of a large page. */
   data: Buffer;
+  /** Empty for a record without a stream. */
+  stream: string;
+  /** Counts from 1 in each stream. It is 0 without a stream. */
+  streamVersion: bigint;
   /** `commitTimeNs`, rounded down to milliseconds. */
   commitTime: Date;
   /** Nanoseconds since the Unix epoch. */
@@ -111,6 +122,28 @@ export interface Page {
   nextPosition: Position;
   startOffset: bigint;
   endOffset: bigint;
+}
+
+export interface StreamOptions extends ReadOptions {
+  /** The first version to return. The default, 0, is the oldest retained one, or the newest with `backward`. */
+  fromVersion?: Version;
+  /** The versions descend. */
+  backward?: boolean;
+  /** If not 0, it must be the ID of the tenant. Take it from the `endPosition` of the previous page. */
+  tenantId?: bigint;
+}
+
+/** Records of one stream, with consecutive versions. */
+export interface StreamPage {
+  records: LogRecord[];
+  /** The stream's current version, even if its records are trimmed. It is 0 if the stream has never had a record. */
+  version: bigint;
+  /** `fromVersion` of the next page. */
+  nextVersion: bigint;
+  /** Whether the stream continues at `nextVersion`, in the direction of the read. */
+  hasMore: boolean;
+  /** The position at which the stream had `version`. An append that depends on it can pass it as `afterPosition`. */
+  endPosition: Position;
 }
 
 export interface TailOptions extends Pick<ReadOptions, "maxBytes" | "signal"> {

@@ -15,6 +15,8 @@ const refusedRetries: [FailureFields | undefined, Reason, string][] = [
   [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.OFFSET_MISMATCH, "OutcomeUnknownError"],
   [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.TENANT_NOT_FOUND, "OutcomeUnknownError"],
   [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.KEY_CONFLICT, "KeyConflictError"],
+  [{ outcome: NOT_STORED, reason: Reason.NOT_LEADER }, Reason.VERSION_MISMATCH, "VersionMismatchError"],
+  [{ outcome: UNKNOWN, reason: Reason.TIMEOUT }, Reason.VERSION_MISMATCH, "OutcomeUnknownError"],
   [undefined, Reason.DISK_FULL, "OutcomeUnknownError"],
 ];
 for (const [firstFailure, lastReason, name] of refusedRetries) {
@@ -32,6 +34,22 @@ for (const [firstFailure, lastReason, name] of refusedRetries) {
     assert.deepEqual({ ...second, requestId: first.requestId, timeoutMs: first.timeoutMs }, first);
   });
 }
+
+test("a node without streams finds no key", async () => {
+  await using node = await MockNode.start();
+  for (const options of [
+    { key: "k", streams: ["s"] },
+    { key: Buffer.from([0xff]), expectedVersions: { s: 0 } },
+  ]) {
+    const outcome = node.client.append("t", ["a"], options);
+    const request = await node.receiveAppend();
+    assert.deepEqual([request.idempotencyKey, request.binaryIdempotencyKey.length], ["", 0]);
+    assert.deepEqual(Buffer.from(request.streamIdempotencyKey), Buffer.from(options.key));
+    const message = "idempotency_key is empty";
+    node.failAppend(request, { outcome: NOT_STORED, reason: Reason.INVALID_ARGUMENT, message });
+    await assert.rejects(outcome, { name: "NotStoredError", reason: "FAILED_PRECONDITION", key: options.key });
+  }
+});
 
 test("a stream's final refusal leaves its unanswered appends unknown", async () => {
   await using node = await MockNode.start();

@@ -212,3 +212,70 @@ test("calls and tails leave a frozen leader", async () => {
     }
   });
 });
+
+for (const bulk of [false, true]) {
+  test(`a mismatch stores nothing, and a retry is a duplicate, with bulk ${bulk}`, async () => {
+    const [records, key, name] = [["1", "2", "3"], Buffer.from([0xff]), "__proto__"];
+    const options = {
+      streams: [name, "é/", name],
+      expectedVersions: new Map([
+        [name, 0],
+        ["c", 0],
+      ]),
+      bulk,
+    };
+    assert.equal((await client.append(tenant, records, { ...options, key })).duplicate, false);
+    assert.equal((await client.append(tenant, records, { ...options, key })).duplicate, true);
+    const currentVersions = { [name]: 2n, c: 0n };
+    await assert.rejects(client.append(tenant, records, options), { name: "VersionMismatchError", currentVersions });
+    await client.append(tenant, ["4"], { key: "k", expectedVersions: currentVersions, bulk });
+    assert.deepEqual(
+      (await client.read(tenant)).records.map((record) => [record.stream, record.streamVersion, record.key]),
+      [
+        [name, 1n, key],
+        ["é/", 1n, key],
+        [name, 2n, key],
+        ["", 0n, "k"],
+      ],
+    );
+  });
+}
+
+for (const backward of [false, true]) {
+  test(`pipelined versions are read in pages, with backward ${backward}`, async () => {
+    const writer = client.createWriter(tenant);
+    for (let index = 0; index < 20; index++) {
+      await writer.submit(["x", "1", "2"], { streams: ["b", "a", "a"], expectedVersions: { a: 2 * index } });
+    }
+    await writer.close();
+    let page = await client.readStream(tenant, "a", { backward, maxBytes: 1 });
+    const pages = [page];
+    while (page.hasMore) {
+      page = await client.readStream(tenant, "a", { backward, maxBytes: 1, fromVersion: page.nextVersion });
+      pages.push(page);
+    }
+    const expected = Array.from({ length: 40 }, (_, index) => [BigInt(index + 1), index % 2 ? "2" : "1"]);
+    assert.deepEqual(
+      pages.flatMap(({ records }) => records.map((record) => [record.streamVersion, record.data.toString()])),
+      backward ? expected.reverse() : expected,
+    );
+    assert.deepEqual(
+      [pages.length, page.version, page.endPosition],
+      [20, 40n, (await client.read(tenant)).nextPosition],
+    );
+    const unused = await client.readStream(tenant, "unused", { backward });
+    assert.deepEqual([unused.records, unused.version, unused.hasMore], [[], 0n, false]);
+  });
+}
+
+test("a read of a stream refuses a trimmed version and another tenant", async () => {
+  const { nextPosition } = await client.append(tenant, ["1"], { streams: ["a"] });
+  await client.append(tenant, ["2"], { streams: ["a"] });
+  await client.trim(tenant, nextPosition);
+  assert.equal((await client.readStream(tenant, "a")).records[0]?.streamVersion, 2n);
+  await assert.rejects(client.readStream(tenant, "a", { fromVersion: 1 }), { name: "OffsetTrimmedError" });
+  await cluster.runCommand("tenant", "delete", tenant, "--yes");
+  await cluster.runCommand("tenant", "create", tenant);
+  const { tenantId } = nextPosition;
+  await assert.rejects(client.readStream(tenant, "a", { tenantId }), { name: "TenantNotFoundError" });
+});

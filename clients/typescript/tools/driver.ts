@@ -22,6 +22,7 @@ function convertError(error: unknown): Failure {
   if (!(error instanceof fairlog.FairlogError)) throw error;
   return {
     ...error.failure,
+    currentVersions: error instanceof fairlog.VersionMismatchError ? error.currentVersions : {},
     outcome: error instanceof fairlog.OutcomeUnknownError ? Outcome.UNKNOWN : Outcome.NOT_STORED,
   };
 }
@@ -32,9 +33,10 @@ function convertRecord({ key, commitTimeNs, ...record }: fairlog.LogRecord): Mes
 }
 
 function convertOptions(request: log.AppendRequest): fairlog.SubmitOptions {
-  const { headers, fenceToken, bulk, logEpoch, expectedOffset: offset } = request;
+  const { headers, streams, expectedVersions, fenceToken, bulk, logEpoch, expectedOffset: offset } = request;
   const expectedOffset = offset === undefined ? undefined : new fairlog.Position({ logEpoch, offset });
-  return { key: request.idempotencyKey || request.binaryIdempotencyKey, headers, fenceToken, bulk, expectedOffset };
+  const key = request.idempotencyKey || request.binaryIdempotencyKey;
+  return { key, headers, streams, expectedVersions, fenceToken, bulk, expectedOffset };
 }
 
 async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
@@ -64,6 +66,13 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
         const page = await client.read(tenant, new fairlog.Position({ logEpoch, offset }), { ...retry, maxBytes });
         const records = page.records.map(convertRecord);
         writeReply(log.ReadResponseSchema, { ...page, records, nextOffset: page.nextPosition.offset });
+        break;
+      }
+      case "ReadStream": {
+        const { tenant, stream, fromVersion, backward, maxBytes } = fromJson(log.ReadStreamRequestSchema, line.request);
+        const page = await client.readStream(tenant, stream, { ...retry, fromVersion, backward, maxBytes });
+        const records = page.records.map(convertRecord);
+        writeReply(log.ReadStreamResponseSchema, { ...page, records, endOffset: page.endPosition.offset });
         break;
       }
       case "Trim": {
