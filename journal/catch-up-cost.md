@@ -66,6 +66,9 @@ Pauses and slow flushes alone, in `fairlog bench`, gave leaderships of 0, 0 and 
 
 The last row replaces the baseline's fixed drift. Without it, a route that became 28 ms longer kept the window near 25 KiB: the allowance decayed as soon as the window had left its minimum.
 
+That allowance never ended on a capped link whose window stayed full: the window's own queue kept the delay from falling, and moved into the baseline. In a model of 10 MB/s, the delay was 13 to 29 ms a minute after the noise.
+While a link has noise, one round in each 500 ms now has the minimum window, which measures both again. From 10 s after the noise, the delay is under 8 ms at ten seeds. The noise test passes at four seeds; what the probes cost a catch-up was not measured.
+
 With a mean delay of 8 ms, the committed test failed at six of six seeds before these changes, once with leaderships of 0, 0 and 8 and eight snapshots, and passes at all six.
 None of this has run on separate machines.
 

@@ -21,6 +21,10 @@ const (
 	// The path itself may have become longer, so that allowance moves into the baseline with the time constant noiseMemory.
 	// The next shorter delay undoes that.
 	noiseMemory = 10 * time.Second
+	// A full window would keep a queue of that allowance after the noise has ended. While the noise exceeds
+	// minNoiseFraction of the latency target, one round in each noiseProbePeriod therefore has the minimum window.
+	noiseProbePeriod = 500 * time.Millisecond
+	minNoiseFraction = 0.01
 )
 
 // LinkWindow limits the spare bytes that are in the network to one peer. Spare bytes are pages, and entries for which no
@@ -33,7 +37,9 @@ type LinkWindow struct {
 	unpingedBytes int // Sent after the last ping.
 	baseline      time.Duration
 	// noise is the mean delay above the limit in rounds with next to no spare bytes. A smaller window cannot lower it.
-	noise time.Duration
+	noise           time.Duration
+	noiseMeasuredAt time.Duration
+	suspendedBytes  int // The sizeBytes before a round that probes the noise, or 0.
 
 	// A round lasts for the latency target, and at least a round trip. Its lowest delay ignores stalls, and
 	// decides a cut. Its highest delay limits the growth.
@@ -70,6 +76,7 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 	quietLimit := w.baseline + time.Duration(linkQueueFraction*float64(latencyTarget))
 	if w.sizeBytes == minLinkWindowBytes || w.roundPeakBytes < minLinkWindowBytes {
 		w.noise += (min(max(w.roundDelay-quietLimit, 0), latencyTarget) - w.noise) / noiseRoundCount
+		w.noiseMeasuredAt = now
 	}
 	delayLimit := float64(quietLimit + noiseFactor*w.noise)
 	ratio := delayLimit / float64(w.roundDelay)
@@ -81,6 +88,10 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 		w.sizeBytes = max(w.sizeBytes, desiredBytes)
 	} else {
 		w.sizeBytes = max(desiredBytes, minLinkWindowBytes)
+	}
+	w.sizeBytes, w.suspendedBytes = max(w.sizeBytes, w.suspendedBytes), 0
+	if float64(w.noise) > minNoiseFraction*float64(latencyTarget) && now-w.noiseMeasuredAt >= noiseProbePeriod {
+		w.sizeBytes, w.suspendedBytes = minLinkWindowBytes, w.sizeBytes
 	}
 	w.roundStart, w.roundDelay, w.roundPeakDelay, w.roundPeakBytes = now, 0, 0, w.inFlightBytes
 }
@@ -102,7 +113,7 @@ func (s *Set) ConfirmSpareBytes() {
 func (s *Set) MeasureLinks(now time.Duration) {
 	for _, p := range s.peers {
 		if !p.IsHeard(now, calleeSilenceTimeout) && p.heardAt > 0 {
-			p.Link.sizeBytes = minLinkWindowBytes
+			p.Link.sizeBytes, p.Link.suspendedBytes = minLinkWindowBytes, 0
 		} else if p.heardAt > 0 && p.SharesGroup {
 			s.startQueueProbe(now, p)
 		}

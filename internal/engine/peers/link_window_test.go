@@ -53,3 +53,30 @@ func TestLinkWindowDoesNotYieldToDelayThatItDoesNotCause(t *testing.T) {
 		t.Fatalf("rate = %.0f bytes per second, expected at least %.0f", actual, minRate)
 	}
 }
+
+// The window stays full throughout, so the link is never idle.
+func TestLinkWindowDrainsItsQueueAfterNoiseHasEnded(t *testing.T) {
+	const roundTrip, bytesPerSecond = 2 * time.Millisecond, 10e6
+	getQuietDelay := func(inFlightBytes int) time.Duration {
+		return max(roundTrip, time.Duration(float64(inFlightBytes)/bytesPerSecond*float64(time.Second)))
+	}
+	for seed := range uint64(10) {
+		window, now, random := &LinkWindow{sizeBytes: initialLinkWindowBytes}, time.Duration(0), rand.New(rand.NewPCG(seed, 1))
+		noise, nextChange := time.Duration(0), time.Duration(0)
+		runLink(window, &now, 20*time.Second, func(inFlightBytes int) time.Duration {
+			if now >= nextChange {
+				noise, nextChange = time.Duration(random.ExpFloat64()*float64(15*time.Millisecond)), now+100*time.Millisecond
+			}
+			return getQuietDelay(inFlightBytes) + noise
+		})
+		runLink(window, &now, 10*time.Second, getQuietDelay)
+		peakDelay := time.Duration(0)
+		runLink(window, &now, time.Minute, func(inFlightBytes int) time.Duration {
+			peakDelay = max(peakDelay, getQuietDelay(inFlightBytes))
+			return getQuietDelay(inFlightBytes)
+		})
+		if queueTime := peakDelay - roundTrip; queueTime > 7*time.Millisecond {
+			t.Errorf("seed %d: queue time = up to %v from 10 s after the noise, expected at most 7 ms", seed, queueTime)
+		}
+	}
+}
