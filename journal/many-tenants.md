@@ -21,9 +21,12 @@ An idle node spent 23% of its event loop on three passes over all logs in each s
 Two more events grew with the logs: the report of loads, with about 25 ms, and the update of the key index's demands after a flush, with 75 ms. Each now yields after 1,024 logs.
 [The checkpoint's capture](bugs/checkpoints-pause-for-many-logs.md) remains.
 
+These changes lowered the tick's part of the loop from 22% to about 5% at 20,000 appends/s, but no run shows a lower p99. On 8 reserved cores of a busy host, the p99 of single seconds was 9 to 194 ms before them,
+11 to 289 ms after them, and 14 to 164 ms with the collector's change below. Each is one run of 25 s, without a refusal.
+
 ## The collector
 
-With 100,000 tenants, a collection scans about 400 MB, and ran after each 96 MiB of allocation. Allowing as much allocation as a collection scans, up to 256 MiB, was tried in "Let a node allocate as much between collections as one scans".
+With 100,000 tenants, a collection scans about 400 MB, and ran after each 96 MiB of allocation. Allowing as much allocation as a collection scans, up to 256 MiB, was tried in 43fb0b58.
 At 5,000 appends/s on saturated cores it gave 4 collections in 20 s instead of 11, but 2.9 s of the collector's time instead of 3.3, and a peak of 1,082 MB instead of 741. It was not kept.
 
 ## Connections
