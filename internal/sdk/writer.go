@@ -102,6 +102,7 @@ func (w *Writer) submitAppend(call *call) {
 	c, request := w.client, &call.request
 	request.Tenant, request.Retry = cmp.Or(request.Tenant, w.tenant), cmp.Or(request.Retry, w.options.Retry)
 	call.applyDefaults()
+	call.hasReadPosition = len(request.ExpectedVersions) > 0 && request.After.Offset > 0
 	failure := c.prepareAppend(call)
 	if failure == nil && (request.Tenant != w.tenant || request.AfterKey != "") {
 		failure = fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT,
@@ -190,8 +191,11 @@ func (c *call) namePredecessor(stream *appendStream) bool {
 
 // nameEndPosition makes a detached call depend on its Writer's acknowledged appends.
 func (c *call) nameEndPosition() {
-	if position := c.writer.endPosition; position.Offset > c.request.After.Offset {
-		c.request.After = position
+	switch position, after := c.writer.endPosition, &c.request.After; {
+	case c.hasReadPosition && position.Offset > 0: // The earlier epoch with the higher offset covers both positions.
+		after.LogEpoch, after.Offset = min(after.LogEpoch, position.LogEpoch), max(after.Offset, position.Offset)
+	case position.Offset > after.Offset:
+		*after = position
 	}
 }
 

@@ -167,6 +167,20 @@ def test_append_that_waits_for_a_reduced_window_is_throttled(node: MockNode) -> 
         node.client.append("t", [b"a"], retry=fairlog.RetryPolicy(timeout=0.05))
 
 
+@pytest.mark.parametrize(("log_epoch", "offset", "expected"), [(2, 5, (2, 11)), (4, 20, (3, 20))])
+def test_writer_checks_the_position_of_expected_versions_and_its_own(
+    node: MockNode, log_epoch: int, offset: int, expected: tuple[int, int]
+) -> None:
+    writer = node.client.create_writer("t")
+    writer.submit([b"a"])
+    node.store_append(node.receive_append(), offset=10)
+    writer.flush()
+    position = fairlog.Position(log_epoch=log_epoch, offset=offset)
+    writer.submit([b"a"], expected_versions={"s": 1}, after_position=position)
+    request = node.receive_append()
+    assert (request.after_log_epoch, request.after_offset) == expected
+
+
 def test_writer_resends_its_chain_behind_the_acknowledged_position(node: MockNode) -> None:
     writer = node.client.create_writer("t")
     for key in "abc":

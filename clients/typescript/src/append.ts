@@ -53,6 +53,8 @@ export class Append extends Call {
   readonly firstSentTime: Date;
   readonly request: log.AppendRequest;
   readonly onProgress: AppendOptions["onProgress"];
+  /** It has expected versions and the caller's `afterPosition`, which a writer must not replace. */
+  readonly hasReadPosition: boolean;
   /** Of any send, even one whose attempt has ended. */
   result?: AppendResult;
   private readonly logEpoch: bigint;
@@ -99,6 +101,7 @@ export class Append extends Call {
       [request.afterKey, request.binaryAfterKey] = splitKey(normalizeKey(options.afterKey, "afterKey"));
     }
     this.request = request;
+    this.hasReadPosition = request.afterOffset > 0n && Object.keys(request.expectedVersions).length > 0;
   }
 
   /** Returns a copy of the request with the fields that depend on the attempt. */

@@ -142,7 +142,10 @@ export class Writer {
       const { tenantId, logEpoch, offset } = this.endPosition;
       const { request } = append;
       if (!append.isPinned) [append.tenantId, append.isPinned] = [tenantId, true];
-      if (offset > request.afterOffset) [request.afterLogEpoch, request.afterOffset] = [logEpoch, offset];
+      // The earlier epoch with the higher offset covers both positions.
+      const takesEpoch = append.hasReadPosition ? logEpoch < request.afterLogEpoch : offset > request.afterOffset;
+      if (takesEpoch) request.afterLogEpoch = logEpoch;
+      if (offset > request.afterOffset) request.afterOffset = offset;
     }
     return append;
   }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
+import { Position } from "fairlog";
 import { Outcome, Reason } from "fairlog/v1/failure_pb";
 import { type FailureFields, MockNode } from "./mock-node.js";
 
@@ -128,6 +129,19 @@ test("an append that waits for a reduced window is throttled", async () => {
   node.client.append("t", ["unanswered"], { attemptTimeoutMs: Infinity }).catch(() => {});
   await node.receiveAppend();
   await assert.rejects(node.client.append("t", ["a"], { timeoutMs: 50 }), { name: "ThrottledError" });
+});
+
+test("a writer checks the position of expected versions and its own", async () => {
+  await using node = await MockNode.start();
+  const writer = node.client.createWriter("t");
+  await writer.submit(["a"]);
+  node.storeAppend(await node.receiveAppend(), 10n);
+  await writer.flush();
+  for (const [given, expected] of Object.entries({ "7:2:5": [2n, 11n], "7:4:20": [3n, 20n] })) {
+    await writer.submit(["a"], { expectedVersions: { s: 1 }, afterPosition: Position.parse(given) });
+    const request = await node.receiveAppend();
+    assert.deepEqual([request.afterLogEpoch, request.afterOffset], expected);
+  }
 });
 
 test("a writer resends its chain behind the acknowledged position", async () => {

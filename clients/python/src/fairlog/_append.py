@@ -72,6 +72,7 @@ class Append(Call):
         if after_position := options.get("after_position"):
             request.after_log_epoch, request.after_offset = after_position.log_epoch, after_position.offset
             tenant_id = _merge_tenant_id(tenant_id, after_position)
+        self.has_read_position = bool(expected_versions and request.after_offset)  # A writer must not replace it.
 
         retry = options.get("retry") or retry
         if self.is_bulk:

@@ -140,7 +140,10 @@ class AsyncWriter:
             if not append.is_pinned:
                 append.tenant_id, append.is_pinned = last.tenant_id, True
             end_offset, request = last.first_offset + last.record_count, append.request
-            if end_offset > request.after_offset:
+            if append.has_read_position:  # The earlier epoch with the higher offset covers both positions.
+                request.after_log_epoch = min(request.after_log_epoch, last.log_epoch)
+                request.after_offset = max(request.after_offset, end_offset)
+            elif end_offset > request.after_offset:
                 request.after_log_epoch, request.after_offset = last.log_epoch, end_offset
         return append
 
