@@ -98,3 +98,10 @@ Nodes of one core stored 151,000/s in `capacity.yaml`. At twice that demand, one
 
 The refusals are not the cost: they happen in the clients' windows, and are in both rows. The loss comes with admission's smaller rounds and queues, and longer waits between rounds did not recover it.
 At three times the capacity of two cores, the generator was the limit: 4 processors refused about 500,000 appends/s, and the nodes were two thirds idle.
+
+## Review
+
+Sixty TLS clients of one process, built with the race detector, each sent one append at a time. They canceled a quarter of them within 2 ms, overwrote the buffer and repeated the key, and were sometimes replaced by new clients.
+Through nine kills, stops, pauses and disk stalls, all 43,482 appends had the expected offset and data, and the slowest took 0.75 s. `fairlog check --tls` with 48 clients and the race detector on both sides passed for 100 s. Neither found a race.
+
+By the code, a client whose stream to a paused leader is still connecting asks no other replica, so it waits for `SilenceTimeout`. Not tried: partitions of only some clients of a process, and load balancers.

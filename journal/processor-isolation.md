@@ -153,7 +153,7 @@ Charging measured time was not built: a call runs on several goroutines, and Go 
 A stored unary append now pays for a whole call and gets half of it back, so no transport needs to know the method.
 On nodes that count 8 cores, `unary.yaml --variant one-tenant --tls` rose from 14,800 and 15,000 appends/s to 31,800 and 31,700.
 
-With 2,000 connections on nodes of two cores, the new signal still let the neighbor do half as much again, and the payer paid for it. So a node of under four cores keeps the earlier signal.
+With 2,000 connections on nodes of two cores, the new signal still let the neighbor do half as much again, and the payer paid for it. So a node of under four cores kept the earlier signal (14aade1a), until the next section.
 The payer's worst p99 in ms, in runs of 5 s with up to 6% steal time. The later builds also have other changes:
 
 | Build | `append-and-resolve` | `tails-unread` |
@@ -162,4 +162,25 @@ The payer's worst p99 in ms, in runs of 5 s with up to 6% steal time. The later 
 | The new signal | **21.9**, 11.2, 8.0, **22.8** | **30**, 10.4, 17.1, **28**, 17.5 |
 | The earlier signal on two cores | 9.6, 15.4, 7.8, 6.5 | **34**, **33**, 15.6, **24** |
 
-`tails-unread` still misses, in the last row only in the column `old-read`, although the neighbor's rate is that of 97e72d84 again. That was not traced. `neighbor` has not run on nodes of four cores or more.
+`tails-unread` still missed, in the last row only in the column `old-read`. `neighbor` has not run on nodes of four cores or more.
+
+## One signal, and the old reads
+
+**The old reads waited in storage.** A temporary build timed each stage of a small read. Most slow ones spent 12 to 44 ms before their activation, and under 5 after it.
+The scheduler stops at the log with the lowest virtual time if that read's buffer does not fit, as that of the neighbor's second large append does not. So a small read, which needs no such room, waited behind it.
+It now passes. A read above the limit waits only for other large ones, so that small ones cannot starve it. The timing did not exclude a pause for the payer's own debt.
+
+**The earlier signal slowed the neighbor's connections.** A first call pays 1 ms for its handshake, so both behaviors spend most of a run of 5 s in connecting. At 270 connections a second the run ended with about 1,350 of them,
+and at 400 with all 2,000. In a trace, the collector's marking grew with them from 26 to 79 ms. It took 3% of the run, so it decides the p99. The runs therefore compared different heaps.
+
+The payer's worst p99 in ms, on tmpfs, with under 3% steal time. The builds alternated, and have the change in storage unless stated:
+
+| Connections | Signal | `append-and-resolve` | Its calls/s | `tails-unread` |
+|---|---|---|---|---|
+| 2,000 | The earlier one | 10.6, 3.4, 6.8, 7.6 | 25 to 31 | Without that change: 7.2, 7.1, 7.3, 16.8 |
+| 2,000 | **No idle processor for 5 ms** | 9.8, 7.4, 12.5, 8.1 | 36 to 51 | 9.1, 14.0, 15.7, 13.6 |
+| 1,200, which both open | The earlier one | 4.9, 5.2, 6.9 | 18 to 24 | 6.7, 6.8, 6.1 |
+| 1,200 | **No idle processor for 5 ms** | 6.2, 5.3, 8.7 | 102 to 174 | 15.4, 7.5, 7.2 |
+
+With equal heaps the median differs by about 1 ms, for which the earlier signal cost the neighbor four fifths of its calls. So it is removed. The misses of 22 ms did not recur, and marking is as slow as before.
+Without the change in storage, `old-read` exceeded every other column by 4 to 10 ms in 5 of 13 runs on idle cores. With it, the most was 2 ms in 10 runs.

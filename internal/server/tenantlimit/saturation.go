@@ -14,8 +14,6 @@ const (
 	// maxBusyTime separates a standing run queue from a burst, such as the calls that one timer releases. An idle processor
 	// proves that the queue was empty and the network was polled, so no other tenant's call has waited for longer.
 	maxBusyTime = 5 * time.Millisecond
-	// Below minBurstCoreCount a burst counts too, because the collector's worker takes more than a quarter of the cores.
-	minBurstCoreCount = 4
 )
 
 func (m *workMeter) mustYield(now int64) bool {
@@ -38,7 +36,6 @@ func (l *Limiter) isSaturated() bool { return l.sampleSaturation(ReadClock()) }
 func (l *Limiter) sampleSaturation(now time.Duration) bool {
 	if float64(l.countBusyGoroutines()) < max(l.options.CoreCount, 2) {
 		l.idleDeadline.Store(int64(now + maxBusyTime))
-		return false
 	}
-	return int64(now) >= l.idleDeadline.Load() || l.options.CoreCount < minBurstCoreCount
+	return int64(now) >= l.idleDeadline.Load()
 }

@@ -21,14 +21,3 @@ func TestBurstOfRunnableGoroutinesIsNotSaturation(t *testing.T) {
 		}
 	}
 }
-
-func TestBurstSaturatesANodeOfTwoCores(t *testing.T) {
-	l, _, _ := newTestGate()
-	l.options.CoreCount = 2
-	for busyCount, expected := range []bool{false, false, true} {
-		l.countBusyGoroutines = func() int { return busyCount }
-		if actual := l.sampleSaturation(0); actual != expected {
-			t.Errorf("saturation with %d busy goroutines = %t, expected %t", busyCount, actual, expected)
-		}
-	}
-}
