@@ -16,3 +16,5 @@ On real processes, `overload.yaml` stored 95,000/s of its surge, and expects 120
 
 **After one stall, on real processes.** On token-bucket disks of 80 MB/s, closed loops of 16 KB and imports stored about 70 MB/s. In three of three runs, a stall of 80 ms came after 8 to 10 s, for a reason that was not traced.
 They then stayed at 20 to 40 MB/s for the remaining 6 s.
+
+**During an upgrade.** With one node of c141ecf, on modelled disks of 100 MB/s, imports got 4 MB/s beside 86 of floods in one run. They had 20 beside 59 without that node.

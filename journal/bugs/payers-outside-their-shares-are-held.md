@@ -12,6 +12,9 @@ The figures are from the admission model, and times are the worst p99 of a secon
 | A payer starts beside floods, at 80% of its fair rate | 9 ms | 21 to 26 ms |
 | A payer with a pool of 32 callers, beside floods, meets four stalls within 300 ms | Keeps its share | Loses it at 3 of 40 seeds |
 
+**On real processes,** one run each on tmpfs: 10 tenants alone had 32 callers each and records of 8 KB, with zones 2 ms apart. `pause` faults stopped each node for about 5 ms at a time, and a tenth of the time.
+d574a809 stored **67 MB/s** with a p99 of 60 ms. Without admission it stored 510 with 18, and 97e72d84 stored 522 with 19.
+
 **Causes.** In one trace of the first case, noise in the first 500 ms set the safe rate to 9 MB/s, and the capacity stayed there. A full pool looks like a closed loop, so it establishes nothing.
 A payer that has lost its share can establish only a quarter of its fair rate while floods wait. At f31a2efa, one that needed more stayed behind for all 180 s of a run.
 
