@@ -73,3 +73,8 @@ A separate load on real processes, at `--memory-limit 256MiB`, compared every ta
 It also ran with the race detector, and with one node of c141ecf. It found no gap, repeat or wrong byte. Deletion with re-creation, revocation and expiry ended idle tails before the next record, and a trim did not.
 With 400 stalled tails on each node, the peak RSS was 250 MiB, and 248 at c141ecf. A tenant's 80 stalled tails delayed its own other tails by up to 15 s in both versions, while they waited for `response_bytes`;
 a tenant without any, on the same relays, never waited 2 s. Not tried: recoveries, restores, archived logs, time cuts through a relay, and thousands of tenants.
+
+## On idle cores
+
+`live-tail.yaml` passed at bc529491 on 8 idle cores, in one run: 75,000 records/s at a p99 of 3.3 ms. `node_cpu_us_per_tailed_record` was −2.2 µs, beside 64 µs for each write.
+So an open loop below saturation cannot resolve a few microseconds, and the target is still unproven.
