@@ -452,7 +452,7 @@ Checked by another model: as strict. The first test fails if a replaced connecti
 
 ## Scans of the logs
 
-Not yet checked by someone else. `TestLedGroupsShareOneScanOfTheLogsInEachSecond` became `TestLargeLogThresholdComesFromTheLastScan`, with the same three thresholds.
+Checked by another model, by reading: as strict. `TestLedGroupsShareOneScanOfTheLogsInEachSecond` became `TestLargeLogThresholdComesFromTheLastScan`, with the same three thresholds.
 The sizes now come from [each group's pass](many-tenants.md), so its steps are ticks instead of times. The tests of `ExportBatch` and `MaintainLogs` changed only for their signatures, and the first also compares streams.
 
 ## Catch-up from the log
@@ -501,9 +501,9 @@ The rows marked weaker or allowed to fail are limits that were loosened to match
 | The simulator's `replicaScan`, after seed 271 | A scan ends without a result if its group changes its shard, because it would read the dropped logs of the old one | As strict, by a model that had not written it. Such a scan is never complete, so `finishRun` repeats the scans of all replicas, in their new shards. The repetitions have no limit: a group that moved forever would hang the run, and not pass it |
 | `TestReassignmentKeepsTheEntriesThatArriveDuringItsCopy` | 35 MB no longer overflow the queue, so that case expects one snapshot. A new case with 256 MiB of free space expects two, and another stays below 4 MiB | As strict, by a model that had not written it. The case with 35 MB fails with a queue of 32 MiB, and the one with 256 MiB fails without the limit of free space |
 | `TestTenantThatIsDeletedDuringAReassignmentIsErasedFromBothShards` | The disk has 256 MiB free, so that the queue still overflows. The assertions are the same, and it fails if the erasure ignores the reassignment | As strict, by a model that had not written it. It fails without the overflow, and if `findDroppedVersion` ignores the reassignment. **Gap:** it passes without the `ListLogIDs` condition alone, because the new `mayBeQueued` covers its case. So do the simulator's other tests of shards and erasure |
-| `TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors`, `TestStreamVersionsOutlastTheirRecordsAndKeys` | The first is now `TestStreamEntriesExpireOnlyOnceTheArchiveHasTheirFloors`. Both assert the expiry horizon instead of the key horizon | [Keys no longer wait for floors](streams.md#the-expiry-limit) |
-| `TestReadJSONMatchesProtojson` | It expects no `stream` and `streamVersion` in a record without a stream | With them, `TestRollingUpgradeUnderLoad` failed |
-| `TestReadStreamNeedsTheReadScopeOfItsTenant` | It reads the stream `/` instead of `account` | That name had no route |
+| `TestKeyHorizonWaitsUntilTheArchiveHasTheStreamFloors`, `TestStreamVersionsOutlastTheirRecordsAndKeys` | The first is now `TestStreamEntriesExpireOnlyOnceTheArchiveHasTheirFloors`. Both assert the expiry horizon instead of the key horizon | [Keys no longer wait for floors](streams.md#the-expiry-limit). As strict, by a model that had not written it: the first fails if the limit ignores the archive, and if the expiry horizon ignores the limit |
+| `TestReadJSONMatchesProtojson` | It expects no `stream` and `streamVersion` in a record without a stream | With them, `TestRollingUpgradeUnderLoad` failed. As strict, by another model: it still compares all members, and two records have streams |
+| `TestReadStreamNeedsTheReadScopeOfItsTenant` | It reads the stream `/` instead of `account` | That name had no route. As strict, by another model: the tokens and the statuses are the same |
 | `TestMovesOfAllGroupsShareTheMemoryOfTheirNode`, `TestCopiesThatCanHaveLargePagesShareAMemoryBudget` | Each also runs with several shards. The case with one is unchanged | Stricter, by a model that had not written it. Both new cases fail with a budget for each shard |
 | `TestGroupThatIsBusyDuringEveryCopyIsReassigned` | Each copy waits for 40 MB of writes instead of 300 ms for each fsync, which had made the amount depend on the admission. It still fails with a queue of 32 MiB | As strict in the amount and the one snapshot, by a model that had not written it, and it fails with a queue of 32 MiB. The limit of 6 s became one of 240 MB, so it no longer bounds the time |
 
@@ -517,3 +517,9 @@ Not yet checked by someone else.
 | `TestStalledReaderIsEvictedWhileOtherPagesAreShortened` | Renamed to `TestUnreadPageIsDroppedWhileOtherPagesAreShortened` | The connection stays open |
 | `TestDeliveryQueueIsDiscardedWhileItsSenderStalls`, `TestStalledLiveTailFreesItsQueueAndRejoins` | They count `delivery_bytes`, and the second one both pools | The queue has its own pool |
 | `TestUnusualCallsGoToTheLibrary` | It no longer expects a call after a reduced HPACK table at the library | Such a call is direct now: `TestDirectResponseAnnouncesASmallerHeaderTable` |
+
+## A command to a stopped node
+
+Not yet checked by someone else. `TestRetentionWaitsForTheOperatorAfterAMetadataRecovery` sent the operator's command to a random node, of which one is stopped.
+It failed at 10 of the script seeds 1 to 32 without streams, and at 9 with them, always with `the node refused the connection`. It now sends the command to the survivor, with the same times and assertions.
+It passes at those seeds, and fails if retention ignores the suspension.

@@ -8,7 +8,7 @@
 | CI runs the simulator's scripts at one seed. Other seeds showed two bugs, which are fixed. Eight more scripts missed a precondition at some of them, and have a new setup. One still does. Four recovery scripts failed at eight seeds up to 366, each by its own setup, and now pass at seeds 1 to 400 | [replaced-tests.md](../replaced-tests.md#the-scripts-at-other-seeds) |
 | CI runs 60 random seeds, and 24 and 6 of the recovery tests. Of 5,000 new random seeds, two failed, by one open bug. Seeds 2,500,001 to 2,510,000 pass at bb4d3ac; one commit earlier, at least one had that bug's symptom. Recovery seeds 0 to 3,999, and 0 to 999 with an archive, pass at 2f3cc90 | [That bug](new-group-doubted-after-two-restores.md), [simulator.md](../simulator.md) |
 | Of seeds 2,585,001 to 2,595,000 at 7288cb8, two fail. 2591874 was a bug. 2592478 commits on one disk 0.4 s after a recovery, as the first refill ends. That is documented, and the model's exemption ended one entry too early. Seeds 2,610,001 to 2,620,000 pass at cc0f386 | [That bug](outgoing-voter-blocks-election.md) and [the model](sole-voter-swapped-for-one-learner.md) are fixed |
-| Of script seeds 1 to 16 at 93a4a37, `TestRetentionWaitsForTheOperatorAfterAMetadataRecovery` sends its command to a stopped node at four, and `TestMoveOnEquallySlowDisksCausesOneHandoff` has three handoffs at seed 16. Of 2,000 recovery seeds, `TestRecoveryUnderLoadWithAnArchive` fails at 467, where the recovery keeps more than the model predicts | At 467 the model ignored the archive, whose ID was only in the survivor's unapplied entries. That is fixed. The others are unchanged, and the handoffs are not traced |
+| Of script seeds 1 to 16 at 93a4a37, `TestRetentionWaitsForTheOperatorAfterAMetadataRecovery` sends its command to a stopped node at four, and `TestMoveOnEquallySlowDisksCausesOneHandoff` has three handoffs at seed 16. Of 2,000 recovery seeds, `TestRecoveryUnderLoadWithAnArchive` fails at 467, where the recovery keeps more than the model predicts | At 467 the model ignored the archive, whose ID was only in the survivor's unapplied entries. That is fixed, and the first test [names its node](../replaced-tests.md#a-command-to-a-stopped-node). The handoffs are not traced |
 | Admission bounds were loosened after failures: a step's first second from 40 to 100 ms, goodput from 60 to 50%, and the p99 in place of the maximum in eleven tests | [replaced-tests.md](../replaced-tests.md) |
 | The simulator's `memory` check has detected no break, and one regression test of a recovery depends on its seed | [mutation-checks.md](../mutation-checks.md) |
 | Some tests of real processes give a command 2 s. `TestRestoreContinuesAfterADamagedObjectIsRepaired` failed once during an apparent suspension of its machine: the wall clock jumped by 70 s, and an fsync took 1.8 s | It is unchanged |

@@ -92,7 +92,10 @@ func TestRetentionWaitsForTheOperatorAfterAMetadataRecovery(t *testing.T) {
 		s.a.restartNode()
 		s.advance(time.Minute)
 		s.expectStartOffset(0)
-		s.updateCluster(&fairlogv1.UpdateClusterRequest{AcceptEarlierTokens: true})
+		update := &metadatapb.Command_UpdateCluster{UpdateCluster: &fairlogv1.UpdateClusterRequest{AcceptEarlierTokens: true}}
+		result := &answer{script: s} // updateCluster can choose node B, which is stopped.
+		p.Post(func() { p.engine.ProposeMetadata(&metadatapb.Command{Operation: update}, result.setResult) })
+		result.expectSuccess()
 		s.advance(5 * time.Second)
 		s.expectStartOffset(3)
 	})

@@ -100,6 +100,37 @@ func TestRecoveryDiscardsAnUncommittedAppendThatTheHorizonsHavePassed(t *testing
 	})
 }
 
+// The survivor never learns of the commit, and the bucket has only an earlier fence.
+func TestRecoveryKeepsAnAcknowledgedAppendWhoseKeyCanHaveExpired(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.appendRecords(3)
+		s.resolveKey(s.newWrite(s.tenant, 1, 10))
+		s.advance(520 * archiveInterval)
+		s.moveLeader(s.a)
+		s.bucket.isDown = true
+		s.b.setIsolated(true)
+		link, knownOffset := s.getLink(s.a.id, s.c.id), s.tenant.endOffset
+		link.extraDelay = 30 * time.Millisecond
+		result := s.submitTo(s.a, s.newWrite(s.tenant, 2, 10))
+		s.advance(link.extraDelay / 2) // The entry is in flight.
+		link.isCut = true
+		result.expectSuccess()
+		s.c.setIsolated(true)
+		s.b.setIsolated(false)
+		s.advance(3 * time.Second)
+		s.skipIdleTime(26 * time.Hour)
+		s.advance(3 * time.Second)
+		appliedOffset := s.c.process.getEndOffset(s.metadata.GetTenant(s.tenant.id).LogId)
+		s.assertTrue(appliedOffset == knownOffset, "node C has applied the log up to offset %d, expected %d", appliedOffset, knownOffset)
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.bucket.isDown = false
+		s.loseAllButC()
+		actual := s.getAppliedLog().EndOffset
+		s.assertTrue(actual == knownOffset+2, "the recovered log ends at offset %d, expected %d", actual, knownOffset+2)
+	})
+}
+
 func TestMaxKeyAgeExpiresTheKeysOfRetainedStreamRecords(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		s.settings.hasStreams = true
