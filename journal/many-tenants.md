@@ -43,4 +43,8 @@ A node of 4 GiB accepted 3,276 connections, because they had a sixteenth of the 
 18,000 clients of the Go SDK, each with its own tenant and token, connected to three nodes in 16 s. At 3,000 appends/s in all, on 8 cores with the clients, their p99 was 14 ms, and the largest node had 6,757 connections and a peak of 743 MB.
 The host's limit of 20,000 descriptors allows 8,000, so no run has reached 13,107, or 12 nodes.
 
+The first version lent two thirds of the index's memory above 96 MiB, although neither the stream caches, a third, nor the memtables, up to 100 MiB for each shard, shrink.
+By arithmetic, a full node of 2 GiB then exceeded its plan by 36 MiB with one shard, and by 336 MiB with four, of a reserve of 352 MiB. It now lends only the rest,
+so 4 GiB accept 12,800 connections with one shard, and 10,240 with four. The filters shrink a second or two after the connections open, which the reserve must cover. No run has filled both.
+
 Clients can now raise the disk reads of random keys by opening connections. One tenant gets a quarter of the pool, which at 4 GiB is within the connections' own part.

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -73,6 +74,8 @@ const (
 // PlanMemory divides MemoryLimitBytes among the node's components.
 func (c *Config) PlanMemory() memorylimit.Plan {
 	plan := memorylimit.NewPlan(int(c.MemoryLimitBytes))
+	fixedBytes := keyindex.ComputeFixedBytes(plan.KeyIndexBytes, max(c.ShardCount, 1))
+	plan.LendableBytes = min(plan.LendableBytes, plan.KeyIndexBytes-fixedBytes)
 	if c.ArchiveURL != "" {
 		return plan.WithArchive()
 	}

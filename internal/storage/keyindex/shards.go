@@ -12,6 +12,13 @@ func (x *Index) SetMemoryBudget(budgetBytes uint64) {
 	}
 }
 
+// ComputeFixedBytes returns how much of budgetBytes the indexes of shardCount shards can keep after SetMemoryBudget
+// has lowered it: their memtables and their stream caches, which do not shrink.
+func ComputeFixedBytes(budgetBytes, shardCount int) int {
+	options := Options{MemoryBudgetBytes: uint64(budgetBytes / shardCount)}.applyDefaults()
+	return shardCount*options.MemtableKeys*memtableBytesPerKey + budgetBytes/streamCacheDivisor
+}
+
 // GetMemoryBudget returns the budget that is in effect.
 func (x *Index) GetMemoryBudget() uint64 { return x.options.MemoryBudgetBytes }
 
