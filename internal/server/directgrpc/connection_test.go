@@ -546,6 +546,20 @@ func TestDirectResponseAnnouncesASmallerHeaderTable(t *testing.T) {
 	})
 }
 
+func TestTableSizeUpdateEqualsThatOfTheHPACKEncoder(t *testing.T) {
+	for _, tableBytes := range []uint32{0, 30, 31, 100, 158, 159, headerTableBytes - 1} {
+		var expected bytes.Buffer
+		encoder := hpack.NewEncoder(&expected)
+		encoder.SetMaxDynamicTableSize(tableBytes)
+		must(0, encoder.WriteField(hpack.HeaderField{Name: "grpc-status", Value: "0", Sensitive: true}))
+		c := &Connection{clientSettings: clientSettings{tableBytes: tableBytes}}
+		c.queueHeaderBlock(1, successTrailers, true)
+		if actual := c.output.Bytes()[http2frame.HeaderBytes:]; !bytes.Equal(actual, expected.Bytes()) {
+			t.Errorf("header block for a table of %d bytes = %x, expected %x", tableBytes, actual, expected.Bytes())
+		}
+	}
+}
+
 // Until it has a SETTINGS frame, the library has neither its keepalive nor the connection's graceful stop.
 func TestConnectionMustStartWithSettings(t *testing.T) {
 	frames := bytes.NewBufferString(http2.ClientPreface)
