@@ -49,7 +49,7 @@ Each run of either version has one freeze near `SilenceTimeout`, which was not t
 
 Three local nodes, with the Go SDK, the TypeScript SDK and forwarded unary calls. Two nodes were killed and restarted at each other's gRPC and HTTP addresses, and a new node ID later took a lost node's addresses.
 No SDK append failed or had a wrong offset. The SDKs' appends to the two nodes waited until `node update`, and resumed within a second of it. The swap needs a third address, because each belongs to one node.
-Until then, the status says `no_leader` for a group whose leader sends no report. A swap of peer addresses was not tried.
+Until then, the status said `no_leader` for a group whose leader sent no report; it now takes that leader from the followers' reports. A swap of peer addresses was not tried.
 
 ## Limits
 

@@ -63,7 +63,7 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 	for _, node := range v.nodes {
 		switch {
 		case v.reports[node.Id] != nil:
-		case v.failedTwice[node.Id] && v.isHeardByPeers(node.Id):
+		case v.hasUnusableAddress(node.Id):
 			problems.add("address_unusable", severityCritical,
 				"Node %d is running, but does not answer at its grpc_address %s. Correct it, or run 'fairlog node update %[1]d'.",
 				node.Id, node.GrpcAddress)
@@ -91,6 +91,30 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 	return slices.Concat(problems, findTenantProblems(reports), findTokenProblems(reports))
 }
 
+func (v *clusterView) hasUnusableAddress(nodeID uint32) bool {
+	return v.reports[nodeID] == nil && v.failedTwice[nodeID] && v.isHeardByPeers(nodeID)
+}
+
+// findLeaderNodeID returns the node that leads a group, or 0. A leader with an unusable address sends no report,
+// so it counts if every replica that has reported the group's highest term follows it.
+func (v *clusterView) findLeaderNodeID(groupID uint32) uint32 {
+	if leader, hasLeader := v.leaders[groupID]; hasLeader {
+		return leader.nodeID
+	}
+	var latest *fairlogv1.ReplicaReport
+	for _, report := range v.reports {
+		for _, replica := range report.Replicas {
+			if replica.GroupId == groupID && (replica.Term > latest.GetTerm() || replica.Term == latest.GetTerm() && replica.LeaderNodeId == 0) {
+				latest = replica
+			}
+		}
+	}
+	if v.hasUnusableAddress(latest.GetLeaderNodeId()) {
+		return latest.LeaderNodeId
+	}
+	return 0
+}
+
 func (v *clusterView) isHeardByPeers(nodeID uint32) bool {
 	for _, report := range v.reports {
 		if slices.Contains(report.RunningPeerIds, nodeID) {
@@ -105,9 +129,9 @@ func (v *clusterView) findGroupProblems() (problems problemList) {
 	laggingGroupIDs, lagBytes := map[uint32][]uint32{}, map[uint32]uint64{}
 	for _, group := range v.groups {
 		leader, hasLeader := v.leaders[group.Id]
-		if !hasLeader {
+		if v.findLeaderNodeID(group.Id) == 0 {
 			leaderlessGroupIDs = append(leaderlessGroupIDs, group.Id)
-		} else if !canCommit(v.reports[leader.nodeID], leader.ReplicaReport) {
+		} else if hasLeader && !canCommit(v.reports[leader.nodeID], leader.ReplicaReport) {
 			stalledGroupIDs = append(stalledGroupIDs, group.Id)
 		}
 		for _, progress := range leader.GetProgress() {
@@ -193,7 +217,8 @@ var tenantConditions = []struct {
 	getCount               func(*fairlogv1.TenantCounts) uint32
 }{
 	{
-		"latency_target_missed", severityCritical, "Appends within their share miss the latency target for %s.",
+		"latency_target_missed", severityCritical,
+		"Appends within their share fail or miss the latency target for %s. A p99 covers all stored point appends.",
 		(*fairlogv1.TenantUsage).GetMissedTarget, (*fairlogv1.TenantCounts).GetMissedTarget,
 	},
 	{

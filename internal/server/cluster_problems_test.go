@@ -51,7 +51,7 @@ func TestProblemsOfNodesPrecedeOneLineForEachTenantCondition(t *testing.T) {
 		"critical: The certificate of node 2 expired at 2027-01-08T14:01:00Z: new connections to it fail.",
 		"warning: Node 3 in zone c is down.",
 		"warning: The certificate of node 1 expires at 2027-02-06T14:02:00Z.",
-		"critical: Appends within their share miss the latency target for 1 tenant: quiet (p99 89.0 ms).",
+		"critical: Appends within their share fail or miss the latency target for 1 tenant: quiet (p99 89.0 ms). A p99 covers all stored point appends.",
 		"warning: Appends are refused at the storage quota of 1 tenant: full.",
 		"info: Load above the share is throttled for 40 tenants: f0, f1, f2, f3, f4 and 35 more.",
 		"warning: Clients use 1 expiring token: abc (for quiet, valid until 2027-01-08T15:02:00Z).",
@@ -115,4 +115,37 @@ func TestGroupWithoutALeaderIsLogged(t *testing.T) {
 	f.waitUntil("the log has no_leader", func() bool {
 		return strings.Contains(string(must(os.ReadFile(output.Name()))), `kind=no_leader detail="Node 1 knows no leader of group 1."`)
 	})
+}
+
+func TestLeaderWithoutAReportIsKnownFromItsFollowers(t *testing.T) {
+	follower := &fairlogv1.ReplicaReport{GroupId: 1, Role: "follower", Term: 4, LeaderNodeId: 1}
+	candidate := &fairlogv1.ReplicaReport{GroupId: 1, Role: "candidate", Term: 5}
+	for name, test := range map[string]struct {
+		hasFailedTwice, isHeard bool
+		thirdReplica            *fairlogv1.ReplicaReport
+		expectedLeaderID        uint32
+		expectedKinds           []string
+	}{
+		"unusable address": {true, true, follower, 1, []string{"address_unusable"}},
+		"later election":   {true, true, candidate, 0, []string{"address_unusable", "no_leader"}},
+		"just stopped":     {false, true, follower, 0, []string{"no_leader", "node_down"}},
+		"stopped":          {true, false, follower, 0, []string{"no_leader", "node_down"}},
+	} {
+		reports := map[uint32]*fairlogv1.NodeReport{
+			2: {NodeId: 2, Replicas: []*fairlogv1.ReplicaReport{follower}}, 3: {NodeId: 3, Replicas: []*fairlogv1.ReplicaReport{test.thirdReplica}},
+		}
+		if test.isHeard {
+			reports[2].RunningPeerIds = []uint32{1, 3}
+		}
+		view := newClusterView([]*metadatapb.Node{{Id: 1}, {Id: 2}, {Id: 3}}, []*metadatapb.Group{{Id: 1}}, reports)
+		view.failedTwice = map[uint32]bool{1: test.hasFailedTwice}
+		status := view.buildStatus(nil)
+		var kinds []string
+		for _, problem := range status.ProblemDetails {
+			kinds = append(kinds, problem.Kind)
+		}
+		if actual := status.Groups[0].LeaderNodeId; actual != test.expectedLeaderID || !slices.Equal(kinds, test.expectedKinds) {
+			t.Errorf("%s: leader = %d, problems = %v, expected %d and %v", name, actual, kinds, test.expectedLeaderID, test.expectedKinds)
+		}
+	}
 }

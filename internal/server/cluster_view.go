@@ -259,7 +259,7 @@ func (v *clusterView) buildStatus(metadataProblems problemList) *fairlogv1.GetSt
 	for _, group := range v.groups {
 		leader := v.leaders[group.Id]
 		described := &fairlogv1.GroupStatus{
-			Id: group.Id, LeaderNodeId: leader.nodeID, ReplicaNodeIds: getNodeIDs(group.MemberReplicas),
+			Id: group.Id, LeaderNodeId: v.findLeaderNodeID(group.Id), ReplicaNodeIds: getNodeIDs(group.MemberReplicas),
 			OutstandingBytes: leader.GetOutstandingBytes(), Reconfiguring: len(group.MemberReplicas) != len(group.DesiredReplicas),
 		}
 		for _, progress := range leader.GetProgress() {

@@ -95,6 +95,27 @@ func TestOnlyFailuresOfTheClusterMissTheTarget(t *testing.T) {
 	}
 }
 
+func TestTargetCanBeMissedWithAP99BelowIt(t *testing.T) {
+	for name, addAppends := range map[string]func(*Meter){
+		"3% of the in-share appends are late": func(meter *Meter) { countPoints(meter, 1000, time.Millisecond, false) },
+		"2% of the appends fail": func(meter *Meter) {
+			countPoints(meter, 900, time.Millisecond, true)
+			for range 20 {
+				meter.CountRefusal(fairlogv1.Reason_LEADERSHIP_LOST)
+			}
+		},
+	} {
+		recorder, _ := startRecorder()
+		meter := recorder.NewMeter(1)
+		countPoints(&meter, 97, time.Millisecond, true)
+		countPoints(&meter, 3, 2*testTarget, true)
+		addAppends(&meter)
+		if isMissed, p99 := meter.FindConditions().MissedTarget, meter.FindRecentP99(); !isMissed || p99 > testTarget {
+			t.Errorf("%s: missed_target = %t, p99 = %v, expected true and at most %v", name, isMissed, p99, testTarget)
+		}
+	}
+}
+
 func TestBulkAppendsCountAgainstFailuresButHideNoLateAppend(t *testing.T) {
 	for lateCount, expected := range map[uint64]bool{0: false, 2: true} {
 		var counts Counts
