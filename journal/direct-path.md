@@ -91,7 +91,7 @@ on objects that a stream creates once and a call each time. Sockets and TLS take
 
 - Appends, reads of 1 MB, tails, resets and short deadlines shared connections, with and without nginx 1.22 and HAProxy 2.6, through eight graceful restarts. No refused append was stored, and the race detector found nothing.
 - HAProxy 2.6.12 sometimes closes a backend connection with "Unrecoverable error decoding H2 HEADERS", and a stored append is then sent again and answered as a duplicate. In one run of 20 s each, it closed 9 connections,
-  and 2 with 97e72d84, which has no direct path. The cause was not found.
+  and 2 with 97e72d84, which has no direct path. [The defect is HAProxy's](bugs/haproxy-closes-connection-at-trailers.md).
 - 35 unusual HTTP requests got the same responses from both servers, but for two differences: a redirect is chunked, and a half-closed connection cancels a direct request only after 100 ms.
 - 1,000 connections without a token, at `--memory-limit 512MiB`, raised the peak RSS from 39 MiB to 76 when idle, 258 with unfinished calls, 363 with unread refusals and 161 by HTTP.
-  97e72d84 reached 71, 209, 391 and 120. So both stay within the limit, and both exceed the 64 KiB that a connection is budgeted.
+  97e72d84 reached 71, 209, 391 and 120. Both exceed the 64 KiB that a connection is budgeted, and [a later run exceeded the limit](bugs/unread-refusals-exceed-memory.md).

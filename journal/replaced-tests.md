@@ -523,3 +523,10 @@ Not yet checked by someone else.
 Not yet checked by someone else. `TestRetentionWaitsForTheOperatorAfterAMetadataRecovery` sent the operator's command to a random node, of which one is stopped.
 It failed at 10 of the script seeds 1 to 32 without streams, and at 9 with them, always with `the node refused the connection`. It now sends the command to the survivor, with the same times and assertions.
 It passes at those seeds, and fails if retention ignores the suspension.
+
+## The direct path and the status
+
+| Test | Change | Reason | Verdict of another model |
+|---|---|---|---|
+| `TestUnusualCallsGoToTheLibrary` | It no longer expects a call after a reduced HPACK table at the library | Such a call is direct now: `TestDirectResponseAnnouncesASmallerHeaderTable` | **Weaker:** its other cases are unchanged, but no call ran with a table size above 30 bytes, whose update takes several bytes. A wrong encoding of those passed. `TestTableSizeUpdateEqualsThatOfTheHPACKEncoder` now fails for it. The successor fails without the update, and if the size is not the lowest one |
+| `TestProblemsOfNodesPrecedeOneLineForEachTenantCondition` | It expects the new text of `latency_target_missed` | The verdict [counts failures too, and the p99 covers other appends](bugs/missed-target-with-low-p99.md) | Not yet checked |

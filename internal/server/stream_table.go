@@ -99,6 +99,11 @@ func (t *streamTable) Read(buffer []byte) (int, error) {
 }
 
 func (t *streamTable) startFrame() error {
+	select {
+	case <-t.source.closed: // Nothing would pace the frames that are still buffered.
+		return net.ErrClosed
+	default:
+	}
 	peeked, err := t.reader.Peek(http2frame.HeaderBytes)
 	if err != nil {
 		return err
