@@ -85,6 +85,36 @@ and imports got **7 MB/s instead of 91**.
 
 Open: [transients](bugs/admission-transients.md), [goodput on noisy paths](bugs/elastic-goodput-below-capacity.md), and an overload of the processors, which has no signal of its own.
 
+## Why d574a809 is not ready
+
+It has two regressions on real processes. The figures are of one run each, on a shared host.
+
+| `taskset -c 0-3 fairlog bench workloads/noisy-step.yaml --data-dir /dev/shm` | Payers' p99 in ms | Refused |
+|---|---|---|
+| 97e72d84 | 131 | 0 |
+| f31a2efa's admission | 377 | 0 |
+| d574a809 | Unbounded | **280,000 to 327,000** |
+| With no overload on a disk that has the slow flag | Unbounded | **51,000** |
+| Also with f31a2efa's pacer rate in a queue, 1.1 times the peak | 473 | 0 |
+
+So two changes after the review cause the refusals. The slow zone's disk reports an overload every 1 to 2 s, mostly with a `lastDelay` of exactly the latency target, which is what `getHedgedDelay` returns.
+And the pacer's 0.9 holds payers after stalls. The model's tests found neither, and the review's changes landed without a run of this workload.
+
+The second regression is the reviewer's. Ten tenants with 32 callers each, alone on nodes that pause for 5 ms during 10% of the time, store **67 MB/s instead of 522**.
+They count as closed loops, so noise holds them at a low elastic rate although there is nobody to protect.
+
+### Next steps
+
+None of these has been tried.
+
+1. Limit elastic work by the latency target only while an in-share tenant has recently written to the same disks. Otherwise limit only its standing queue. That should cure the pools when they are alone, but not beside payers.
+2. Lower the capacity only if the lateness depends on the elastic rate: compare the late fraction at two rates, and restore the rate if it is the same. The goodput of imports and surges has the same cause.
+3. Take an overload from the commit delay of most groups, never from one disk or a hedged sample. Slow the in-share pacer only then.
+4. Add a slow zone with pauses to the model. Run `noisy-step.yaml` on four cores and the pools before each landing.
+5. A smaller alternative: keep the old admission, and add only the elastic rate of `capacity.go`, for disks that have shown a throttle's stalls. That is where the large gain is.
+
+Not measured: `failover.yaml`, all eight pairs of `isolation.yaml`, `production.yaml`, and separate machines.
+
 ## The first rewrite, which was not merged
 
 Commit 51d3378e, which is in the history but not in the tree, replaces the probes, windows and established rates. It is four times better on throttled disks, but it refuses payers
