@@ -509,7 +509,8 @@ The rows marked weaker or allowed to fail are limits that were loosened to match
 
 ## Stalled readers
 
-Not yet checked by someone else.
+Checked by another model, from reading: as strict, with one difference. The first two tests now permit a wait up to the call's deadline, where the expected failures permitted none.
+So only the measurements bound that wait. The earlier design fails them, because it closes the stalled tails.
 
 | Test | Change | Reason |
 |---|---|---|
