@@ -49,3 +49,12 @@ That is the copy, the checksum, and a hand-off for each piece. An idle machine w
 After the kill, one tenant's large reads waited for 30 s on all nodes, before this change too. A node had reserved the memory of a forwarded page, became the leader, and forwarded the read to itself,
 where it waited for that reservation. By the code, two nodes that forward to each other can do the same. A forwarded read now gives up a reservation that others have waited for, after 1 s, and starts again.
 No call of the next run took 5 s.
+
+## Two wrong answers after an aborted call
+
+The node kept the connection if the call's context had ended, on the assumption that the client had left. But the node also ends that context itself, 10 s after a revocation.
+
+| Call | What the client received | Fix |
+|---|---|---|
+| A `Tail` with two workers | The second worker's page followed half of the first one's. A record arrived without an error, with 98,289 bytes of one tenant and 1,000 of another | A stream sends nothing after a partly sent page |
+| An HTTP read of a dropped page | Status 200, truncated JSON, and the last chunk, so only a JSON parser saw an error | Any incomplete body closes its connection |

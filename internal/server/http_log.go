@@ -92,10 +92,14 @@ func writePage(writer http.ResponseWriter, request *http.Request, result *page, 
 	}
 	reader := newPageReader(request.Context(), result, encodeRecordsJSON)
 	reader.startPart(result, 0)
-	_ = reader.sendPieces([]byte(recordsJSONPrefix), formatJSONSuffix(members), jsonPieceBytes, func(piece []byte, _ bool) error {
+	defer reader.release()
+	err := reader.sendPieces([]byte(recordsJSONPrefix), formatJSONSuffix(members), jsonPieceBytes, func(piece []byte, _ bool) error {
 		_, err := metered.Write(piece)
 		return err
 	})
+	if err != nil { // Otherwise the partial body of an aborted call would get its last chunk.
+		_ = getCaller(request.Context()).connection.Close()
+	}
 }
 
 // meteredWriter sends the pieces of a page. It waits for the caller's processor time before each write but the first.

@@ -61,7 +61,7 @@ type pageReader struct {
 	holdTimer  *time.Timer
 }
 
-// newPageReader takes the records and the reservation of source. The caller must call startPart, and then sendPieces.
+// newPageReader takes the records and the reservation of source. The caller must call startPart, and finally release.
 func newPageReader(ctx context.Context, source *page, encode recordEncoder) *pageReader {
 	r := &pageReader{ctx: ctx, encode: encode, request: source.request, idleTime: minIdleTime}
 	r.request.LogEpoch, r.request.Since, r.request.ReservedBytes = source.LogEpoch, nil, 0
@@ -109,6 +109,12 @@ func (r *pageReader) startPart(part *page, extraTime time.Duration) {
 			r.holdTimer.Reset(r.idleTime)
 		}
 	})
+}
+
+func (r *pageReader) release() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releasePart()
 }
 
 // releasePart requires r.mutex.
@@ -190,14 +196,9 @@ func (r *pageReader) copyFromPart(buffer []byte) (byteCount int, err error) {
 	return byteCount, io.EOF
 }
 
-// sendPieces passes prefix, the records and suffix to write, in pieces of pieceBytes but for the last, and releases the page.
+// sendPieces passes prefix, the records and suffix to write, in pieces of pieceBytes but for the last.
 // It closes the connection if it cannot complete the response, which no status can follow.
-func (r *pageReader) sendPieces(prefix, suffix []byte, pieceBytes int, write func(piece []byte, isLast bool) error) (err error) {
-	defer func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.releasePart()
-	}()
+func (r *pageReader) sendPieces(prefix, suffix []byte, pieceBytes int, write func(piece []byte, isLast bool) error) error {
 	buffer := bufferpool.Allocate(pieceBytes)
 	for filledBytes, isLast := copy(buffer.Data, prefix), false; !isLast; filledBytes = 0 {
 		byteCount, err := io.ReadFull(r, buffer.Data[filledBytes:])

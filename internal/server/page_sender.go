@@ -14,21 +14,37 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
-// sendPage sends envelope with the records of result in recordsField, and releases result.
-// It holds sendMutex, which a unary call may omit, while it writes. It returns once gRPC has written the message.
-func sendPage(call grpc.ServerStream, sendMutex *sync.Mutex, result *page, recordsField protowire.Number, envelope sizedMessage) error {
-	if sendMutex == nil {
-		sendMutex = new(sync.Mutex)
+// lockedStream lets several goroutines send on one stream.
+type lockedStream struct {
+	grpc.ServerStream
+	mutex sync.Mutex
+	// pageError is that of a partly sent page. Nothing may follow it, because the client would take that for the page's remainder.
+	pageError error
+}
+
+func (s *lockedStream) SendMsg(message any) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sendLocked(message)
+}
+
+// sendLocked requires s.mutex.
+func (s *lockedStream) sendLocked(message any) error {
+	if s.pageError != nil {
+		return s.pageError
 	}
+	return s.ServerStream.SendMsg(message)
+}
+
+// sendPage sends envelope with the records of result in recordsField, and releases result. It returns once gRPC has written the message.
+func sendPage(call *lockedStream, result *page, recordsField protowire.Number, envelope sizedMessage) error {
 	ctx, omitsRepeats := call.Context(), result.omitsRepeats
 	if result.reservedBytes == 0 || len(result.Records) == 0 {
 		result.release()
 		records := result.Records
 		result.Records = nil
 		tracked := encodePage(records, recordsField, envelope, omitsRepeats)
-		sendMutex.Lock()
-		err := call.SendMsg(tracked)
-		if sendMutex.Unlock(); err != nil {
+		if err := call.SendMsg(tracked); err != nil {
 			return err
 		}
 		return tracked.awaitWritten(ctx)
@@ -43,9 +59,13 @@ func sendPage(call grpc.ServerStream, sendMutex *sync.Mutex, result *page, recor
 	suffix := appendMessage(nil, envelope, envelope.SizeVT())
 	prefix := binary.BigEndian.AppendUint32([]byte{0}, uint32(recordsBytes+len(suffix)))
 	writer := newMessageWriter(ctx, len(prefix)+recordsBytes+len(suffix))
-	sendMutex.Lock()
-	defer sendMutex.Unlock()
-	return reader.sendPieces(prefix, suffix, smallResponseBytes, writer.writePiece)
+	defer reader.release()
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	if call.pageError == nil {
+		call.pageError = reader.sendPieces(prefix, suffix, smallResponseBytes, writer.writePiece)
+	}
+	return call.pageError
 }
 
 // messageWriter writes one message of a gRPC call in pieces, unlike SendMsg, so that gRPC never holds all of it.

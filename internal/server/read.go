@@ -94,7 +94,7 @@ func (s *Server) serveRead(call grpc.ServerStream) error {
 	if failure != nil {
 		return newStatusError(failure)
 	}
-	return sendPage(call, nil, result, readRecordsField, result.ReadResponse)
+	return sendPage(&lockedStream{ServerStream: call}, result, readRecordsField, result.ReadResponse)
 }
 
 // readRecords serves a unary or HTTP read. The caller releases the page.

@@ -23,7 +23,7 @@ func (s *Server) serveReadStream(call grpc.ServerStream) error {
 	if failure != nil {
 		return newStatusError(failure)
 	}
-	return sendPage(call, nil, result, readRecordsField, &fairlogv1.ReadStreamResponse{
+	return sendPage(&lockedStream{ServerStream: call}, result, readRecordsField, &fairlogv1.ReadStreamResponse{
 		Version: result.GetStreamVersion(), NextVersion: result.GetNextStreamVersion(),
 		TenantId: result.TenantId, LogEpoch: result.LogEpoch, EndOffset: result.EndOffset,
 	})

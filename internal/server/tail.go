@@ -159,18 +159,6 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	return result
 }
 
-// lockedStream lets several goroutines send on one stream.
-type lockedStream struct {
-	grpc.ServerStream
-	mutex sync.Mutex
-}
-
-func (s *lockedStream) SendMsg(message any) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.ServerStream.SendMsg(message)
-}
-
 func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
 	if len(positions) == 0 || len(positions) > maxPositionsPerTail {
 		return newInvalidArgument("positions has %d elements: expected 1 to %d", len(positions), maxPositionsPerTail)
@@ -351,7 +339,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
 		return nil
 	}
-	if err := sendPage(t.call.ServerStream, &t.call.mutex, result, tailRecordsField, position.newResponse(nil)); err != nil {
+	if err := sendPage(t.call, result, tailRecordsField, position.newResponse(nil)); err != nil {
 		return err
 	}
 	if isBehind {

@@ -93,11 +93,11 @@ func (t *tailStream) sendBatch() error {
 	}
 	last := &trackedMessage{data: messages[len(messages)-1], written: make(chan struct{}, 1)}
 	for _, message := range messages[:len(messages)-1] {
-		if err := t.call.ServerStream.SendMsg(grpccodec.Encoded{mem.SliceBuffer(message)}); err != nil {
+		if err := t.call.sendLocked(grpccodec.Encoded{mem.SliceBuffer(message)}); err != nil {
 			return err
 		}
 	}
-	err := t.call.ServerStream.SendMsg(last)
+	err := t.call.sendLocked(last)
 	if unlock(); err == nil {
 		err = last.awaitWritten(t.call.Context())
 	}
