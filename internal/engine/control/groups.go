@@ -14,6 +14,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
+// minDedicatedControlShardCount is the number of shards from which the first has no data groups. Every WAL flush starts
+// and ends on its loop, and would wait for their batches. With fewer shards, the others could not take its load.
+// See journal/shards.md.
+const minDedicatedControlShardCount = 5
+
 // groupTable has the groups of all shards. Only a shard.Reassignment changes a group's shard.
 type groupTable struct {
 	shards []*shard.Shard // The first has the metadata group.
@@ -94,24 +99,39 @@ func (n *Node) chooseShard(groupID uint32) int {
 	return n.findEmptiestShard(groupID, n.countDataGroups())
 }
 
-// findEmptiestShard takes the result of countDataGroups.
+// getFirstDataShard returns the lowest index of a shard that should have data groups.
+func (n *Node) getFirstDataShard() int {
+	if n.activeShardCount >= minDedicatedControlShardCount {
+		return 1
+	}
+	return 0
+}
+
+// isDataShard reports whether a shard should have data groups.
+func (n *Node) isDataShard(shardIndex int) bool {
+	return shardIndex >= n.getFirstDataShard() && shardIndex < n.activeShardCount
+}
+
+// findEmptiestShard returns a data shard. It takes the result of countDataGroups.
 func (n *Node) findEmptiestShard(groupID uint32, counts []int) int {
-	counts = counts[:n.activeShardCount]
-	for step, fewest := n.getPreferredShard(groupID), slices.Min(counts); ; step++ {
+	firstIndex := n.getFirstDataShard()
+	counts = counts[firstIndex:n.activeShardCount]
+	for step, fewest := n.getPreferredShard(groupID)-firstIndex, slices.Min(counts); ; step++ {
 		if counts[step%len(counts)] == fewest {
-			return step % len(counts)
+			return firstIndex + step%len(counts)
 		}
 	}
 }
 
-// getPreferredShard rotates over the shards. Leaders rotate over a group's replicas, so with a multiple of that period
+// getPreferredShard rotates over the data shards. Leaders rotate over a group's replicas, so with a multiple of that period
 // each round is shifted by one. Otherwise a node would lead only in some of its shards.
 func (n *Node) getPreferredShard(groupID uint32) int {
-	position := int(groupID)
-	if n.activeShardCount%placement.ReplicaCount == 0 {
-		position += (position - 1) / n.activeShardCount
+	position, firstIndex := int(groupID), n.getFirstDataShard()
+	shardCount := n.activeShardCount - firstIndex
+	if shardCount%placement.ReplicaCount == 0 {
+		position += (position - 1) / shardCount
 	}
-	return position % n.activeShardCount
+	return firstIndex + position%shardCount
 }
 
 // countDataGroups returns the number of groups by shard index.

@@ -46,7 +46,7 @@ func (n *Node) listUnbalancedGroups() []*group {
 	counts := n.countDataGroups()
 	for _, g := range n.groups {
 		sourceIndex, targetIndex := n.GetShardIndex(g.ID), n.findEmptiestShard(g.ID, counts)
-		if g.ID == metadata.GroupID || sourceIndex < n.activeShardCount && counts[sourceIndex] <= counts[targetIndex]+1 ||
+		if g.ID == metadata.GroupID || n.isDataShard(sourceIndex) && counts[sourceIndex] <= counts[targetIndex]+1 ||
 			!n.mayReassign(g) || !g.CanBeReassigned() {
 			continue
 		}

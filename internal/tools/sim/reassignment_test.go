@@ -93,6 +93,25 @@ func TestUpgradedNodesSpreadTheirGroupsUnderLoad(t *testing.T) {
 	}
 }
 
+func TestFirstOfFiveShardsGivesUpItsDataGroupsUnderLoad(t *testing.T) {
+	sizes := makeReassignmentSettings()
+	sizes.groupCount = 4
+	runReassignmentScript(t, sizes, 1, func(s *script) {
+		s.startWorkload()
+		for _, expected := range [][]int{{0, 1, 1, 1, 1}, {2, 2}} {
+			for _, m := range s.machines {
+				s.restartWithShards(m, len(expected))
+			}
+			for _, m := range s.machines {
+				s.waitFor(fmt.Sprintf("%v logs in the shards of node %d", expected, m.id), func() bool {
+					return m.process.isServing() && slices.Equal(m.countShardLogs()[:len(expected)], expected)
+				})
+			}
+			s.advance(time.Second)
+		}
+	})
+}
+
 func TestReassignmentSurvivesAPowerLossAtEachDiskOperation(t *testing.T) {
 	const scriptCount, maxOperationCount = 8, 96
 	for firstCount := range scriptCount {
