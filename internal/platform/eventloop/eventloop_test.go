@@ -127,18 +127,6 @@ func BenchmarkJob(b *testing.B) {
 	loop.Run(ctx)
 }
 
-func TestCallerOfPostAndRunDoesNotRunTheBatchAfterALongOne(t *testing.T) {
-	loop := NewRunner()
-	loop.Post(func() { time.Sleep(2 * maxInlineBatchTime) })
-	if loop.runNextBatch(); !loop.releaseIfIdle() {
-		t.Fatal("the loop has events after its batch, expected none")
-	}
-	loop.PostAndRun(func() { t.Error("the caller ran its event, expected a handoff to the goroutine of Run") })
-	if len(loop.handoff) != 1 {
-		t.Errorf("pending handoffs = %d, expected 1", len(loop.handoff))
-	}
-}
-
 func TestTimersAndJobsOfInlineBatchesRun(t *testing.T) {
 	loop := NewRunner()
 	go loop.Run(t.Context())

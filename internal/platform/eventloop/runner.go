@@ -15,10 +15,6 @@ const maxIdleWorkerCount = 64
 // maxInlineBatches bounds how long PostAndRun keeps its caller from its own work: one batch, and what that posts.
 const maxInlineBatches = 2
 
-// maxInlineBatchTime is the duration of a batch after which PostAndRun runs no other. A thread's wake-up then costs little
-// in comparison, and the caller can prepare the next events in parallel. See journal/shards.md.
-const maxInlineBatchTime = 100 * time.Microsecond
-
 // Runner is the Loop of a real process. Its methods may be called before Run by the goroutine that
 // sets the node up. Post, Go, Now and UnixNano are safe for concurrent use.
 //
@@ -31,7 +27,6 @@ type Runner struct {
 	batchHook     func()
 	workerGroup   sync.WaitGroup
 	batch         []func()
-	lastBatchTime time.Duration
 	alarm         *precisetimer.Timer
 	alarmDeadline time.Duration
 	handoff       chan struct{} // Makes the goroutine of Run the owner.
@@ -91,7 +86,7 @@ func (r *Runner) PostAndRun(event func()) {
 		return
 	}
 	for batchCount := 0; !r.releaseIfIdle(); batchCount++ {
-		if batchCount == maxInlineBatches || r.lastBatchTime > maxInlineBatchTime {
+		if batchCount == maxInlineBatches {
 			r.handoff <- struct{}{}
 			return
 		}
@@ -127,8 +122,7 @@ func (r *Runner) runNextBatch() (isStopped bool) {
 		return true
 	}
 	r.acquireLock()
-	startTime := r.Now()
-	r.batch = r.timers.popExpired(startTime, r.batch)
+	r.batch = r.timers.popExpired(r.Now(), r.batch)
 	for index, event := range r.batch {
 		r.batch[index] = nil
 		event()
@@ -137,10 +131,8 @@ func (r *Runner) runNextBatch() (isStopped bool) {
 	if r.batchHook != nil {
 		r.batchHook()
 	}
-	endTime := r.Now()
-	r.lastBatchTime = endTime - startTime
 	if deadline, hasTimer := r.timers.getNextDeadline(); hasTimer && deadline < r.alarmDeadline {
-		r.alarm.Reset(deadline - endTime)
+		r.alarm.Reset(deadline - r.Now())
 		r.alarmDeadline = deadline
 	}
 	r.releaseLock()
