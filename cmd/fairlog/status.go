@@ -30,7 +30,6 @@ func newStatusCommand() *cobra.Command {
 		}
 		return printTable(command, status, func(table io.Writer) {
 			writeNodeRows(table, status)
-			writeCapacityRows(table, status)
 			writeBudgetRows(table, status)
 			if *listGroups {
 				writeGroupRows(table, status)
@@ -86,18 +85,6 @@ func writeNodeRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
 		}
 		fmt.Fprintf(table, "%s\t%.1f ms\t%s\t%s\t", fsyncText, node.Report.InShareP99Ms, humanize.Bytes(disk.UsedBytes), humanize.Bytes(disk.FreeBytes))
 		fmt.Fprintf(table, "%s (format %d)\n", escapeText(cmp.Or(node.Report.Build, "unknown")), max(node.Report.MaxFormatVersion, 1))
-	}
-}
-
-// writeCapacityRows writes a table of the nodes that have taken writes, if there are any.
-func writeCapacityRows(table io.Writer, status *fairlogv1.GetStatusResponse) {
-	header := "\nNODE\tCAPACITY\tIN SHARE\tFLOODS AND IMPORTS\tSOURCE\n"
-	for _, node := range status.Nodes {
-		if budget := node.Report.GetDisk().GetBudget(); budget.GetCapacity() > 0 {
-			fmt.Fprintf(table, "%s%d\t%s/s\t%s/s\t%s/s\t%s\n", header, node.Id, humanize.Bytes(budget.Capacity), humanize.Bytes(budget.InShareRate),
-				humanize.Bytes(budget.ElasticRate), escapeText(budget.CapacitySource))
-			header = ""
-		}
 	}
 }
 

@@ -189,10 +189,6 @@ func (m metricWriter) addDiskBudget(budget *fairlogv1.DiskBudgetReport) {
 	m.addGauge("disk_bytes_per_second", usageHelp, float64(budget.GetBackgroundBytesPerSecond()), "work", "background")
 	m.addGauge("disk_operations_per_second", "Recent disk operations.", float64(budget.GetUsedOperationsPerSecond()))
 	m.addGauge("disk_grant_bytes_per_second", "What the budget leaves to floods and imports; 0 is no limit.", float64(budget.GetGrantBytesPerSecond()))
-	const admittedHelp = "The cost that all leaders admit to the disk."
-	m.addGauge("capacity_bytes_per_second", "The cost that the disk flushes on time.", float64(budget.GetCapacity()), "source", budget.GetCapacitySource())
-	m.addGauge("admitted_bytes_per_second", admittedHelp, float64(budget.GetInShareRate()), "work", "in_share")
-	m.addGauge("admitted_bytes_per_second", admittedHelp, float64(budget.GetElasticRate()), "work", "elastic")
 }
 
 func (m metricWriter) addArchive(archive *fairlogv1.ArchiveReport) {

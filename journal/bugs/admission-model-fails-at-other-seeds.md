@@ -1,7 +1,5 @@
 # The admission model fails at other seeds
 
-**Obsolete.** The probes and windows that this describes [are replaced](../admission.md). What remains is in [the transients](admission-transients.md).
-
 [pacing.md](../pacing.md) recorded 47 failing checks over seeds 1 to 24 (`go test ./internal/engine/admission -seed N`). **Partly fixed.** The refused payments and the worst delays are gone, but the count has not fallen:
 a new run counted 50 before the fixes and 50 after them, plus 3 of the new ones for import weights (12 to 13 for 20:1). No bound was changed. The seeds that showed a fixed cause now always run.
 

@@ -1,7 +1,5 @@
 # A queue did not drain on a long path
 
-**Obsolete.** The probes and windows that this describes [are replaced](../admission.md). What remains is in [the transients](admission-transients.md).
-
 **Found by** a model that tested admission. With zones 24 ms apart, an overload and two short fsync faults, the payments' median stayed at 140 to 180 ms instead of 35, in 4 of 9 runs. **Partly fixed.**
 
 **Cause,** as traced in the admission model. Slow flushes raised the baseline to 150 ms, and it outlasted them, so the windows grew to several MB. A probe takes at least twice the delay.

@@ -1,8 +1,10 @@
 # Floods on a throttled volume miss the latency target unless its limits are declared
 
-**Partly fixed.** `flood-alternating.yaml` under `scripts/throttled-bench` had a p99 of 46 to 70 ms with c141ecf. With [a measured capacity](../admission.md#results) it has 13, and 20.1 for the worst tenant.
-On a very busy host it has up to 26 and 43. A leader of c141ecf ignores the capacity and the grants.
+**Open.** `flood-alternating.yaml` under `scripts/throttled-bench` has a p99 of 46, 66 and 70 ms with admission's windows alone, as measured with c141ecf, and 6.1 to 6.9 with declared limits.
+A disk that loses 60% of its declared bandwidth had 73. A leader of c141ecf ignores the grants.
 
-**Cause.** Such a volume shows its limit only by a stall, so each probe of the limit costs one. Noise of the host raises the delay that counts as late, and so their length.
+**Cause.** The windows follow the mean commit delay, and such a volume shows no delay until it stalls. Nothing corrects a declared budget.
 
-**Test.** The command above.
+**Attempts.** [A rewrite of admission](../admission.md) and [a measured limit](../disk-budget.md) each reached 17 to 19 ms here, and were worse on noisy paths.
+
+**Test.** The command above, without the flags.

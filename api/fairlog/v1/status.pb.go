@@ -1017,15 +1017,8 @@ type DiskBudgetReport struct {
 	UsedOperationsPerSecond  uint64 `protobuf:"varint,6,opt,name=used_operations_per_second,json=usedOperationsPerSecond,proto3" json:"used_operations_per_second,omitempty"`
 	// What the budget leaves to floods and imports, from all leaders together. 0 is no limit.
 	GrantBytesPerSecond uint64 `protobuf:"varint,7,opt,name=grant_bytes_per_second,json=grantBytesPerSecond,proto3" json:"grant_bytes_per_second,omitempty"`
-	// The cost per second that the disk commits on time, from all leaders together.
-	Capacity uint64 `protobuf:"varint,8,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// "declared" or "measured", or "lower bound" if the disk has not been saturated.
-	CapacitySource string `protobuf:"bytes,9,opt,name=capacity_source,json=capacitySource,proto3" json:"capacity_source,omitempty"`
-	// What point appends within their tenants' shares use of capacity, and what floods and imports use.
-	InShareRate   uint64 `protobuf:"varint,10,opt,name=in_share_rate,json=inShareRate,proto3" json:"in_share_rate,omitempty"`
-	ElasticRate   uint64 `protobuf:"varint,11,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DiskBudgetReport) Reset() {
@@ -1103,34 +1096,6 @@ func (x *DiskBudgetReport) GetUsedOperationsPerSecond() uint64 {
 func (x *DiskBudgetReport) GetGrantBytesPerSecond() uint64 {
 	if x != nil {
 		return x.GrantBytesPerSecond
-	}
-	return 0
-}
-
-func (x *DiskBudgetReport) GetCapacity() uint64 {
-	if x != nil {
-		return x.Capacity
-	}
-	return 0
-}
-
-func (x *DiskBudgetReport) GetCapacitySource() string {
-	if x != nil {
-		return x.CapacitySource
-	}
-	return ""
-}
-
-func (x *DiskBudgetReport) GetInShareRate() uint64 {
-	if x != nil {
-		return x.InShareRate
-	}
-	return 0
-}
-
-func (x *DiskBudgetReport) GetElasticRate() uint64 {
-	if x != nil {
-		return x.ElasticRate
 	}
 	return 0
 }
@@ -2395,7 +2360,7 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0eunsorted_bytes\x18\x1e \x01(\x04R\runsortedBytes\x12,\n" +
 	"\x12unerased_log_count\x18\x1f \x01(\x04R\x10unerasedLogCount\x12=\n" +
 	"\x1boldest_unerased_age_seconds\x18  \x01(\x01R\x18oldestUnerasedAgeSeconds\x125\n" +
-	"\x06budget\x18\x96\x01 \x01(\v2\x1c.fairlog.v1.DiskBudgetReportR\x06budget\"\xf6\x03\n" +
+	"\x06budget\x18\x96\x01 \x01(\v2\x1c.fairlog.v1.DiskBudgetReportR\x06budget\"\xea\x02\n" +
 	"\x10DiskBudgetReport\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x122\n" +
@@ -2403,12 +2368,7 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x14wal_bytes_per_second\x18\x04 \x01(\x04R\x11walBytesPerSecond\x12=\n" +
 	"\x1bbackground_bytes_per_second\x18\x05 \x01(\x04R\x18backgroundBytesPerSecond\x12;\n" +
 	"\x1aused_operations_per_second\x18\x06 \x01(\x04R\x17usedOperationsPerSecond\x123\n" +
-	"\x16grant_bytes_per_second\x18\a \x01(\x04R\x13grantBytesPerSecond\x12\x1a\n" +
-	"\bcapacity\x18\b \x01(\x04R\bcapacity\x12'\n" +
-	"\x0fcapacity_source\x18\t \x01(\tR\x0ecapacitySource\x12\"\n" +
-	"\rin_share_rate\x18\n" +
-	" \x01(\x04R\vinShareRate\x12!\n" +
-	"\felastic_rate\x18\v \x01(\x04R\velasticRate\"\xb7\x04\n" +
+	"\x16grant_bytes_per_second\x18\a \x01(\x04R\x13grantBytesPerSecond\"\xb7\x04\n" +
 	"\rProcessReport\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12$\n" +

@@ -343,10 +343,6 @@ func (m *DiskBudgetReport) CloneVT() *DiskBudgetReport {
 	r.BackgroundBytesPerSecond = m.BackgroundBytesPerSecond
 	r.UsedOperationsPerSecond = m.UsedOperationsPerSecond
 	r.GrantBytesPerSecond = m.GrantBytesPerSecond
-	r.Capacity = m.Capacity
-	r.CapacitySource = m.CapacitySource
-	r.InShareRate = m.InShareRate
-	r.ElasticRate = m.ElasticRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1682,28 +1678,6 @@ func (m *DiskBudgetReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ElasticRate != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElasticRate))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.InShareRate != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InShareRate))
-		i--
-		dAtA[i] = 0x50
-	}
-	if len(m.CapacitySource) > 0 {
-		i -= len(m.CapacitySource)
-		copy(dAtA[i:], m.CapacitySource)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CapacitySource)))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if m.Capacity != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.GrantBytesPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantBytesPerSecond))
@@ -3180,19 +3154,6 @@ func (m *DiskBudgetReport) SizeVT() (n int) {
 	}
 	if m.GrantBytesPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantBytesPerSecond))
-	}
-	if m.Capacity != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Capacity))
-	}
-	l = len(m.CapacitySource)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.InShareRate != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.InShareRate))
-	}
-	if m.ElasticRate != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElasticRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6355,95 +6316,6 @@ func (m *DiskBudgetReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GrantBytesPerSecond |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
-			}
-			m.Capacity = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Capacity |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CapacitySource", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CapacitySource = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InShareRate", wireType)
-			}
-			m.InShareRate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InShareRate |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
-			}
-			m.ElasticRate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElasticRate |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11877,99 +11749,6 @@ func (m *DiskBudgetReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GrantBytesPerSecond |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
-			}
-			m.Capacity = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Capacity |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CapacitySource", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.CapacitySource = stringValue
-			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InShareRate", wireType)
-			}
-			m.InShareRate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InShareRate |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
-			}
-			m.ElasticRate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElasticRate |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -29,13 +29,13 @@ func (t *Tenant) schedulePoints() {
 }
 
 // getInShareTag returns the time in seconds at which the share will have covered all that the tenant has sent, so a
-// burst waits behind steady writers. While the shares exceed the disks, the tenants that are furthest above their
+// burst waits behind steady writers. While the shares exceed the capacity, the tenants that are furthest above their
 // guaranteed rates wait behind all others.
 func (t *Tenant) getInShareTag() float64 {
 	s := t.group.scheduler
 	leadSeconds := (t.shareBucket.spent + float64(t.points.SizeBytes)) / t.shareRate
-	if s.now < s.inShare.slowedUntil {
-		leadSeconds += s.getSeconds(maxLagTime * t.shareRate / t.guaranteedRate)
+	if s.now < t.group.path.inShare.saturatedUntil {
+		leadSeconds += s.getSeconds(shortDelay * t.shareRate / t.guaranteedRate)
 	}
 	return s.now.Seconds() + leadSeconds
 }

@@ -18,7 +18,7 @@ func TestSimultaneousBurstsWithinSharesStayFast(t *testing.T) {
 	c.runFor(time.Second)
 	c.addPopulation(importLoad)
 	c.runFor(4 * time.Second)
-	payments.expectLatency(t, latencyTarget)
+	payments.expectLatency(t, maxP99)
 	payers.expectLatencyMiss(t, "bursts-within-a-share-wait", maxP99)
 }
 
@@ -51,7 +51,7 @@ func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
 	})
 }
 
-// This is the load of workloads/bursts.yaml on one set of replicas.
+// This is the load of workloads/bursts.yaml on one set of replicas. The shares decay between two bursts.
 func TestPeriodicBurstsStayFastBesideImports(t *testing.T) {
 	runCases(t, map[string]hardware{
 		"250 MBps": {flushLatency: time.Millisecond, bandwidth: 250e6, linkDelay: 100 * time.Microsecond},
@@ -77,6 +77,7 @@ func TestPeriodicBurstsStayFastBesideImports(t *testing.T) {
 	})
 }
 
+// Each backlog ends within MaxQueueTime, so the scheduler takes none of them for a flood.
 func TestImportsKeepTheirGoodputBesidePulsedFloods(t *testing.T) {
 	const pulseCount = 10
 	c := newCluster(admission.Fair, smallDisk)

@@ -20,17 +20,13 @@ func (f *fixture) enqueueChunks(tenant *admission.Tenant, chunkCount int) {
 	}
 }
 
-func TestFlushesOfAMajorityRefillTheCreditWithoutACommit(t *testing.T) {
+func TestFlushesOfAMajorityRefillTheWindowWithoutACommit(t *testing.T) {
 	f := newFixture()
 	f.enqueueChunks(f.credits.AddTenant(largeShare), 100)
-	for range 20 { // The credit ends before the rate does.
-		f.runRound()
-		f.now += time.Millisecond / 2
-	}
+	f.runRound()
+	f.now += time.Millisecond
 	for memberIndex, expected := range []bool{false, true} {
-		if f.flushOn(memberIndex); expected {
-			f.now += latencyTarget // Elastic work pauses after a late flush.
-		}
+		f.flushOn(memberIndex)
 		if actual := len(f.runRound()) > 0; actual != expected {
 			t.Errorf("chunks are admitted after the flushes of %d replicas = %v, expected %v", memberIndex+1, actual, expected)
 		}
@@ -49,7 +45,7 @@ func TestOnlyItsOwnFlushesRefillAHealthyDisksCredit(t *testing.T) {
 	} {
 		f := newFixture()
 		f.enqueueChunks(f.credits.AddTenant(largeShare), 50_000)
-		f.runRounds(2 * time.Second) // The rate grows.
+		f.runRounds(250 * time.Millisecond) // The window grows.
 		f.members[2].Window.Slow = test.isSlow
 		admittedBytes := 0
 		for range 30 {
@@ -65,10 +61,44 @@ func TestOnlyItsOwnFlushesRefillAHealthyDisksCredit(t *testing.T) {
 		if actual := len(f.runRound()) == 0 && admittedBytes < 25<<20; actual != test.expectedWaiting {
 			t.Errorf("%s: the import waits = %v after %d bytes, expected %v", name, actual, admittedBytes, test.expectedWaiting)
 		}
-		f.commitAfter(time.Millisecond)
-		if f.now += 2 * latencyTarget; len(f.runRound()) == 0 { // Elastic work pauses after a late flush.
+		if f.commitAfter(time.Millisecond); len(f.runRound()) == 0 {
 			t.Errorf("%s: no chunk was admitted after every replica had flushed", name)
 		}
+	}
+}
+
+func TestImportsWaitForALaggingReplicaBeforeANewBacklog(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 1000})
+	f.writeAtRate(f.credits.AddTenant(largeShare), 1e6, 0)
+	f.runRounds(100 * time.Millisecond)
+	f.propose(f.manualGroup)
+	f.flushOn(0)
+	f.flushOn(1)
+	f.credits.RecordCommit(f.now, f.lastIndex)
+	f.now += latencyTarget
+	f.enqueueChunks(tenant, 1)
+	if actual := len(f.runRound()); actual != 0 {
+		t.Errorf("%d chunks were admitted at a lag of 20 ms, expected 0", actual)
+	}
+	f.now += 2 * latencyTarget
+	f.enqueuePoints(tenant, f.manualGroup, 10, 1000)
+	if len(f.runRound()) == 0 {
+		t.Error("no append of a new backlog was admitted at a lag of 60 ms")
+	}
+}
+
+func TestLateCommitHalvesTheBulkWindowOnAFastPath(t *testing.T) {
+	f := newFixture()
+	f.scheduler.Tick(f.now, 0) // It records that no tenant floods.
+	f.enqueueChunks(f.credits.AddTenant(largeShare), 50_000)
+	f.runRounds(100 * time.Millisecond)
+	f.runRound()
+	expected := f.members[0].Window.GetSize() * 2 / 3 // The round before the late commit lets it grow.
+	f.commitAfter(latencyTarget)
+	f.runRounds(5 * time.Millisecond)
+	if actual := f.members[0].Window.GetSize(); actual > expected {
+		t.Errorf("window size = %d, expected at most %d", actual, expected)
 	}
 }
 
@@ -79,7 +109,7 @@ func TestImportsOfDifferentLeadersShareByWeight(t *testing.T) {
 		hasFloods    bool
 	}
 	newImports := func(tenantCount, groupIndex int, weight uint32) load {
-		return load{tenantCount: tenantCount, isBulk: true, concurrency: 256, isOneGroup: true, firstGroup: groupIndex, weight: weight}
+		return load{tenantCount: tenantCount, isBulk: true, concurrency: 128, isOneGroup: true, firstGroup: groupIndex, weight: weight}
 	}
 	largeDisk := hardware{flushLatency: time.Millisecond, bandwidth: 1e9, linkDelay: 100 * time.Microsecond}
 	runCases(t, map[string]weights{
@@ -104,7 +134,7 @@ func TestImportsOfDifferentLeadersShareByWeight(t *testing.T) {
 		expectGoodputRatio(t, heavy, light, float64(w.heavy.tenantCount)*float64(w.heavy.weight)/float64(w.light.weight), 0.5)
 		payments.expectLatency(t, maxP99)
 		if !w.hasFloods {
-			heavy.expectGoodput(t, minUtilization*w.machine.bandwidth-light.getGoodput())
+			heavy.expectGoodput(t, 0.75*w.machine.bandwidth-light.getGoodput())
 		}
 	})
 }
@@ -117,9 +147,9 @@ func TestHundredsOfImportsKeepTheirPartOfTheCapacity(t *testing.T) {
 		minFraction float64
 	}
 	runCases(t, map[string]scenario{
-		"244 beside floods": {244, largeFloodLoad, 0.22},
-		"700 beside floods": {700, largeFloodLoad, 0.22},
-		"700 alone":         {700, load{}, 0.85},
+		"244 beside floods": {244, largeFloodLoad, 0.25},
+		"700 beside floods": {700, largeFloodLoad, 0.25},
+		"700 alone":         {700, load{}, 0.9},
 	}, func(t *testing.T, s scenario) {
 		c, payments := startPayments(smallDisk)
 		c.addPopulation(s.flood)
@@ -141,6 +171,6 @@ func TestLightImportGetsWhatAHeavyOneLeaves(t *testing.T) {
 		heavy, light := c.addPopulation(description), c.addPopulation(load{tenantCount: 1, isBulk: true, concurrency: 128})
 		c.runFor(2 * time.Second)
 		c.runFor(2 * time.Second)
-		light.expectGoodputMiss(t, 0.75*smallDisk.bandwidth-heavy.getGoodput())
+		light.expectGoodput(t, 0.75*smallDisk.bandwidth-heavy.getGoodput())
 	})
 }

@@ -18,15 +18,8 @@ func (s *Scheduler) HasQueuedItems() bool {
 func (s *Scheduler) StartRound(now time.Duration) {
 	elapsed := now - s.now
 	s.now = now
-	s.readGroups(now)
-	s.inShare.refill(s, elapsed)
-	for _, w := range s.windows {
-		w.divideElasticRate(s.timing, now)
-	}
+	s.refreshPaths(elapsed)
 	for _, g := range s.groups {
-		if g.isLate && len(s.arrivals) > 0 { // A pause of this node or of all clients says nothing about a tenant.
-			g.lateTime += min(elapsed, s.getTime(shortDelay)/2)
-		}
 		for len(g.limitedTenants) > 0 && g.limitedTenants[0].tag <= float64(now) {
 			t := g.limitedTenants[0].tenant
 			t.refillBuckets()
@@ -41,17 +34,38 @@ func (s *Scheduler) StartRound(now time.Duration) {
 	s.advanceClocks(elapsed)
 }
 
+func (s *Scheduler) refreshPaths(elapsed time.Duration) {
+	for _, p := range s.paths {
+		p.groupCount, p.commitLag, p.isCatchingUp, p.unappliedBytes, p.hasQueuedChunks = 0, 0, false, 0, false
+		for _, replica := range p.replicas {
+			replica.laggingBytes = 0
+		}
+		p.windows[OverShare].outstandingBytes, p.windows[Bulk].outstandingBytes = 0, 0
+	}
+	for _, g := range s.groups {
+		g.readSource(elapsed)
+	}
+	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p.groupCount == 0 })
+	for _, p := range s.paths {
+		p.startRound(s, elapsed)
+	}
+}
+
 func (s *Scheduler) advanceClocks(elapsed time.Duration) {
 	promotionTime := s.promotionTime + elapsed.Seconds()
+	s.hasOverduePromotion = false
 	for kind := promotionQueue; kind <= pointQueue; kind++ { // A stalled group must not stop the clocks of the others.
 		s.removeCandidates(kind, func(g *Group) bool { return g.isStalled && s.policy != None })
 	}
 	if first := s.findLowestTag(promotionQueue); first != nil {
+		s.hasOverduePromotion = promotionTime > first.tag+s.latencyTarget.Seconds()
 		promotionTime = min(promotionTime, first.tag+s.getSeconds(maxLagTime))
 	}
 	s.promotionTime = max(s.promotionTime, promotionTime)
 	if first := s.findLowestTag(pointQueue); first != nil {
 		s.pointTime = max(s.pointTime, first.tag)
+	} else {
+		s.fairRate.hasDrained = true
 	}
 }
 
@@ -63,10 +77,10 @@ func (s *Scheduler) DequeueItem() *Item {
 	}
 	for kind := inShareQueue; kind <= promotionQueue; kind++ {
 		if t := s.findNextTenant(kind); t != nil {
-			if t.group.hasInShareRoom(kind) {
+			if kind == inShareQueue && t.hasInShareRoom() {
 				return t.dequeueWaitingPoint(InShare)
 			}
-			return t.dequeueWaitingPoint(OverShare)
+			return t.dequeueWaitingPoint(t.group.chooseWindow(kind))
 		}
 	}
 	if item := s.dequeueInFairOrder(); item != nil {
@@ -87,15 +101,16 @@ func (s *Scheduler) dequeueInFairOrder() *Item {
 		}
 		s.servedGroup, s.servedQuantumBytes, s.pointTime = t.group, maxPointBytes/2, max(s.pointTime, t.pointEntry.tag)
 	}
-	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(OverShare)
+	item := s.servedGroup.queues[pointQueue][0].tenant.dequeueWaitingPoint(s.servedGroup.chooseWindow(pointQueue))
 	s.servedQuantumBytes -= item.Cost
+	item.grantBand = OverShare
 	return item
 }
 
 // FindPacingDeadline returns when pacing may release a queued item, or 0 if it holds none. The caller starts a round then.
 func (s *Scheduler) FindPacingDeadline() (deadline time.Duration) {
 	for _, g := range s.groups {
-		if len(g.members) == 0 || g.isBlocked || g.isStalled {
+		if g.path == nil || g.isBlocked || g.isStalled {
 			continue
 		}
 		for kind, queue := range g.queues[:firstUploadQueue] {

@@ -88,21 +88,20 @@ func TestSmallWindowIsSpentOnFewGroups(t *testing.T) {
 	}
 }
 
-// Its client's window shrinks and opens again, on a path whose lateness has taken the elastic rate away.
-func TestFloodWhoseQueueGrowsAgainEstablishesNoRate(t *testing.T) {
+func TestBaselineIgnoresAStallInOneProbe(t *testing.T) {
 	f := newFixture()
-	for _, member := range f.members {
-		member.Window.Grant.Others = admission.Demand{Capacity: 1, NoiseDelay: 5 * latencyTarget}
+	tenant := f.credits.AddTenant(largeShare)
+	for f.now < 4*time.Second {
+		f.enqueuePoints(tenant, f.manualGroup, 1, 1000)
+		f.runRound()
+		delay := time.Millisecond
+		if f.now > 3400*time.Millisecond { // This span holds exactly one probe.
+			delay = 15 * time.Millisecond
+		}
+		f.commitAfter(delay)
 	}
-	flood := f.credits.AddTenant(admission.Share{GuaranteedRate: 1000, PointCapacity: 64e6})
-	f.enqueuePoints(flood, f.manualGroup, 2000, 10_000)
-	f.runRounds(3 * time.Second)
-	for range 100 {
-		f.enqueuePoints(flood, f.manualGroup, 20, 10_000)
-		f.runRounds(10 * time.Millisecond)
-	}
-	if actual := flood.GetShareRate(f.now); actual > 1e6 {
-		t.Errorf("share = %.0f, expected at most 1000000", actual)
+	if delay, baseline := f.members[0].Window.GetDelays(); delay != 15*time.Millisecond || baseline != time.Millisecond {
+		t.Errorf("delay = %v and baseline = %v, expected 15ms and 1ms", delay, baseline)
 	}
 }
 
@@ -196,14 +195,14 @@ func TestWorkBeyondTheSharesYieldsToAReplicaThatIsBehind(t *testing.T) {
 	}
 }
 
-func TestImportsGiveWayWhileTheLeadersSlowDiskIsBehind(t *testing.T) {
-	measureBytes := func(state admission.MemberState) int {
-		f := newFixture()
-		f.members[0].State, f.members[0].Window.Slow = state, true
-		f.enqueueChunks(f.credits.AddTenant(largeShare), 1000)
-		return f.runRounds(200 * time.Millisecond)
+func TestImportsKeepTheLeastWindowWhileTheLeadersSlowDiskIsBehind(t *testing.T) {
+	f := newFixture()
+	f.members[0].State, f.members[0].Window.Slow = admission.Behind, true
+	tenant := f.credits.AddTenant(largeShare)
+	for range 100 {
+		tenant.EnqueueChunk(&admission.Item{Cost: 16 << 10, Owner: f.manualGroup})
 	}
-	if actual, usual := measureBytes(admission.Behind), measureBytes(admission.Current); actual == 0 || actual > usual/3 {
-		t.Errorf("admitted cost = %d, expected above 0 and at most a third of the usual %d", actual, usual)
+	if actual := len(f.runRound()); actual != 1 {
+		t.Errorf("%d chunks of 16 KiB were admitted, expected 1", actual)
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 // fixture is one scheduler with one group, whose three replicas the test advances.
 type fixture struct {
-	now, tickedAt time.Duration
-	scheduler     *admission.Scheduler
+	now       time.Duration
+	scheduler *admission.Scheduler
 	*manualGroup
 }
 
@@ -49,10 +49,6 @@ func (f *fixture) enqueuePoints(t *admission.Tenant, g *manualGroup, appendCount
 
 // runRound proposes each item that the scheduler releases, and returns them. An item's Owner is its group.
 func (f *fixture) runRound() (items []*admission.Item) {
-	if f.now-f.tickedAt >= tickPeriod {
-		f.tickedAt = f.now
-		f.scheduler.Tick(f.now)
-	}
 	f.scheduler.StartRound(f.now)
 	for item := f.scheduler.DequeueItem(); item != nil; item = f.scheduler.DequeueItem() {
 		g := item.Owner.(*manualGroup)

@@ -1,73 +1,137 @@
 package admission
 
-import (
-	"cmp"
-	"time"
+import "time"
+
+const (
+	// bulkGrantFraction is the part of a disk's grant that imports have beside floods.
+	bulkGrantFraction = 0.25
+	// idleGrantFraction is the part of an equal division that a leader has without a backlog, beyond the disk's grant.
+	idleGrantFraction = 1.0 / 16
+	// idleWeight is added to each weight, so that leaders without a backlog divide the grant equally.
+	idleWeight = 0.001
 )
 
-// Demand is what schedulers ask of one disk. Rates are in cost per second.
+// Demand is what one scheduler's leaders ask of one disk for elastic work: floods and imports.
 type Demand struct {
-	// The weights of the tenants whose point appends and chunks wait.
+	// The weights of the tenants whose point appends and chunks wait, averaged over time.
 	PointWeight, BulkWeight float64
-	// What they write, averaged over usageTimeConstant.
-	InShareRate, ElasticRate float64
-	// AverageElasticRate is ElasticRate over the time of a Rate, which is that of the disk's budget.
-	AverageElasticRate float64
-	// Capacity is the lowest that one of them has measured, or 0 if they are idle.
-	Capacity float64
-	// NoiseDelay is the highest delay that one of them has recently seen without elastic work.
-	NoiseDelay time.Duration
+	// Rate is the elastic cost per second that they write to the disk.
+	Rate float64
 }
 
-// Add returns the demand of the schedulers of d and other together.
-func (d Demand) Add(other Demand) Demand {
-	return Demand{
-		PointWeight: d.PointWeight + other.PointWeight, BulkWeight: d.BulkWeight + other.BulkWeight,
-		InShareRate: d.InShareRate + other.InShareRate, ElasticRate: d.ElasticRate + other.ElasticRate,
-		AverageElasticRate: d.AverageElasticRate + other.AverageElasticRate,
-		NoiseDelay:         max(d.NoiseDelay, other.NoiseDelay),
-		Capacity:           min(cmp.Or(d.Capacity, other.Capacity), cmp.Or(other.Capacity, d.Capacity)),
+// Grant is the elastic cost per second that one scheduler's leaders may write to one disk. The zero value is no limit.
+type Grant struct{ PointRate, BulkRate float64 }
+
+// DivideGrant divides a disk's cost per second for elastic work by weight, and returns the part of each of demands.
+// A totalRate of 0 is no limit.
+func DivideGrant(totalRate float64, demands []Demand) []Grant {
+	var pointWeight, bulkWeight float64
+	for _, demand := range demands {
+		pointWeight, bulkWeight = pointWeight+demand.PointWeight+idleWeight, bulkWeight+demand.BulkWeight+idleWeight
 	}
-}
-
-// Grant is a disk's answer to one scheduler. With the zero value, the scheduler acts as the disk's only writer.
-type Grant struct {
-	// ElasticRate is what the disk's declared limits leave to floods and imports of all schedulers. 0 is no limit.
-	ElasticRate float64
-	// The other schedulers that may write to the disk.
-	Others     Demand
-	OtherCount int
-	// elasticSiblingCount is the number of those that run on the same node, and have elastic work.
-	elasticSiblingCount int
-}
-
-// ComputeGrants returns the Grant for each of demands.
-func ComputeGrants(elasticRate float64, demands []Demand) []Grant {
-	grants := make([]Grant, len(demands))
-	var earlier, later Demand
+	// A sum below 1, the least weight of a tenant, means that the class waits for only a part of the time.
+	pointClaim, bulkClaim := (1-bulkGrantFraction)*min(pointWeight, 1), bulkGrantFraction*min(bulkWeight, 1)
+	grants, idleRate := make([]Grant, len(demands)), totalRate*idleGrantFraction/float64(len(demands))
 	for index, demand := range demands {
-		grants[index], earlier = Grant{ElasticRate: elasticRate, Others: earlier, OtherCount: len(demands) - 1}, earlier.Add(demand)
-	}
-	for index := len(demands) - 1; index >= 0; index-- {
-		grants[index].Others, later = grants[index].Others.Add(later), later.Add(demands[index])
+		grants[index] = Grant{
+			PointRate: max(totalRate*pointClaim/(pointClaim+bulkClaim)*(demand.PointWeight+idleWeight)/pointWeight, idleRate*(1-bulkGrantFraction)),
+			BulkRate:  max(totalRate*bulkClaim/(pointClaim+bulkClaim)*(demand.BulkWeight+idleWeight)/bulkWeight, idleRate*bulkGrantFraction),
+		}
 	}
 	return grants
 }
 
+// Add returns the demand of the schedulers of d and other together.
+func (d Demand) Add(other Demand) Demand {
+	return Demand{PointWeight: d.PointWeight + other.PointWeight, BulkWeight: d.BulkWeight + other.BulkWeight, Rate: d.Rate + other.Rate}
+}
+
 // DivideNodeGrant sets the Grant of the windows that the schedulers of one node have for one disk. grant is the disk's
-// answer to the sum of their demands. Each then treats its siblings as it treats the schedulers of other nodes.
-func DivideNodeGrant(grant Grant, windows []*Window) {
+// answer to the sum of their demands.
+func DivideNodeGrant(now time.Duration, grant Grant, windows []*Window) {
+	var total Demand
 	for _, w := range windows {
-		w.Grant = grant
-		for _, sibling := range windows {
-			if sibling == w || !sibling.isListed {
-				continue
-			}
-			w.Grant.Others = w.Grant.Others.Add(sibling.demand)
-			w.Grant.OtherCount++
-			if sibling.demand.ElasticRate > minElasticRate {
-				w.Grant.elasticSiblingCount++
-			}
+		total = total.Add(w.GetDemand(now))
+	}
+	count := float64(len(windows))
+	getFraction := func(weight, totalWeight float64) float64 {
+		return max((weight+idleWeight)/(totalWeight+count*idleWeight), idleGrantFraction/count)
+	}
+	for _, w := range windows {
+		demand := w.GetDemand(now)
+		w.Grant = Grant{
+			PointRate: grant.PointRate * getFraction(demand.PointWeight, total.PointWeight),
+			BulkRate:  grant.BulkRate * getFraction(demand.BulkWeight, total.BulkWeight),
 		}
 	}
+}
+
+// grantPacer holds one band's work for one disk to its part of the Grant.
+type grantPacer struct {
+	bucket       Bucket
+	admittedRate Rate
+	weight       Rate // Weight times milliseconds of waiting.
+}
+
+// GetDemand returns what this scheduler's leaders ask of the disk.
+func (w *Window) GetDemand(now time.Duration) Demand {
+	point, bulk := &w.pacers[OverShare], &w.pacers[Bulk]
+	return Demand{
+		PointWeight: point.weight.Get(now) / 1000, BulkWeight: bulk.weight.Get(now) / 1000,
+		Rate: point.admittedRate.Get(now) + bulk.admittedRate.Get(now),
+	}
+}
+
+func (w *Window) getGrantedRate(band Band) float64 {
+	if band == Bulk {
+		return w.Grant.BulkRate
+	}
+	return w.Grant.PointRate
+}
+
+// recordBacklog adds the weights that wait now to the demands on the group's disks, as of the last period.
+func (g *Group) recordBacklog(now, period time.Duration) {
+	for _, kind := range []queueKind{pointQueue, chunkQueue} {
+		weight := 0.0
+		for _, entry := range g.queues[kind] {
+			weight += entry.tenant.weight
+		}
+		for _, member := range g.members {
+			member.Window.pacers[kind.getBand()].weight.Add(now, int(weight*period.Seconds()*1000))
+		}
+	}
+}
+
+// chargeGrants spends the cost of an item from pointQueue or chunkQueue.
+func (g *Group) chargeGrants(band Band, cost int) {
+	for _, member := range g.members {
+		pacer, rate := &member.Window.pacers[band], member.Window.getGrantedRate(band)
+		if member.State == Current {
+			pacer.admittedRate.Add(g.scheduler.now, cost)
+		}
+		if member.isLimitedByGrant(band) {
+			pacer.bucket.refill(g.scheduler.now, rate)
+			pacer.bucket.spent += float64(cost)
+		}
+	}
+}
+
+// isLimitedByGrant is false for a disk that is slow or does not answer, so that none can stop the others.
+func (m Member) isLimitedByGrant(band Band) bool {
+	return m.Window.getGrantedRate(band) > 0 && !m.Window.Slow && m.State != Unreachable
+}
+
+// getGrantTime returns the time from which the grants of the group's disks pay for an item from the queue of kind.
+func (g *Group) getGrantTime(kind queueKind) (grantTime time.Duration) {
+	if kind < pointQueue { // It is within its tenant's share.
+		return 0
+	}
+	for _, member := range g.members {
+		if band := kind.getBand(); member.isLimitedByGrant(band) {
+			bucket := &member.Window.pacers[band].bucket
+			debtTime := time.Duration(bucket.spent / member.Window.getGrantedRate(band) * float64(time.Second))
+			grantTime = max(grantTime, bucket.updatedAt+debtTime-g.scheduler.getTime(shortDelay))
+		}
+	}
+	return grantTime
 }

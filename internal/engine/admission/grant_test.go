@@ -3,33 +3,35 @@ package admission_test
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 )
 
-func TestGrantHasTheDemandsOfTheOtherSchedulers(t *testing.T) {
+func TestGrantIsDividedByWeightWithAQuarterForImports(t *testing.T) {
+	const totalRate = 100e6
 	seed := rand.Uint64()
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range 1000 {
 		demands := make([]admission.Demand, 1+random.IntN(12))
+		var pointWeight, bulkWeight, grantedRate float64
 		for index := range demands {
-			demands[index] = admission.Demand{PointWeight: float64(random.IntN(100)), ElasticRate: float64(random.IntN(100)), Capacity: float64(random.IntN(3))}
+			demands[index] = admission.Demand{PointWeight: float64(random.IntN(2) * random.IntN(100)), BulkWeight: float64(random.IntN(2) * random.IntN(4))}
+			pointWeight, bulkWeight = pointWeight+demands[index].PointWeight, bulkWeight+demands[index].BulkWeight
 		}
-		for index, actual := range admission.ComputeGrants(5, demands) {
-			expected := admission.Grant{ElasticRate: 5, OtherCount: len(demands) - 1}
-			for _, other := range slices.Concat(demands[:index], demands[index+1:]) {
-				expected.Others.PointWeight += other.PointWeight
-				expected.Others.ElasticRate += other.ElasticRate
-				if other.Capacity > 0 && (expected.Others.Capacity == 0 || other.Capacity < expected.Others.Capacity) {
-					expected.Others.Capacity = other.Capacity
-				}
+		bulkRate := totalRate * min(bulkWeight, 1) / (1 + 3*min(pointWeight, 1))
+		for index, grant := range admission.DivideGrant(totalRate, demands) {
+			grantedRate += grant.PointRate + grant.BulkRate
+			expected := admission.Grant{
+				PointRate: (totalRate - bulkRate) * demands[index].PointWeight / max(pointWeight, 1), BulkRate: bulkRate * demands[index].BulkWeight / max(bulkWeight, 1),
 			}
-			if actual != expected {
-				t.Fatalf("seed %d: grant %d of %+v = %+v, expected %+v", seed, index, demands, actual, expected)
+			if grant.PointRate <= 0.95*expected.PointRate || grant.BulkRate <= 0.95*expected.BulkRate {
+				t.Fatalf("seed %d: grant %d of %+v = %+v, expected more than 0 and about %+v", seed, index, demands, grant, expected)
 			}
+		}
+		if grantedRate > 1.07*totalRate {
+			t.Fatalf("seed %d: sum of the grants for %+v = %.0f, expected at most 1.07 times %.0f", seed, demands, grantedRate, totalRate)
 		}
 	}
 }
@@ -46,19 +48,20 @@ func TestFloodIsHeldToTheLowestGrantOfTheHealthyDisks(t *testing.T) {
 		"no grant":    {func(member *admission.Member) { member.Window.Grant = admission.Grant{} }, highRate},
 	} {
 		f := newFixture()
-		f.members[1].Window.Grant = admission.Grant{ElasticRate: highRate}
-		f.members[2].Window.Grant = admission.Grant{ElasticRate: lowRate}
+		f.members[1].Window.Grant = admission.Grant{PointRate: highRate, BulkRate: 1}
+		f.members[2].Window.Grant = admission.Grant{PointRate: lowRate, BulkRate: 1}
 		test.changeMember(&f.members[2])
 		f.enqueuePoints(f.credits.AddTenant(admission.Share{Weight: 3, GuaranteedRate: 1}), f.manualGroup, 20_000, 1000)
 		admittedBytes := 0
 		for range 40 {
 			admittedBytes += f.runRounds(tickPeriod)
+			f.scheduler.Tick(f.now, 0)
 		}
-		demand := f.members[1].Window.GetDemand()
+		demand := f.members[1].Window.GetDemand(f.now)
 		if actual := float64(admittedBytes) / (40 * tickPeriod).Seconds(); math.Abs(actual/test.expectedRate-1) > 0.05 {
 			t.Errorf("%s: admitted cost per second = %.0f, expected %.0f", name, actual, test.expectedRate)
 		}
-		if math.Abs(demand.PointWeight-3) > 0.3 || math.Abs(demand.AverageElasticRate/test.expectedRate-1) > 0.1 {
+		if math.Abs(demand.PointWeight-3) > 0.3 || math.Abs(demand.Rate/test.expectedRate-1) > 0.1 {
 			t.Errorf("%s: demand = %+v, expected a point weight of 3 and a rate of %.0f", name, demand, test.expectedRate)
 		}
 	}
@@ -66,7 +69,7 @@ func TestFloodIsHeldToTheLowestGrantOfTheHealthyDisks(t *testing.T) {
 
 func TestGrantDoesNotDelayAnAppendWithinItsShare(t *testing.T) {
 	f := newFixture()
-	f.members[0].Window.Grant = admission.Grant{ElasticRate: 1}
+	f.members[0].Window.Grant = admission.Grant{PointRate: 1, BulkRate: 1}
 	f.enqueuePoints(f.credits.AddTenant(admission.Share{GuaranteedRate: 1}), f.manualGroup, 1000, 1000)
 	f.runRounds(time.Second)
 	f.enqueuePoints(f.credits.AddTenant(admission.Share{GuaranteedRate: 1e6}), f.manualGroup, 10, 100)

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"sort"
 	"time"
 )
@@ -37,9 +36,10 @@ type Source interface {
 
 // ledgerEntry is the cumulative cost of each band up to a Raft index.
 type ledgerEntry struct {
-	index      uint64
-	proposedAt time.Duration
-	cumulative [bandCount]int
+	index        uint64
+	proposedAt   time.Duration
+	cumulative   [bandCount]int
+	inShareBytes int // Of this entry, in any band.
 }
 
 // Group is the admission state of a group for one leader term.
@@ -54,65 +54,48 @@ type Group struct {
 	isCandidate      [queueKindCount]bool // The group is in Scheduler.candidates.
 	limitedTenants   tenantQueue          // Over their limit_rate, by the time at which they no longer are.
 	queuedChunkBytes int
-	guaranteedRate   float64 // Of its tenants.
-
-	// As of the last Scheduler.Tick, on the disk that has least. A level is a cost per second and unit of weight.
-	peakRate        float64 // What all leaders have written.
-	fairLevel       float64 // What the elastic rate gives a tenant that waits, or unlimitedRate if none does.
-	isLateAtFloor   bool    // Flushes have just been late without elastic work.
-	isMostlyInShare bool    // In-share work exceeds the elastic rate, so lowering that rate may not end late commits.
-	isNoisy         bool    // Flushes miss the latency target without elastic work.
-	isSuppressed    bool    // Late commits keep the elastic rate far below peakRate.
-	peakLevel       float64 // peakRate for the weights that wait, or unlimitedRate. Late commits do not lower it.
+	interruptedTime  time.Duration // The total time for which it was blocked or lagged by maxLagTime, or its node ran no round.
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
+	inShareBytes   int            // Of the next entry.
 	ledger         []ledgerEntry  // The first one is a base, and is committed.
 	flushedCount   int            // The entries of ledger that are durable on a majority. Invariant: committedCount <= flushedCount.
 	committedCount int            // Those that the leader has also applied.
 
-	// lateTime is the total time in which an entry has been older than the baseline explains, and appends have arrived.
-	lateTime  time.Duration
-	lastDelay time.Duration // Of the last entry that a majority has flushed.
-
-	// As of the last Scheduler.readGroups.
-	members       []Member
-	isBlocked     bool
-	isStalled     bool          // Its oldest uncommitted entry has reached stallTime.
-	needsSlowDisk bool          // No majority is both reachable and not slow.
-	commitLag     time.Duration // The age of its oldest unflushed entry.
-	isLate        bool          // Its oldest unflushed entry is older than the baseline explains.
-	hasLongQueue  bool          // hasQueue, by more than elastic work keeps.
-	hasQueue      bool          // Entries are outstanding, and lastDelay shows a queue.
-	hasLateMember bool          // A replica that is neither slow nor stalled is maxLagTime behind the commits.
+	// As of the last Scheduler.StartRound.
+	members        []Member
+	path           *path
+	isBlocked      bool
+	needsSlowDisk  bool // Every majority has a slow disk.
+	starvesCatchUp bool // A reachable member has Window.IsCatchUpStarved.
+	isStalled      bool // Its oldest uncommitted entry has reached stallTime.
+	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
+	memberLag, unusualMemberLag time.Duration
 }
 
 // RecordAdmission states that a dequeued item has joined the group's next entry.
 func (g *Group) RecordAdmission(item *Item) {
-	s := g.scheduler
 	g.cumulative[item.band] += item.Cost
+	if item.isInShare {
+		g.inShareBytes += item.Cost
+	}
+	if item.grantBand != InShare {
+		g.chargeGrants(item.grantBand, item.Cost)
+	}
+	if item.band == Bulk {
+		g.path.bulkBandRate.Add(g.scheduler.now, item.Cost)
+	}
 	if item.band == InShare {
-		s.inShare.tokens -= float64(item.Cost)
+		g.path.inShare.tokens -= float64(item.Cost)
+	} else {
+		g.path.windows[item.band].recordAdmission(g.scheduler, item.Cost)
 	}
-	for _, member := range g.members {
-		l := &member.Window.lanes[item.band]
-		if member.State != Unreachable {
-			l.admittedBytes += item.Cost
-		}
-		if item.band != InShare && g.isLimitedBy(member) {
-			l.bucket.spent += float64(item.Cost)
-			l.outstandingBytes += item.Cost
-		}
-	}
-}
-
-// isLimitedBy is false for a disk that is slow or does not answer, so that none can stop the others.
-func (g *Group) isLimitedBy(member Member) bool {
-	return member.State != Unreachable && (!member.Window.Slow || g.needsSlowDisk)
 }
 
 // RecordProposal states that the entry at index holds all that the group has admitted so far.
 func (g *Group) RecordProposal(now time.Duration, index uint64) {
-	g.ledger = append(g.ledger, ledgerEntry{index: index, proposedAt: now, cumulative: g.cumulative})
+	g.ledger = append(g.ledger, ledgerEntry{index: index, proposedAt: now, cumulative: g.cumulative, inShareBytes: g.inShareBytes})
+	g.inShareBytes = 0
 }
 
 // RecordCommit states that the leader has applied the entries up to index. RecordProgress has refilled their credit
@@ -128,10 +111,9 @@ func (g *Group) RecordCommit(now time.Duration, index uint64) {
 // releaseCredit refills the windows by the entries up to index, which a majority has flushed, and samples their delay.
 func (g *Group) releaseCredit(now time.Duration, index uint64) {
 	for ; g.flushedCount < len(g.ledger) && g.ledger[g.flushedCount].index <= index; g.flushedCount++ {
-		entry := &g.ledger[g.flushedCount]
-		previous := &g.ledger[g.flushedCount-1]
-		g.lastDelay, g.commitLag, g.isLate = now-entry.proposedAt, 0, false
-		g.scheduler.committedBytes += entry.cumulative[InShare] - previous.cumulative[InShare] + entry.cumulative[OverShare] - previous.cumulative[OverShare]
+		if g.path != nil {
+			g.path.recordCommit(g.scheduler, now, &g.ledger[g.flushedCount])
+		}
 	}
 }
 
@@ -145,21 +127,15 @@ func (g *Group) pruneLedger(now time.Duration) {
 
 // RecordProgress states that the durable index of the replica behind window has risen from previousIndex.
 func (g *Group) RecordProgress(now time.Duration, window *Window, previousIndex, durableIndex uint64) {
-	isMeasured := false
-	for index := range g.members {
-		if member := &g.members[index]; member.Window == window {
-			member.DurableIndex, isMeasured = durableIndex, member.State == Current && g.isLimitedBy(*member)
+	for _, entry := range g.ledger[g.findInLedger(previousIndex)+1:] {
+		if entry.index > durableIndex {
+			break
 		}
+		window.recordDelay(now, entry.proposedAt)
 	}
-	for position := g.findInLedger(previousIndex) + 1; position < len(g.ledger) && g.ledger[position].index <= durableIndex; position++ {
-		delay := max(now-g.ledger[position].proposedAt, 1)
-		window.totalDelay, window.delayCount = window.totalDelay+delay, window.delayCount+1
-		// A disk that the commit has not waited for counts too, or throttled volumes would stall in turn until two overlap.
-		if position < g.flushedCount {
-			delay = min(delay, max(g.lastDelay, window.capacity.getHedgedDelay(g.scheduler.timing)))
-		}
-		if isMeasured {
-			window.recordFlush(g.scheduler.timing, now, delay)
+	for index := range g.members {
+		if g.members[index].Window == window {
+			g.members[index].DurableIndex = durableIndex
 		}
 	}
 	g.releaseCredit(now, g.findMajorityIndex())
@@ -200,120 +176,67 @@ func (g *Group) getAgeAfter(now time.Duration, position int) time.Duration {
 	return now - g.ledger[position+1].proposedAt
 }
 
-// readSource brings the group's state up to date, and adds what it has outstanding to its members' windows.
-func (g *Group) readSource(now time.Duration) {
+// readSource brings the group's state up to date, and adds what it has outstanding to its path.
+func (g *Group) readSource(elapsed time.Duration) {
 	s := g.scheduler
 	g.isBlocked, g.members = g.source.IsBlocked(), g.source.AppendMembers(g.members[:0])
-	queueDelays := make([]time.Duration, 0, 8)
-	var isCatchingUp, starvesCatchUp bool
-	fastMargin := 0
+	if g.path == nil || !g.path.hasMembers(g.members) {
+		g.path = s.getPath(g.members)
+	}
+	g.path.groupCount++
+	g.path.hasQueuedChunks = g.path.hasQueuedChunks || len(g.queues[chunkQueue]) > 0
+	flushed := g.flushedCount - 1
+	commitLag := g.getAgeAfter(s.now, flushed)
+	if g.isStalled = g.getAgeAfter(s.now, g.committedCount-1) > s.getTime(stallTime)+g.path.baseline; !g.isStalled {
+		g.path.commitLag = max(g.path.commitLag, commitLag)
+		for band := OverShare; band < bandCount; band++ {
+			g.path.windows[band].addOutstanding(g.cumulative[band] - g.ledger[flushed].cumulative[band])
+		}
+		g.path.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
+	}
+	if g.isBlocked || g.isStalled || commitLag > s.getTime(maxLagTime) || elapsed > s.getTime(stallTime) {
+		g.interruptedTime += elapsed
+	}
+	g.readMembers(commitLag)
+}
+
+func (g *Group) readMembers(commitLag time.Duration) {
+	s, slowMargin := g.scheduler, 0
+	g.memberLag, g.unusualMemberLag, g.starvesCatchUp = 0, 0, false
 	for index, member := range g.members {
-		w := member.Window
-		if !w.isListed {
-			s.windows, w.isListed = append(s.windows, w), true
-		}
-		queueDelays = append(queueDelays, w.capacity.getQueueDelay(s.timing))
-		starvesCatchUp = starvesCatchUp || w.IsCatchUpStarved && member.State != Unreachable
-		isCatchingUp = isCatchingUp || member.State == Behind && (!w.Slow || index == 0) // The leader's own backlog would block the group.
-		if member.IsVoter && !w.Slow && member.State != Unreachable {
-			fastMargin++
+		g.starvesCatchUp = g.starvesCatchUp || member.Window.IsCatchUpStarved && member.State != Unreachable
+		if member.IsVoter && member.Window.Slow {
+			slowMargin++
 		} else if member.IsVoter {
-			fastMargin--
+			slowMargin--
+		}
+		switch {
+		case member.Window.Slow && (index > 0 || member.State != Behind): // The leader's own backlog would block the group.
+		case member.State == Behind:
+			g.path.isCatchingUp = true
+		case member.State == Current && member.DurableIndex < g.ledger[g.flushedCount-1].index:
+			// No probe drains this replica's queue, so its baseline may include it.
+			baseline := min(member.Window.baseline, g.path.baseline+s.getTime(maxLagTime)/2)
+			age := g.GetLag(s.now, member.DurableIndex)
+			if lag := age - max(baseline, commitLag); lag < s.getTime(stallTime) {
+				g.memberLag = max(g.memberLag, lag)
+				g.unusualMemberLag = max(g.unusualMemberLag, age-max(2*member.Window.baseline, commitLag))
+				member.Window.laggingBytes += g.countLaggingBytes(g.findInLedger(member.DurableIndex))
+			}
 		}
 	}
-	slices.Sort(queueDelays)
-	queueDelay := queueDelays[len(queueDelays)/2]
-	g.needsSlowDisk, g.hasQueue = fastMargin <= 0, g.flushedCount < len(g.ledger) && g.lastDelay > queueDelay
-	g.hasLongQueue = g.hasQueue && g.lastDelay > queueDelay+s.getTime(shortDelay)
-	if g.isStalled = g.getAgeAfter(now, g.committedCount-1) > s.getTime(stallTime)+queueDelay; !g.isStalled {
-		s.unappliedBytes += g.countLaggingBytes(g.committedCount - 1)
-	}
-	g.commitLag = g.getAgeAfter(now, g.flushedCount-1)
-	g.hasLateMember, g.isLate = false, g.commitLag > queueDelay-s.getTime(shortDelay)
-	for _, member := range g.members {
-		w := member.Window
-		w.isCatchingUp, w.starvesCatchUp = w.isCatchingUp || isCatchingUp, w.starvesCatchUp || starvesCatchUp
-		w.needsSlowDisk = w.needsSlowDisk || g.needsSlowDisk && w.Slow && member.State != Unreachable
-		if !g.isStalled && g.isLimitedBy(member) {
-			g.readProgress(now, member)
-		}
-	}
+	g.needsSlowDisk = slowMargin >= 0
 }
 
-func (g *Group) readProgress(now time.Duration, member Member) {
-	s, w, flushed := g.scheduler, member.Window, &g.ledger[g.flushedCount-1]
-	position := max(g.findInLedger(member.DurableIndex), g.flushedCount-1)
-	w.commitLag = max(w.commitLag, g.getAgeAfter(now, position))
-	for band := OverShare; band < bandCount; band++ {
-		w.lanes[band].outstandingBytes += g.cumulative[band] - g.ledger[position].cumulative[band]
-	}
-	if member.State == Current && member.DurableIndex < flushed.index && !w.Slow {
-		if lag := g.GetLag(now, member.DurableIndex) - max(g.commitLag, g.lastDelay); lag < s.getTime(stallTime) {
-			g.hasLateMember = g.hasLateMember || lag > s.getTime(maxLagTime)
-			w.laggingBytes += g.countLaggingBytes(g.findInLedger(member.DurableIndex))
-		}
-	}
-}
-
-// countLaggingBytes returns the elastic cost after position in the ledger that a majority has flushed.
+// countLaggingBytes returns the over-share and bulk cost after position in the ledger that a majority has flushed.
 func (g *Group) countLaggingBytes(position int) int {
 	from, to := &g.ledger[position].cumulative, &g.ledger[g.flushedCount-1].cumulative
 	return to[OverShare] - from[OverShare] + to[Bulk] - from[Bulk]
 }
 
-// observeBacklogs adds the backlogs of the group's tenants to its disks.
-func (g *Group) observeBacklogs(now time.Duration) {
-	for _, entry := range slices.Clone(g.queues[inShareQueue]) {
-		if entry.tenant.IsBacklogged() { // It would keep its position behind all steady writers.
-			entry.tenant.schedulePoints()
-		}
-	}
-	backlogBytes, steadyBytes := 0, 0
-	for _, entry := range g.queues[pointQueue] {
-		entry.tenant.observeBacklog(now)
-		if backlogBytes += entry.tenant.points.SizeBytes; entry.tenant.KeepsWindow() {
-			steadyBytes += entry.tenant.points.SizeBytes
-		}
-	}
-	for _, member := range g.members {
-		member.Window.backlogBytes += backlogBytes
-		member.Window.steadyBacklogBytes += steadyBytes
-	}
-}
-
-// addWaitingWeights adds the weights of the tenants that wait now to the demands on the group's disks.
-func (g *Group) addWaitingWeights() {
-	if g.isBlocked || g.isStalled {
-		return
-	}
-	for _, kind := range []queueKind{inShareQueue, pointQueue, chunkQueue} {
-		weight := 0.0
-		for _, entry := range g.queues[kind] {
-			weight += entry.tenant.weight
-		}
-		for _, member := range g.members {
-			member.Window.lanes[kind.getBand()].waitingWeight += weight
-		}
-	}
-}
-
-func (g *Group) updateLevels(now time.Duration) {
-	g.peakRate, g.fairLevel, g.peakLevel = unlimitedRate, unlimitedRate, unlimitedRate
-	g.isSuppressed, g.isLateAtFloor, g.isMostlyInShare, g.isNoisy = false, false, false, false
-	for _, member := range g.members {
-		if w := member.Window; g.isLimitedBy(member) {
-			g.isLateAtFloor = g.isLateAtFloor || now-w.capacity.lateAtFloorAt < usageTimeConstant
-			g.isSuppressed = g.isSuppressed || w.isSuppressed(g.scheduler.timing, now)
-			g.isMostlyInShare = g.isMostlyInShare || w.getUsage().inShareRate > w.getElasticRate()
-			g.isNoisy = g.isNoisy || max(w.capacity.noiseDelay, w.capacity.otherNoiseDelay) > g.scheduler.latencyTarget
-			weight, peakRate := w.getPointWeight(), w.peakRate.get(now)
-			level := w.getElasticRate() / max(weight, 1)
-			g.peakRate = min(g.peakRate, peakRate)
-			if weight > 0 {
-				g.fairLevel, g.peakLevel = min(g.fairLevel, level), min(g.peakLevel, max(peakRate, initialCapacity)/weight)
-			}
-		}
-	}
+// isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
+func (g *Group) isGivingWay() bool {
+	return g.needsSlowDisk || g.starvesCatchUp || g.path != nil && g.path.isCatchingUp
 }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
@@ -324,54 +247,85 @@ func (g *Group) canServe(kind queueKind) bool {
 		return false
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
+	case g.getGrantTime(kind) > g.scheduler.now:
+		return false
 	default:
-		return !g.isStalled && (kind <= promotionQueue && g.hasInShareRoom(kind) || g.hasElasticRoom(kind.getBand()))
+		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind, kind.getBand()) || g.canDisplaceChunks(kind)
 	}
 }
 
-// hasInShareRoom reports whether the in-share band may take the first append of inShareQueue or promotionQueue.
-// The guaranteed rates may exceed the disks, so backlogged tenants give way to a queue.
-func (g *Group) hasInShareRoom(kind queueKind) bool {
-	t := g.queues[kind][0].tenant
-	isGivingWay := kind == promotionQueue && g.hasLongQueue && t.shareRate == t.guaranteedRate
-	return g.scheduler.inShare.tokens >= g.getRequiredTokens(kind) && !isGivingWay
+// canDisplaceChunks reports whether the bulk window may take a point append that is no flood, ahead of the chunks.
+// Imports keep the delay near the limit of the over-share window, which therefore cannot grow when a burst starts.
+func (g *Group) canDisplaceChunks(kind queueKind) bool {
+	isEligible := kind == inShareQueue || kind != chunkQueue && !g.scheduler.hasLastingBacklog()
+	return isEligible && g.path.hasQueuedChunks && g.hasWindowRoom(kind, Bulk) &&
+		g.path.displacedRate.Get(g.scheduler.now) < maxDisplacedFraction*g.path.bulkBandRate.Get(g.scheduler.now)
 }
 
-// getRequiredTokens makes backlogged tenants leave tokens to the next arrivals.
-func (g *Group) getRequiredTokens(kind queueKind) float64 {
-	tokens := float64(g.queues[kind][0].tenant.points.GetFirst().Cost)
-	if kind == promotionQueue {
-		tokens += g.scheduler.inShare.burstBytes / 2
+// chooseWindow returns the band whose window takes the next point append of the queue of kind, which canServe.
+func (g *Group) chooseWindow(kind queueKind) Band {
+	if !g.hasWindowRoom(kind, OverShare) && g.canDisplaceChunks(kind) {
+		return Bulk
 	}
-	return tokens
+	return OverShare
 }
 
-func (g *Group) hasElasticRoom(band Band) bool {
-	s := g.scheduler
-	for _, member := range g.members {
-		if w := member.Window; g.isLimitedBy(member) && (w.getReleaseTime(s.timing, band) > s.now || !w.hasCredit(s.timing, band)) {
-			return false
-		}
+// hasWindowRoom reports whether the window of band may take an item from the queue of kind.
+func (g *Group) hasWindowRoom(kind queueKind, band Band) bool {
+	w := &g.path.windows[band]
+	return !g.isStalled && g.scheduler.now >= w.pacedUntil && float64(w.outstandingBytes) < g.getWindowBytes(kind, band)
+}
+
+// getWindowBytes returns the part of the window of band that the queue of kind may use now.
+func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
+	isFlood := kind == pointQueue && g.scheduler.hasLastingBacklog()
+	switch w := &g.path.windows[band]; {
+	case g.scheduler.now < g.path.probeEnd:
+		return g.getProbeWindowBytes(kind)
+	case kind >= pointQueue && (g.hasLateMember(kind) || g.path.lacksDiskCredit): // The next commit may depend on that replica.
+		return 0
+	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
+		return w.sizeBytes
+	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
+		return minWindowBytes / float64(g.scheduler.shardCount)
+	case g.starvesCatchUp: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
+		return min(minWindowBytes/float64(g.scheduler.shardCount), w.minBytes)
+	case g.path.isCatchingUp:
+		return w.minBytes
+	default:
+		return w.sizeBytes
 	}
-	return !g.hasLateMember && s.unappliedBytes < diskCreditBytes // The next commit may depend on a late replica.
+}
+
+// hasLateMember reports whether the queue of kind waits for a replica. Without floods, imports wait first and a new
+// backlog last, so that the lag which imports cause does not hold a burst back.
+func (g *Group) hasLateMember(kind queueKind) bool {
+	switch s := g.scheduler; {
+	case s.hasLastingBacklog():
+		return g.memberLag > s.getTime(maxLagTime)
+	case kind == chunkQueue:
+		return g.memberLag > s.getTime(maxLagTime) || g.unusualMemberLag > s.getTime(maxBulkDelay)
+	default:
+		return g.memberLag > 2*s.getTime(maxLagTime)
+	}
+}
+
+// getProbeWindowBytes is getWindowBytes during a probe. On a slow disk, one item of each leader is a queue that would
+// become the baseline and excuse late commits. Floods and imports then only supply the samples of an idle path.
+func (g *Group) getProbeWindowBytes(kind queueKind) float64 {
+	isBackground := kind == chunkQueue || kind != inShareQueue && g.scheduler.hasLastingBacklog()
+	if isBackground && g.path.commitLag > 0 && g.path.isSlow(g.scheduler.timing) {
+		return 0
+	}
+	return minWindowBytes
 }
 
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.
-func (g *Group) getReleaseTime(kind queueKind) (releaseTime time.Duration) {
-	s := g.scheduler
-	if kind <= promotionQueue {
-		releaseTime = s.inShare.getRefillTime(s.now, g.getRequiredTokens(kind))
-		if kind == promotionQueue {
-			releaseTime = max(releaseTime, s.now+convertToDuration(g.queues[kind][0].tag-s.promotionTime))
-		}
-		return releaseTime
+func (g *Group) getReleaseTime(kind queueKind) time.Duration {
+	if kind == inShareQueue {
+		return g.path.inShare.getRefillTime(g.queues[kind][0].tenant.points.GetFirst().Cost)
 	}
-	for _, member := range g.members {
-		if g.isLimitedBy(member) {
-			releaseTime = max(releaseTime, member.Window.getReleaseTime(s.timing, kind.getBand()))
-		}
-	}
-	return releaseTime
+	return max(g.path.windows[kind.getBand()].pacedUntil, g.getGrantTime(kind))
 }
 
 // schedule puts entry in the queue of kind with tag.

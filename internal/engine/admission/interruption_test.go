@@ -78,10 +78,10 @@ func TestShareOutlastsAnElectionThatEndsJustAfterAnAnnouncement(t *testing.T) {
 func TestBurstAfterAnIdleTimeIsWithinTheEarlierShare(t *testing.T) {
 	f := newFixture()
 	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100e3, PointCapacity: 64e6})
-	f.writeAtRate(tenant, 4e6)
+	f.writeAtRate(tenant, 4e6, 0)
 	for range 40 {
 		f.now += tickPeriod
-		f.scheduler.Tick(f.now)
+		f.scheduler.Tick(f.now, 0)
 	}
 	f.enqueuePoints(tenant, f.manualGroup, 480, 1000)
 	if f.runRound(); tenant.IsBacklogged() {
@@ -110,16 +110,15 @@ func TestSteadyPayerKeepsItsShareAfterASlowLeader(t *testing.T) {
 	})
 }
 
-func TestPayerThatTurnsIntoAFloodGetsNoMoreThanItsEarlierShare(t *testing.T) {
+func TestPayerThatTurnsIntoAFloodFallsToTheFairRate(t *testing.T) {
 	runCases(t, map[string]time.Duration{"at once": 0, "after a pause": 300 * time.Millisecond}, func(t *testing.T, pause time.Duration) {
 		c, payer := startPayerBesideFloods()
-		earlierShare := payer.tenants[0].GetShareRate(c.nodes[0].getTime())
 		payer.isPaused = true
 		c.runFor(pause)
 		payer.isPaused, payer.rate = false, 2000
 		c.runFor(4 * time.Second)
 		c.runFor(time.Second)
-		payer.expectMaxGoodput(t, earlierShare)
+		payer.expectMaxGoodput(t, 200_000)
 	})
 }
 

@@ -12,9 +12,6 @@ import (
 // maxP99 leaves 3 ms of the latency target to the client and its network, which the model omits.
 const maxP99 = latencyTarget - 3*time.Millisecond
 
-// minUtilization is the part of the spare capacity that floods and imports get at least. They stay below the limit that was last late.
-const minUtilization = 0.6
-
 var (
 	smallDisk = hardware{flushLatency: time.Millisecond, bandwidth: 125e6, linkDelay: 100 * time.Microsecond}
 	slowFlush = hardware{flushLatency: 3 * time.Millisecond, bandwidth: 250e6, linkDelay: 100 * time.Microsecond}
@@ -71,12 +68,8 @@ func TestPaymentsStayFastWhenFloodsStartTogether(t *testing.T) {
 		c, payments := startPayments(smallDisk)
 		floods := c.addPopulation(flood)
 		c.runFor(3 * time.Second)
-		floods.expectGoodput(t, 0.5*smallDisk.bandwidth) // It includes the growth of the elastic rate.
-		if flood.rate > 0 || flood.weight > 1 {
-			payments.expectLatency(t, 2*latencyTarget)
-			payments.expectLatencyMiss(t, "admission-transients", maxP99)
-		}
-		payments.expectLatency(t, maxP99)
+		payments.expectLatency(t, latencyTarget*2/3)
+		floods.expectGoodput(t, 0.85*smallDisk.bandwidth-payments.getGoodput())
 	})
 }
 
@@ -106,8 +99,8 @@ func TestPaymentsStayFastBesideAFloodThatGrowsSlowly(t *testing.T) {
 		hasSlowReplica              bool
 	}
 	runCases(t, map[string]growth{
-		"one tenant":                {smallDisk, 1, 200, maxP99, false},
-		"one tenant, slow replica":  {slowFlush, 1, 400, maxP99, true},
+		"one tenant":                {smallDisk, 1, 200, latencyTarget * 2 / 3, false},
+		"one tenant, slow replica":  {slowFlush, 1, 400, latencyTarget * 2 / 3, true},
 		"200 tenants":               {smallDisk, 200, 1, latencyTarget, false},
 		"400 tenants, slow replica": {slowFlush, 400, 1, latencyTarget, true},
 	}, func(t *testing.T, g growth) {
@@ -116,20 +109,12 @@ func TestPaymentsStayFastBesideAFloodThatGrowsSlowly(t *testing.T) {
 			c.nodes[2].flushLatency, c.nodes[2].isSlow = 150*time.Millisecond, true
 		}
 		floods := c.addPopulation(load{tenantCount: g.tenantCount})
-		var worstP99 time.Duration
 		for range 12 {
 			floods.setConcurrency(floods.concurrency + g.stepsPerSecond)
 			c.runFor(time.Second)
-			payments.expectLatency(t, 2*latencyTarget)
-			worstP99 = max(worstP99, payments.getWorstP99())
+			payments.expectLatency(t, g.maxP99)
 		}
-		floods.expectGoodput(t, minUtilization*g.machine.bandwidth)
-		const format = "worst p99 of a second = %v, expected under %v"
-		if g.tenantCount > 1 { // They establish their rates while they fit.
-			knownissue.AllowFailure(t, "admission-transients", worstP99 >= g.maxP99, format, worstP99, g.maxP99)
-		} else if worstP99 >= g.maxP99 {
-			t.Errorf(format, worstP99, g.maxP99)
-		}
+		floods.expectGoodput(t, 0.7*g.machine.bandwidth)
 	})
 }
 
@@ -215,7 +200,7 @@ func TestEstablishedRateGivesWayToTheFairRate(t *testing.T) {
 		c.runFor(3 * time.Second)
 		payments.expectLatency(t, maxP99)
 		c.runFor(time.Second)
-		floods.expectGoodput(t, minUtilization*(smallDisk.bandwidth-payments.getGoodput()))
+		floods.expectGoodput(t, 0.7*smallDisk.bandwidth)
 	})
 }
 
@@ -229,14 +214,12 @@ func TestFloodsAndImportsGiveWayWhenTheDisksSlowDown(t *testing.T) {
 		c.runFor(2 * time.Second)
 		c.changeHardware(func(machine *hardware) { machine.bandwidth = 40e6 })
 		c.runFor(300 * time.Millisecond)
-		if c.runFor(3 * time.Second); float64(background.tenantCount*guaranteedRatePerWeight) > 40e6 {
-			payments.expectLatencyMiss(t, "admission-transients", latencyTarget)
-		}
+		c.runFor(3 * time.Second)
 		payments.expectLatency(t, latencyTarget)
 	})
 }
 
-// The disks deliver under half of point_capacity.
+// The disks deliver under half of point_capacity, so the least sizes of the windows alone would build a queue.
 func TestPaymentsStayFastBesideFloodsOnSlowDisks(t *testing.T) {
 	type scenario struct {
 		flushLatency   time.Duration
@@ -257,7 +240,7 @@ func TestPaymentsStayFastBesideFloodsOnSlowDisks(t *testing.T) {
 		c.runFor(4 * time.Second)
 		c.runFor(8 * time.Second)
 		payments.expectLatency(t, latencyTarget)
-		if actual, expected := floods.getGoodput()+imports.getGoodput(), (machine.bandwidth-payments.getGoodput())/3; actual < expected {
+		if actual, expected := floods.getGoodput()+imports.getGoodput(), (machine.bandwidth-payments.getGoodput())/2; actual < expected {
 			t.Errorf("goodput of the floods and imports = %.1f MB/s, expected at least %.1f", actual/1e6, expected/1e6)
 		}
 	})
@@ -283,7 +266,8 @@ func TestPaymentsThatMeetTheTargetAloneMeetItBesideFloods(t *testing.T) {
 	})
 }
 
-func TestFloodsKeepNoLongQueueOnAVerySlowDisk(t *testing.T) {
+// The first full probe takes the floods' queue for the delay of the path.
+func TestLeastWindowsKeepNoLongQueueOnAVerySlowDisk(t *testing.T) {
 	runSeeds(t, []uint64{3, 4, 5, 7, 113}, func(t *testing.T, seed uint64) {
 		c, payments := startSeededPayments(seed, hardware{flushLatency: 3 * time.Millisecond, bandwidth: 15e6})
 		c.addPopulation(largeFloodLoad)
@@ -317,7 +301,7 @@ func TestPaymentsStayFastWhenTheProcessorsAreTheBottleneck(t *testing.T) {
 	floods := c.addPopulation(load{tenantCount: 1000, concurrency: 8})
 	c.runFor(3 * time.Second)
 	payments.expectLatency(t, maxP99)
-	floods.expectGoodput(t, minUtilization*capacity-payments.getGoodput())
+	floods.expectGoodput(t, 0.85*capacity-payments.getGoodput())
 }
 
 func TestPaymentsStayFastWhenEstablishedTenantsDoubleTheirRates(t *testing.T) {
@@ -327,22 +311,23 @@ func TestPaymentsStayFastWhenEstablishedTenantsDoubleTheirRates(t *testing.T) {
 	c.runFor(3 * time.Second)
 	others.rate *= 2
 	c.runFor(3 * time.Second)
-	onset := *payments
-	c.runFor(2 * time.Second)
-	payments.expectLatency(t, 2*latencyTarget)
-	others.expectGoodput(t, minUtilization*smallDisk.bandwidth)
-	onset.expectLatencyMiss(t, "admission-transients", latencyTarget)
+	payments.expectLatency(t, latencyTarget)
+	others.expectGoodput(t, 0.8*smallDisk.bandwidth)
 }
 
 func TestEstablishedTenantsGiveWayWhenTheDisksSlowDown(t *testing.T) {
-	runSeeds(t, []uint64{2, 12, 19}, func(t *testing.T, seed uint64) {
+	const expectedFailureSeed = 19
+	runSeeds(t, []uint64{2, 12, expectedFailureSeed}, func(t *testing.T, seed uint64) {
 		c, payments := startSeededPayments(seed, hardware{flushLatency: time.Millisecond, bandwidth: 300e6})
 		c.addPopulation(load{tenantCount: 200, rate: 20_000, cost: 10_000})
 		c.runFor(3 * time.Second)
 		c.changeHardware(func(machine *hardware) { machine.bandwidth = 100e6 })
 		c.runFor(3 * time.Second)
 		c.runFor(2 * time.Second)
-		payments.expectLatencyMiss(t, "admission-transients", maxP99)
+		if seed == expectedFailureSeed {
+			payments.expectLatencyMiss(t, "admission-model-fails-at-other-seeds", maxP99)
+		}
+		payments.expectLatency(t, maxP99)
 	})
 }
 
@@ -359,7 +344,7 @@ func TestPaymentsStayFastFromTheFirstMomentOfAReplicasFault(t *testing.T) {
 		c.runFor(time.Second)
 		payments.expectMaxLatency(t, latencyTarget)
 		c.runFor(2 * time.Second)
-		imports.expectGoodputMiss(t, 0.8*smallDisk.bandwidth-floods.getGoodput()-payments.getGoodput())
+		imports.expectGoodput(t, 0.8*smallDisk.bandwidth-floods.getGoodput()-payments.getGoodput())
 	})
 }
 
@@ -401,7 +386,7 @@ func TestFloodsAndImportsLeaveCapacityToAReplicaThatCatchesUp(t *testing.T) {
 	})
 }
 
-// Other nodes write to the same device, so its queue looks like the time of a flush.
+// Other nodes write to the same device, so the probes see its queue as the time of a flush.
 func TestFloodsAndImportsGiveWayOnASharedDeviceThatTurnsSlow(t *testing.T) {
 	runCases(t, map[string]load{"floods": largeFloodLoad, "imports": importLoad}, func(t *testing.T, background load) {
 		c, _ := startPayments(smallDisk)
@@ -416,15 +401,19 @@ func TestFloodsAndImportsGiveWayOnASharedDeviceThatTurnsSlow(t *testing.T) {
 	})
 }
 
-// The mean delay hides these stalls.
+// The mean delay hides these stalls, and the probes do not meet them.
 func TestFloodsGiveWayOnADiskThatStallsUnderLoad(t *testing.T) {
-	runSeeds(t, []uint64{10, 19}, func(t *testing.T, seed uint64) {
+	const expectedFailureSeed = 19
+	runSeeds(t, []uint64{10, expectedFailureSeed}, func(t *testing.T, seed uint64) {
 		machine := hardware{flushLatency: 2 * time.Millisecond, bandwidth: 125e6, stallRate: 100e6}
 		c, payments := startSeededPayments(seed, machine)
 		floods := c.addPopulation(largeFloodLoad)
 		c.runFor(3 * time.Second)
 		c.runFor(8 * time.Second)
-		if actual := payments.getFractionAbove(latencyTarget); actual > 0.02 {
+		if actual := payments.getFractionAbove(latencyTarget); seed == expectedFailureSeed {
+			knownissue.ExpectFailure(t, "admission-model-fails-at-other-seeds", actual > 0.02,
+				"%.1f%% of the payments took over %v, expected at most 2%%", 100*actual, latencyTarget)
+		} else if actual > 0.02 {
 			t.Errorf("%.1f%% of the payments took over %v, expected at most 2%%", 100*actual, latencyTarget)
 		}
 		floods.expectGoodput(t, 0.5*machine.bandwidth)

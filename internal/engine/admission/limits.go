@@ -42,11 +42,14 @@ func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, shardBytes int) Refu
 	if tenantBytes <= minTenantQueueBytes {
 		return Refusal{}
 	}
-	// A new backlog may yet get a higher elastic rate, or establish its own.
-	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > maxExpectedWait
+	// The rate of a new backlog is unknown, because the windows are still growing.
+	minWaitTime := MaxQueueTime - maxExpectedWait
+	if !t.group.scheduler.hasLastingBacklog() {
+		minWaitTime = MaxQueueTime / 2
+	}
+	hasWaited := t.IsBacklogged() && now-t.points.GetFirst().ArrivedAt > minWaitTime
 	isTooSlow := hasWaited && t.estimateDrainTime(now, tenantBytes) > maxExpectedWait
 	if isTooSlow || tenantBytes > (maxNodeQueueBytes-shardBytes*t.group.scheduler.shardCount)/8 {
-		t.floodUntil = max(t.floodUntil, now+noiseTimeConstant)
 		return Refusal{"the tenant is over its share, and its queue is full", t.EstimateRetryDelay(now, tenantBytes)}
 	}
 	return Refusal{}
@@ -58,10 +61,8 @@ func (t *Tenant) EstimateRetryDelay(now time.Duration, queuedBytes int) time.Dur
 }
 
 func (t *Tenant) estimateDrainTime(now time.Duration, queuedBytes int) time.Duration {
-	rate := t.GetShareRate(now)
-	if level := t.group.fairLevel; level < unlimitedRate {
-		rate = max(rate, t.weight*level)
-	}
+	fairRate := &t.group.scheduler.fairRate
+	rate := max(t.GetShareRate(now), t.weight*max(fairRate.average, fairRate.latest))
 	if t.limitRate > 0 {
 		rate = min(rate, t.limitRate)
 	}

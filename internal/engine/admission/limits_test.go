@@ -43,7 +43,7 @@ func TestQueueIsRefusedOnlyOnceItHasProvedTooSlow(t *testing.T) {
 	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 1e6})
 	f.isBlocked = true
 	f.enqueuePoints(tenant, f.manualGroup, 1000, 1000)
-	f.runRounds(700 * time.Millisecond)
+	f.runRounds(200 * time.Millisecond)
 	if refusal := tenant.CheckPoint(f.now, 1e6, 1e6); refusal.IsRefused() {
 		t.Errorf("a new backlog was refused: %+v", refusal)
 	}

@@ -13,9 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-const defaultSeed = 1
-
-var seed = flag.Uint64("seed", defaultSeed, "seed of the model")
+var seed = flag.Uint64("seed", 1, "seed of the model")
 
 const (
 	paymentCost = 1272
@@ -186,7 +184,6 @@ func (r *request) enqueue(n *node) {
 		r.refuse()
 		return
 	default:
-		r.item.Deadline = r.item.ArrivedAt + admission.MaxQueueTime
 		t.EnqueuePoint(&r.item)
 		t.queuedBytes += r.item.Cost
 		n.queuedBytes += r.item.Cost
@@ -262,14 +259,6 @@ func (p *population) expectGoodput(t *testing.T, minGoodput float64) {
 	if actual := p.getGoodput(); actual < minGoodput {
 		t.Errorf("goodput = %.1f MB/s, expected at least %.1f", actual/1e6, minGoodput/1e6)
 	}
-}
-
-// expectGoodputMiss ends the test of an open bug, which is a goodput under minGoodput but above the elastic floor.
-func (p *population) expectGoodputMiss(t *testing.T, minGoodput float64) {
-	t.Helper()
-	p.expectGoodput(t, 2e6)
-	knownissue.AllowFailure(t, "elastic-goodput-below-capacity", p.getGoodput() < minGoodput,
-		"goodput = %.1f MB/s, expected at least %.1f", p.getGoodput()/1e6, minGoodput/1e6)
 }
 
 func expectGoodputRatio(t *testing.T, dividend, divisor *population, expected, tolerance float64) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
-	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // The model is a deterministic cluster of three nodes, each of which leads groups that are replicated on all three.
@@ -28,7 +27,6 @@ type hardware struct {
 	flushLatency time.Duration
 	bandwidth    float64       // Of the disk, in cost per second.
 	burstTime    time.Duration // The disk is a token bucket that holds this much, and bursts at three times its bandwidth.
-	refillTime   time.Duration // If it is not 0, the disk has no delay until it has used the budget of this time, as a cloud volume.
 	stallRate    float64       // If it is not 0, the disk stalls for 20 ms after each 100 ms above this rate.
 	linkDelay    time.Duration // Of each message from and to the node.
 	jitter       time.Duration // Mean further delay of the messages from the node, drawn anew every millisecond.
@@ -54,7 +52,8 @@ type node struct {
 	clockOffset time.Duration
 	scheduler   *admission.Scheduler
 	windows     [nodeCount]*admission.Window
-	demands     [nodeCount]admission.Demand // From the last status of each node.
+	fairRates   [nodeCount]float64 // From the last status of each neighbor.
+	bulkRates   [nodeCount]float64
 	// state, isSlow and isCatchUpStarved are what the leaders know of the node.
 	state                    admission.MemberState
 	isSlow, isCatchUpStarved bool
@@ -92,7 +91,6 @@ func newSeededCluster(seed uint64, policy admission.Policy, machine hardware) *c
 	for index := range c.nodes {
 		n := &node{hardware: machine, cluster: c, index: index, scheduler: admission.NewScheduler(policy, latencyTarget)}
 		n.clockOffset = time.Duration(c.random.IntN(1000)) * time.Millisecond
-		n.disk.phase = n.clockOffset
 		for peer := range n.windows {
 			n.windows[peer] = admission.NewWindow()
 		}
@@ -202,15 +200,27 @@ func (n *node) send(receiver *node, deliver func()) {
 }
 
 func (n *node) tick() {
-	n.scheduler.Tick(n.getTime())
-	n.demands[n.index] = n.windows[n.index].GetDemand()
-	n.windows[n.index].Grant = admission.ComputeGrants(0, n.demands[:])[n.index]
+	n.scheduler.SetNeighborBulkRate(findLowestRate(n.bulkRates))
+	n.scheduler.Tick(n.getTime(), findLowestRate(n.fairRates))
+}
+
+func findLowestRate(rates [nodeCount]float64) (lowest float64) {
+	for _, rate := range rates {
+		if rate > 0 && (lowest == 0 || rate < lowest) {
+			lowest = rate
+		}
+	}
+	return lowest
 }
 
 func (n *node) sendStatus() {
-	for index, grant := range admission.ComputeGrants(0, n.demands[:]) {
-		if neighbor, demand := n.cluster.nodes[index], n.windows[index].GetDemand(); neighbor != n {
-			n.send(neighbor, func() { neighbor.demands[n.index], neighbor.windows[n.index].Grant = demand, grant })
+	fairRate, bulkRate, probeClock := n.scheduler.GetFairRate(), n.scheduler.GetBulkRate(), n.scheduler.GetProbeClock(n.getTime())
+	for _, neighbor := range n.cluster.nodes {
+		if neighbor != n {
+			n.send(neighbor, func() {
+				neighbor.fairRates[n.index], neighbor.bulkRates[n.index] = fairRate, bulkRate
+				neighbor.scheduler.RecordProbeClock(neighbor.getTime(), probeClock)
+			})
 		}
 	}
 }
@@ -290,8 +300,6 @@ type disk struct {
 	flushes       []flush
 	lastFlushAt   time.Duration
 	bucketsFullAt time.Duration
-	phase         time.Duration // Of the refills.
-	throttle      vfs.Throttle
 	recentBytes   int // Since the last multiple of 100 ms.
 }
 
@@ -326,11 +334,7 @@ func (d *disk) advance(now time.Duration, machine *hardware) {
 		return
 	}
 	transferTime := time.Duration(float64(d.next.sizeBytes) / machine.bandwidth * float64(time.Second))
-	if machine.refillTime > 0 {
-		d.next.endsAt = d.throttle.Reserve(now+d.phase, transferTime, machine.refillTime) - d.phase + transferTime/10 + machine.flushLatency
-	} else {
-		d.bucketsFullAt = max(d.bucketsFullAt, now) + transferTime
-		d.next.endsAt = max(now+transferTime/3, d.bucketsFullAt-machine.burstTime) + machine.flushLatency
-	}
+	d.bucketsFullAt = max(d.bucketsFullAt, now) + transferTime
+	d.next.endsAt = max(now+transferTime/3, d.bucketsFullAt-machine.burstTime) + machine.flushLatency
 	d.flushes, d.next, d.lastFlushAt = append(d.flushes, d.next), flush{}, now
 }

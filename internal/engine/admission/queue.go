@@ -17,6 +17,8 @@ type Item struct {
 	flow        *flow // Nil unless the item is queued.
 	link        fifo.Link[Item]
 	band        Band
+	grantBand   Band // Whose grant pays for it, unless it is InShare.
+	isInShare   bool // It is a point append within its share, in any band.
 	isOverShare bool
 	isOverLimit bool
 }
@@ -44,7 +46,7 @@ type flow struct {
 }
 
 func (f *flow) push(item *Item) {
-	item.flow = f
+	item.flow, item.grantBand = f, InShare
 	f.PushElement(item, &item.link, item.Cost)
 }
 
@@ -79,7 +81,7 @@ const (
 	queueKindCount
 )
 
-// getBand returns the elastic band that serves the queue.
+// getBand returns the band whose window serves the queue.
 func (k queueKind) getBand() Band {
 	if k == chunkQueue {
 		return Bulk

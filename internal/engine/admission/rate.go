@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Rate is an exponentially weighted cost per second. The zero value is ready to use.
 type Rate struct {
@@ -54,26 +51,3 @@ func (b *Bucket) refill(now time.Duration, rate float64) {
 }
 
 func (b *Bucket) refund(cost float64) { b.spent = max(0, b.spent-cost) }
-
-// average returns the mean over usageTimeConstant after a period at sample. A small remainder becomes 0.
-func average(mean, sample float64, period time.Duration) float64 {
-	if mean = sample + (mean-sample)*math.Exp(-divideDurations(period, usageTimeConstant)); mean < floorFraction {
-		return 0
-	}
-	return mean
-}
-
-// peak is the highest of recent rates. The zero value is ready to use.
-type peak struct {
-	rate      float64
-	updatedAt time.Duration
-}
-
-func (p *peak) get(now time.Duration) float64 {
-	elapsed := float64(max(now-p.updatedAt, 0)) * (1 / float64(memoryTimeConstant))
-	return p.rate / (1 + elapsed*(1+elapsed*(0.5+elapsed*elapsed/4))) // See Rate.Get.
-}
-
-func (p *peak) raise(now time.Duration, rate float64) {
-	p.rate, p.updatedAt = max(p.get(now), rate), now
-}

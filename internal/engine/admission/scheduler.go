@@ -1,16 +1,18 @@
 // Package admission decides which waiting writes a node's leaders propose next. It has no I/O and no clock.
 //
-// Whatever is already in a socket, the Raft log or a flush is ahead of every later write. So all work beyond the
-// tenants' shares is elastic: it is paced at what the in-share work leaves of each disk's measured capacity, and
-// weighted fair queues divide that rate. Late commits lower only the elastic rate.
+// Whatever is already in a socket, the Raft log or a flush is ahead of every later write, so each write passes
+// one of three bands, which keep that queue short. A tenant's token bucket decides the band that a point append
+// uses, and weighted fair queues divide the capacity beyond the shares.
 //
-//	append ─> token bucket ─┬─ covered ─────> in-share pacer ───────────┬─> entry
-//	                        └─> fair queue ─┬─> elastic rate and credit ┘
-//	upload ─> slot ─> chunks ─> fair queue ─┘
+//	append ─> token bucket ─┬─ covered ─────> in-share pacer ────┬─> entry
+//	                        └─> fair queue ─> over-share window ─┤
+//	upload ─> slot ─> chunks ─> fair queue ─> bulk window ───────┘
 package admission
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +38,7 @@ func ParsePolicy(name string) (Policy, error) {
 	return Policy(index), nil
 }
 
-// Band is a class of work, with its own rate. OverShare and Bulk are the elastic bands.
+// Band is a class of work, with its own limit on each path.
 type Band uint8
 
 // The bands.
@@ -49,27 +51,18 @@ const (
 
 const unlimitedRate = 1e18
 
-// Scheduler is the admission state of one event loop's leaders. It is not safe for concurrent use.
+// Scheduler is the admission state of one node, whose groups share a disk. It is not safe for concurrent use.
 type Scheduler struct {
 	timing
-	policy     Policy
-	shardCount int
-	groups     []*Group
-	windows    []*Window     // Of all members that its groups have had.
-	now        time.Duration // Of the last StartRound.
-	tickedAt   time.Duration
+	policy        Policy
+	shardCount    int
+	pointCapacity float64 // From the last Share.
+	groups        []*Group
+	paths         []*path
+	now           time.Duration // Of the last StartRound.
 
-	overloadedUntil time.Duration // Until this time after revokeShares, no backlog establishes a rate.
-	inShare         inSharePacer
-	// commitRate is the point cost per second that has been committed, and committedBytes that since the last tick.
-	commitRate     float64
-	committedBytes int
-	// As of the last readGroups.
-	hasQueue       bool // Most groups with outstanding entries have a queue that less elastic work may not drain.
-	unappliedBytes int  // Elastic cost that a majority has flushed, and the leader has not applied.
-
-	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the in-share
-	// band has room, they are served in this order and never enter a tenantQueue.
+	// arrivals has the tenants whose queue was empty before their last append, from arrivalIndex on. While the windows
+	// have room, they are served in this order and never enter a tenantQueue.
 	arrivals     []*Tenant
 	arrivalIndex int
 	// candidates has the groups that may have an item to dequeue in this round.
@@ -79,25 +72,45 @@ type Scheduler struct {
 	pointTime, chunkTime, uploadTime float64
 	// promotionTime is the clock of the promotion queues, in seconds. It slows down while the shares exceed the capacity,
 	// so that each backlogged tenant gets the same fraction of its share.
-	promotionTime float64
-	// servedGroup gets the next servedQuantumBytes of the over-share band, so that a low rate makes few entries.
+	promotionTime       float64
+	hasOverduePromotion bool // A backlogged tenant is more than the latency target behind its share.
+	// servedGroup gets the next servedQuantumBytes of the over-share band, so that a small window makes few entries.
 	servedGroup        *Group
 	servedQuantumBytes int
 
-	uploads uploadSlots
+	fairRate         fairRateMeter
+	neighborFairRate float64
+	lowestFairRate   float64       // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
+	uncontendedAt    time.Duration // When lowestFairRate was last unlimitedRate.
+	bulkRate         bulkRateMeter
+	probeClockOffset time.Duration
+	uploads          uploadSlots
 
-	// The tenants with an EstablishedShare that have written since the last TakeEstablishedShares, and before it.
-	establishedTenants, announcedTenants []*Tenant
-	announcementCount                    int
+	establishedTenants []*Tenant
 
 	// announcedMutex protects changes of announcedShares, and its reads in GetAnnouncedShareRate.
 	announcedMutex  sync.RWMutex
-	announcedShares map[uint64]peak // By tenant ID.
+	announcedShares map[uint64]announcedShare // By tenant ID.
+}
+
+// fairRateMeter measures the cost per second and unit of weight that the fair queue gives a backlogged tenant.
+type fairRateMeter struct {
+	average float64 // Without a backlog, it follows the highest rate of any tenant.
+	latest  float64 // Of the last tick period, if point appends waited throughout it; otherwise 0.
+
+	// Of the current tick period.
+	startTime      time.Duration
+	startPointTime float64
+	highestRate    float64
+	hasDrained     bool
 }
 
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
-	return &Scheduler{policy: policy, shardCount: 1, timing: timing{latencyTarget}, announcementCount: 1, announcedShares: map[uint64]peak{}}
+	return &Scheduler{
+		policy: policy, shardCount: 1, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, bulkRate: bulkRateMeter{factor: 1},
+		announcedShares: map[uint64]announcedShare{},
+	}
 }
 
 // SetLatencyTarget changes the commit latency from which the delay limits and the other times derive.
@@ -108,10 +121,7 @@ func (s *Scheduler) SetShardCount(shardCount int) { s.shardCount = shardCount }
 
 // AddGroup adds a group whose log is committed up to its last index.
 func (s *Scheduler) AddGroup(source Source, lastIndex uint64) *Group {
-	g := &Group{
-		scheduler: s, source: source, ledger: []ledgerEntry{{index: lastIndex}}, flushedCount: 1, committedCount: 1,
-		fairLevel: unlimitedRate, peakLevel: unlimitedRate,
-	}
+	g := &Group{scheduler: s, source: source, ledger: []ledgerEntry{{index: lastIndex}}, flushedCount: 1, committedCount: 1}
 	s.groups = append(s.groups, g)
 	return g
 }
@@ -122,48 +132,74 @@ func (s *Scheduler) RemoveGroup(g *Group) {
 	g.isBlocked = true
 }
 
-// Tick does the periodic work. The caller then sends each Window's demand to its disk.
-func (s *Scheduler) Tick(now time.Duration) {
-	period := now - s.tickedAt
+// GetFairRate returns the cost per second and unit of weight that backlogged tenants get, or 0 if there is none.
+// The caller sends it and GetProbeClock to the neighbors: the other schedulers that write to one of this one's disks.
+func (s *Scheduler) GetFairRate() float64 {
+	if s.fairRate.latest == 0 {
+		return 0
+	}
+	return s.fairRate.average
+}
+
+// GetProbeClock returns the time by which the scheduler starts its probes.
+func (s *Scheduler) GetProbeClock(now time.Duration) time.Duration { return now + s.probeClockOffset }
+
+// RecordProbeClock adopts a neighbor's probe clock if it is ahead, so that all neighbors probe together.
+func (s *Scheduler) RecordProbeClock(now, probeClock time.Duration) {
+	s.probeClockOffset = max(s.probeClockOffset, probeClock-now)
+}
+
+// Tick does the periodic work. neighborFairRate is the lowest GetFairRate above 0 among the neighbors, or 0.
+func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
+	s.neighborFairRate = neighborFairRate
+	for _, g := range s.groups {
+		g.pruneLedger(now)
+	}
+	meter := &s.fairRate
+	period := now - meter.startTime
 	if period <= 0 {
 		return
 	}
-	s.tickedAt = now
-	s.commitRate, s.committedBytes = average(s.commitRate, float64(s.committedBytes)/period.Seconds(), period), 0
-	s.readGroups(now)
 	for _, g := range s.groups {
-		g.pruneLedger(now)
-		g.addWaitingWeights()
-		g.observeBacklogs(now)
+		g.recordBacklog(now, period)
 	}
-	isOverloaded := false
-	for _, w := range s.windows {
-		isOverloaded = w.tick(s.timing, now, period) || isOverloaded
+	s.measureBulkRate(period)
+	sample := max((s.pointTime-meter.startPointTime)/period.Seconds(), 1)
+	latest := sample
+	if meter.hasDrained || !s.hasWaitingPoints() {
+		sample, latest = max(sample, meter.highestRate), 0
 	}
-	if isOverloaded {
-		s.revokeShares(now)
+	if slices.ContainsFunc(s.groups, (*Group).isGivingWay) { // No competitor would gain from smaller shares.
+		sample = max(sample, meter.average)
 	}
-	for _, g := range s.groups {
-		g.updateLevels(now)
+	average := sample + (meter.average-sample)*math.Exp(-float64(period)/float64(rateTimeConstant))
+	*meter = fairRateMeter{
+		average: average, latest: latest, startTime: now, startPointTime: s.pointTime, hasDrained: !s.hasWaitingPoints(),
+	}
+	s.lowestFairRate = min(cmp.Or(s.GetFairRate(), unlimitedRate), cmp.Or(neighborFairRate, unlimitedRate))
+	if s.lowestFairRate == unlimitedRate {
+		s.uncontendedAt = now
 	}
 }
 
-// readGroups brings the state of the groups and of their members' windows up to date.
-func (s *Scheduler) readGroups(now time.Duration) {
-	for _, w := range s.windows {
-		w.commitLag, w.laggingBytes, w.isCatchingUp, w.starvesCatchUp, w.needsSlowDisk = 0, 0, false, false, false
-		w.lanes[OverShare].outstandingBytes, w.lanes[Bulk].outstandingBytes = 0, 0
+// hasLastingBacklog tells floods from the backlog of a step in load or an election, which must drain before it expires.
+func (s *Scheduler) hasLastingBacklog() bool { return s.now-s.uncontendedAt > MaxQueueTime }
+
+func (s *Scheduler) hasWaitingPoints() bool {
+	return slices.ContainsFunc(s.groups, func(g *Group) bool { return len(g.queues[pointQueue]) > 0 && !g.isBlocked })
+}
+
+// getNeighborFactor divides a disk among its leaders. It lowers the over-share allowance of one whose backlog is served
+// faster than a neighbor's, so that the neighbor's window grows at its expense.
+func (s *Scheduler) getNeighborFactor() float64 {
+	if s.hasOverduePromotion && s.neighborFairRate > 0 && s.fairRate.average > s.neighborFairRate {
+		return 2
 	}
-	s.unappliedBytes, s.inShare.guaranteedRate = 0, 0
-	queueMargin := 0
-	for _, g := range s.groups {
-		g.readSource(now)
-		s.inShare.guaranteedRate += g.guaranteedRate
-		if g.hasQueue && g.isMostlyInShare {
-			queueMargin++
-		} else if g.flushedCount < len(g.ledger) {
-			queueMargin--
-		}
+	// The latest rate is noisy, and the average alone would yield for too long.
+	fairRate := min(s.fairRate.latest, s.fairRate.average)
+	if s.neighborFairRate == 0 || fairRate <= s.neighborFairRate {
+		return 1
 	}
-	s.hasQueue = queueMargin > 0
+	ratio := s.neighborFairRate / fairRate
+	return ratio * ratio
 }

@@ -8,42 +8,51 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 )
 
-// writeAtRate makes tenant write for three seconds.
-func (f *fixture) writeAtRate(tenant *admission.Tenant, rate float64) {
-	for range 3000 {
+// writeAtRate makes tenant write for three seconds, while a neighbor's backlog gets neighborFairRate.
+func (f *fixture) writeAtRate(tenant *admission.Tenant, rate, neighborFairRate float64) {
+	for step := range 3000 {
+		if step%50 == 0 {
+			f.scheduler.Tick(f.now, neighborFairRate)
+		}
 		f.enqueuePoints(tenant, f.manualGroup, 1, int(rate/1000))
 		f.runRounds(time.Millisecond)
 	}
 }
 
-func TestShareFollowsItsContract(t *testing.T) {
-	for name, test := range map[string]struct {
-		rate, otherWeight float64 // The other leaders' waiting weight, on disks of 64 MB/s.
-		idleTime          time.Duration
-		expected          float64
-	}{
-		"guaranteed rate":               {rate: 10e3, expected: 100e3},
-		"twice the rate":                {rate: 1e6, expected: 2e6},
-		"quarter of point_capacity":     {rate: 12e6, expected: 16e6},
-		"half of the fair rate":         {rate: 1e6, otherWeight: 100, expected: 630e3},
-		"a factor of e less per minute": {rate: 1e6, idleTime: time.Minute, expected: 2e6 / math.E},
+func TestShareFollowsItsDefinition(t *testing.T) {
+	for name, test := range map[string]struct{ earlierRate, rate, fairRatePerWeight, expected float64 }{
+		"guaranteed rate":                {10e3, 10e3, 0, 100e3},
+		"twice the rate":                 {10e3, 1e6, 0, 2e6},
+		"quarter of point_capacity":      {10e3, 12e6, 0, 16e6},
+		"growth stops at the fair rate":  {10e3, 1e6, 600e3, 1.2e6},
+		"earlier share is kept":          {1e6, 1e6, 200e3, 2e6},
+		"up to 8 times the fair rate":    {1e6, 1e6, 100e3, 1.6e6},
+		"or 8 times the guaranteed rate": {1e6, 1e6, 1, 800e3},
 	} {
 		f := newFixture()
-		for _, member := range f.members {
-			member.Window.Grant.Others = admission.Demand{PointWeight: test.otherWeight, Capacity: 64e6}
-		}
 		tenant := f.credits.AddTenant(admission.Share{Weight: 2, GuaranteedRate: 100e3, PointCapacity: 64e6})
-		f.writeAtRate(tenant, test.rate)
-		if actual := tenant.GetShareRate(f.now + test.idleTime); math.Abs(actual/test.expected-1) > 0.05 {
+		f.writeAtRate(tenant, test.earlierRate, 0)
+		f.writeAtRate(tenant, test.rate, test.fairRatePerWeight)
+		if actual := tenant.GetShareRate(f.now); math.Abs(actual/test.expected-1) > 0.02 {
 			t.Errorf("%s: share = %.0f, expected %.0f", name, actual, test.expected)
 		}
+	}
+}
+
+func TestShareThatGrewUnderContentionIsKeptWhenTheFairRateFalls(t *testing.T) {
+	f := newFixture()
+	tenant := f.credits.AddTenant(admission.Share{GuaranteedRate: 100e3, PointCapacity: 64e6})
+	f.writeAtRate(tenant, 1e6, 1.5e6)
+	f.writeAtRate(tenant, 1e6, 0.5e6)
+	if actual := tenant.GetShareRate(f.now); actual != 1.5e6 {
+		t.Errorf("share = %.0f, expected 1500000", actual)
 	}
 }
 
 func TestSteadyTenantThatHasWaitedKeepsTheInShareBand(t *testing.T) {
 	f := newFixture()
 	tenant := f.credits.AddTenant(largeShare)
-	f.writeAtRate(tenant, 1e6)
+	f.writeAtRate(tenant, 1e6, 0)
 	f.members[1].State, f.members[2].State = admission.Unreachable, admission.Unreachable // No other band has room.
 	f.enqueuePoints(tenant, f.manualGroup, 50, 1000)
 	f.isBlocked = true

@@ -1,9 +1,15 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxPointBytes is the highest cost of a point append or a chunk.
 const maxPointBytes = 64 << 10
+
+// defaultPointCapacity applies to a Share without one.
+const defaultPointCapacity = 64e6
 
 // Share is a tenant's configuration, with rates in cost per second.
 type Share struct {
@@ -16,20 +22,22 @@ type Share struct {
 
 // Tenant is the admission state of one tenant in a Group.
 type Tenant struct {
-	id                                               uint64
-	group                                            *Group
-	weight, guaranteedRate, limitRate, pointCapacity float64
+	id                                              uint64
+	group                                           *Group
+	weight, guaranteedRate, limitRate, maxShareRate float64
 
-	promptRate      Rate    // Of the point appends that have not waited for the elastic rate.
-	establishedRate peak    // Of promptRate.
+	// establishedRate counts the point appends that were within the share or did not wait, so it decays during a backlog.
+	establishedRate Rate
 	shareRate       float64 // As of the last refillBuckets; 0 before the first.
-	listedAt        int     // Scheduler.announcementCount when it last joined Scheduler.establishedTenants.
+	keptShareRate   float64 // The highest shareRate since no tenant was backlogged.
+	isEstablished   bool    // It is in Scheduler.establishedTenants.
 	isAnnounced     bool    // Its last EstablishedShare exceeded the guaranteed rate.
 	shareBucket     Bucket
 
-	elasticity
-
-	wasBacklogged bool // At its last dequeued point append.
+	retained             retainedShare
+	resumingUntil        time.Duration // At most MaxQueueTime after the end of its last idle time.
+	groupInterruptedTime time.Duration // Group.interruptedTime at the last refillBuckets.
+	wasBacklogged        bool          // At its last dequeued point append.
 	// promotionStart is the promotion time up to which the share has been used. It outlasts an empty queue within the
 	// round at promotionStartedAt, because an append with after_key is queued only when its predecessor has left.
 	promotionStart     float64
@@ -58,20 +66,30 @@ func (g *Group) AddTenant(share Share) *Tenant {
 
 // SetShare changes the tenant's share, also for its queued items.
 func (t *Tenant) SetShare(share Share) {
-	t.group.guaranteedRate += float64(max(share.GuaranteedRate, 1)) - t.guaranteedRate
 	t.weight, t.guaranteedRate = float64(max(share.Weight, 1)), float64(max(share.GuaranteedRate, 1))
 	if limitRate := float64(share.LimitRate); limitRate > 0 && limitRate < t.limitRate { // The old limit's burst is no debt.
 		t.pointLimit.spent *= limitRate / t.limitRate
 		t.bulkLimit.spent *= limitRate / t.limitRate
 	}
-	t.limitRate, t.pointCapacity = float64(share.LimitRate), float64(share.PointCapacity)
+	t.limitRate, t.maxShareRate = float64(share.LimitRate), pointCapacityFactor*float64(share.PointCapacity)
+	t.group.scheduler.pointCapacity = float64(cmp.Or(share.PointCapacity, defaultPointCapacity))
+	if t.limitRate > 0 {
+		t.maxShareRate = min(t.maxShareRate, t.limitRate)
+	}
 	if limited := &t.group.limitedTenants; t.shareEntry.queue == limited {
 		t.shareEntry.moveTo(limited, 0) // The next round applies the new limit.
 	}
 }
 
-// Remove takes a tenant without queued items out of its group.
-func (t *Tenant) Remove() { t.group.guaranteedRate -= t.guaranteedRate }
+// GetShareRate returns the cost per second up to which the tenant's point appends are in-share at now.
+func (t *Tenant) GetShareRate(now time.Duration) float64 {
+	rate := min(establishedRateFactor*t.establishedRate.Get(now), t.maxShareRate)
+	if rate <= t.guaranteedRate {
+		return t.guaranteedRate
+	}
+	fairRate := max(t.guaranteedRate, t.weight*t.group.scheduler.lowestFairRate)
+	return min(rate, max(fairRate, min(t.keptShareRate, fairRateFactor*fairRate)))
+}
 
 // GetLastShare returns the share as of the tenant's last round, or 0 before its first, and whether its last append exceeded it.
 func (t *Tenant) GetLastShare() (rate uint64, isExceeded bool) {
@@ -83,7 +101,6 @@ func (t *Tenant) EnqueuePoint(item *Item) {
 	if s := t.group.scheduler; t.points.IsEmpty() && !t.isArrival {
 		s.arrivals, t.isArrival = append(s.arrivals, t), true
 	}
-	t.observeArrival(item)
 	t.points.push(item)
 }
 
@@ -92,8 +109,14 @@ func (t *Tenant) refillBuckets() {
 	now := t.group.scheduler.now
 	if t.shareRate == 0 {
 		t.inheritShare()
+	} else {
+		t.detectInterruption()
 	}
+	t.establishedRate.Add(now, 0)
 	t.shareRate = t.GetShareRate(now)
+	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
+		t.keptShareRate = t.shareRate
+	}
 	if t.shareEntry.queue != nil { // A tenant that waits earns no tokens, so a lasting queue becomes a backlog.
 		t.shareBucket.updatedAt = now
 	}
@@ -101,12 +124,20 @@ func (t *Tenant) refillBuckets() {
 	if t.limitRate > 0 {
 		t.pointLimit.refill(now, t.limitRate)
 	}
-	t.listEstablished()
+	t.restoreShare()
+	if s := t.group.scheduler; (t.shareRate > t.guaranteedRate || t.isAnnounced) && !t.isEstablished && t.id != 0 {
+		s.establishedTenants, t.isEstablished = append(s.establishedTenants, t), true
+	}
 }
 
-// getBurstBytes returns the size of shareBucket.
+// getBurstBytes returns the size of shareBucket. While the share grows again after an idle time, and no tenant floods, the
+// retained share sets it. The order of the in-share queue follows the current share, so such a burst passes no steady writer.
 func (t *Tenant) getBurstBytes() float64 {
-	return t.shareRate * t.group.scheduler.getSeconds(burstTime)
+	s, rate := t.group.scheduler, t.shareRate
+	if s.now < t.resumingUntil && !s.hasLastingBacklog() {
+		rate = max(rate, t.retained.getRate(s.now))
+	}
+	return rate * s.getSeconds(burstTime)
 }
 
 // getLeadBytes returns how far the tenant is ahead of its share, without its last queued append, which may go into debt.
@@ -135,24 +166,26 @@ func (t *Tenant) canPassOnArrival() bool {
 // which the next tenant would wait.
 func (t *Tenant) hasInShareRoom() bool {
 	g := t.group
-	return !g.isBlocked && !g.isStalled && g.scheduler.inShare.tokens >= float64(t.points.GetFirst().Cost)
+	return !g.isBlocked && !g.isStalled && g.path.inShare.tokens >= float64(t.points.GetFirst().Cost)
 }
+
+func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
 
 // dequeuePoint removes and charges the oldest point append. The buckets must have been refilled in this round.
 func (t *Tenant) dequeuePoint(band Band) *Item {
 	isOverShare := t.IsBacklogged()
 	s, item := t.group.scheduler, t.points.pop()
-	item.band, item.isOverShare, t.wasBacklogged = band, isOverShare, isOverShare
+	item.band, item.isInShare, item.isOverShare, t.wasBacklogged = band, !isOverShare, isOverShare, isOverShare
+	if band == Bulk {
+		t.group.path.displacedRate.Add(s.now, item.Cost)
+	}
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
-	t.backlog.servedBytes += item.Cost
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if s.now-item.ArrivedAt <= s.getTime(shortDelay) || band == InShare && t.shareRate > t.guaranteedRate {
-		s.inShare.promptRate.Add(s.now, item.Cost)
-	}
-	if !isOverShare || t.group.fairLevel == unlimitedRate || s.now-item.ArrivedAt <= s.getTime(shortDelay) {
-		t.establishRate(item.Cost)
+	if s.now-item.ArrivedAt <= s.getTime(shortDelay) {
+		t.establishedRate.Add(s.now, item.Cost)
+		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}
 	return item
 }

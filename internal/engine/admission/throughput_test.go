@@ -52,19 +52,28 @@ func TestDelayThatThrottlingDoesNotCureDelaysNoPayment(t *testing.T) {
 
 func TestDelayThatThrottlingDoesNotCureDoesNotIdleTheDisks(t *testing.T) {
 	runCases(t, delayCauses, func(t *testing.T, raiseDelay func(*cluster)) {
-		var lowest *population
 		for _, background := range []load{largeFloodLoad, importLoad} {
 			c, _ := startPayments(smallDisk)
 			others := c.addPopulation(background)
 			c.runFor(time.Second)
 			raiseDelay(c)
 			c.runFor(3 * time.Second)
-			if c.runFor(3 * time.Second); lowest == nil || others.getGoodput() < lowest.getGoodput() {
-				lowest = others
-			}
+			c.runFor(3 * time.Second)
+			others.expectGoodput(t, 0.5*smallDisk.bandwidth)
 		}
-		lowest.expectGoodputMiss(t, 0.5*smallDisk.bandwidth)
 	})
+}
+
+func TestFloodsKeepTheirGoodputOnANoisyPath(t *testing.T) {
+	t.Parallel()
+	c, _ := startSeededPayments(21, smallDisk)
+	floods := c.addPopulation(largeFloodLoad)
+	c.runFor(time.Second)
+	delayCauses["unreachable replica, jitter and steal time"](c)
+	c.runFor(3 * time.Second)
+	c.runFor(3 * time.Second)
+	actual, expected := floods.getGoodput(), 0.5*smallDisk.bandwidth
+	knownissue.ExpectFailure(t, "admission-model-fails-at-other-seeds", actual < expected, "goodput = %.1f MB/s, expected at least %.1f", actual/1e6, expected/1e6)
 }
 
 func TestFloodsDoNotOutrunAReplicaWithLessBandwidth(t *testing.T) {
@@ -88,7 +97,7 @@ func TestImportsDoNotPauseWhenAReplicaTurnsSlow(t *testing.T) {
 	c.runFor(time.Second)
 	delayCauses["slow replica"](c)
 	c.runFor(time.Second / 2)
-	imports.expectGoodput(t, minUtilization*smallDisk.bandwidth)
+	imports.expectGoodput(t, 0.8*smallDisk.bandwidth)
 }
 
 func TestImportsOfDifferentLeadersGetSimilarRates(t *testing.T) {
@@ -119,9 +128,9 @@ func TestLoneWriterGetsTheCapacity(t *testing.T) {
 		for _, writer := range []load{{tenantCount: 1, concurrency: 500, cost: 20000}, {tenantCount: 1, isBulk: true, concurrency: 160}} {
 			c, payments := startPayments(machine)
 			lone := c.addPopulation(writer)
-			c.runFor(3 * time.Second)
 			c.runFor(time.Second)
-			lone.expectGoodput(t, minUtilization*machine.bandwidth)
+			c.runFor(2 * time.Second)
+			lone.expectGoodput(t, 0.8*machine.bandwidth)
 			payments.expectLatency(t, maxP99)
 		}
 	})
@@ -149,15 +158,15 @@ func TestStepToARateThatTheClusterCanStoreIsNotRefused(t *testing.T) {
 	c.runFor(time.Second)
 	payments := c.addPopulation(load{tenantCount: 2700, rate: 600_000})
 	c.runFor(time.Second)
-	payments.expectLatency(t, admission.MaxQueueTime/2) // The elastic rate must first grow.
+	payments.expectLatency(t, 5*latencyTarget) // The windows must first grow.
 	firstP99 := payments.getWorstP99()
 	c.runFor(time.Second)
 	payments.expectLatency(t, maxP99)
-	knownissue.ExpectFailure(t, "admission-transients", firstP99 >= 2*latencyTarget,
+	knownissue.ExpectFailure(t, "admission-model-fails-at-other-seeds", firstP99 >= 2*latencyTarget,
 		"p99 of the first second = %v, expected under %v", firstP99, 2*latencyTarget)
 }
 
-// Small entries cost the processors more per append, so a low rate would lower the capacity too.
+// Small entries cost the processors more per append, so a small window would lower the capacity too.
 func TestBusyProcessorsKeepTheirGoodput(t *testing.T) {
 	type host struct{ stealFraction, minGoodputFraction float64 }
 	runCases(t, map[string]host{"quiet": {0, 0.75}, "busy": {0.2, 0.55}, "very busy": {0.5, 0.5}}, func(t *testing.T, h host) {
@@ -176,7 +185,7 @@ func TestBusyProcessorsKeepTheirGoodput(t *testing.T) {
 			if c.runFor(2 * time.Second); policy == admission.None {
 				capacity = floods.getGoodput()
 			} else {
-				floods.expectGoodputMiss(t, h.minGoodputFraction*capacity)
+				floods.expectGoodput(t, h.minGoodputFraction*capacity)
 			}
 		}
 	})
@@ -208,13 +217,43 @@ func TestDelayThatKeepsChangingDelaysNoPayment(t *testing.T) {
 		}
 		reference, actual := run(admission.None), run(admission.Fair)
 		t.Logf("mean p99 = %v, and %v without admission", actual, reference)
-		knownissue.AllowFailure(t, "admission-transients", actual > reference*11/10, "mean p99 = %v, expected at most 1.1 times %v", actual, reference)
+		if actual > reference*11/10 {
+			t.Errorf("mean p99 = %v, expected at most 1.1 times %v", actual, reference)
+		}
+	})
+}
+
+// An election backlogs the busiest payers, so the over-share band must carry them while the third replica catches up.
+func TestBacklogDrainsOverALongPathDuringCatchUp(t *testing.T) {
+	runCases(t, map[string][]time.Duration{
+		"constant delay": {15 * time.Millisecond},
+		"varying delay":  {10 * time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond},
+	}, func(t *testing.T, linkDelays []time.Duration) {
+		const period, expected = 200 * time.Millisecond, 20 * 150 * 8000
+		c, _ := startPayments(smallDisk)
+		c.nodes[2].state = admission.Behind
+		runPeriod := func() {
+			c.nodes[1].linkDelay = linkDelays[int(c.now/period)%len(linkDelays)]
+			c.runFor(period)
+		}
+		for range 10 {
+			runPeriod()
+		}
+		backlog, actual := c.addPopulation(load{tenantCount: 20, concurrency: 150, cost: 8000, isOneGroup: true}), 0
+		backlog.setConcurrency(0)
+		for range admission.MaxQueueTime / period {
+			runPeriod()
+			actual += backlog.measured.storedBytes
+		}
+		if actual != expected {
+			t.Errorf("stored %d bytes in %v, expected %d", actual, admission.MaxQueueTime, expected)
+		}
 	})
 }
 
 func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {
 	runSeeds(t, []uint64{19}, func(t *testing.T, seed uint64) {
-		run := func(policy admission.Policy) (*population, *population) {
+		run := func(policy admission.Policy) (time.Duration, *population) {
 			c := newSeededCluster(seed, policy, hardware{
 				flushLatency: 2 * time.Millisecond, bandwidth: 400e6, linkDelay: time.Millisecond, jitter: time.Millisecond, stealFraction: 0.2,
 			})
@@ -224,16 +263,12 @@ func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {
 				c.addPopulation(importLoad)
 			}
 			c.runFor(2 * time.Second)
-			onset := *payments
+			payments.expectLatency(t, admission.MaxQueueTime/2)
 			c.runFor(6 * time.Second)
-			return &onset, payments
+			return payments.getWorstP99(), payments
 		}
-		_, reference := run(admission.None)
-		onset, payments := run(admission.Fair)
-		payments.expectLatency(t, reference.getWorstP99()*5/4)
-		if refusalCount := onset.measured.refusalCount; refusalCount < 50 { // Of 48,000.
-			knownissue.AllowFailure(t, "admission-transients", refusalCount > 0, "%d of the first payments were refused, expected none", refusalCount)
-		}
-		onset.expectLatencyMiss(t, "admission-transients", admission.MaxQueueTime/2)
+		referenceP99, _ := run(admission.None)
+		_, payments := run(admission.Fair)
+		payments.expectLatency(t, referenceP99*5/4)
 	})
 }

@@ -155,7 +155,8 @@ func (t *Tenant) EnqueueChunk(item *Item) {
 
 func (t *Tenant) dequeueChunk() *Item {
 	s, item := t.group.scheduler, t.chunks.pop()
-	item.band = Bulk
+	item.band, item.grantBand = Bulk, Bulk
+	s.bulkRate.service += float64(item.Cost) / t.weight
 	s.chunkTime = max(s.chunkTime, t.chunkEntry.tag)
 	t.group.schedule(chunkQueue, &t.chunkEntry, s.chunkTime+float64(item.Cost)/t.weight)
 	t.unscheduleEmptyFlows()

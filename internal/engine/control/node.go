@@ -69,7 +69,6 @@ type Node struct {
 	receiveWindow      receiveWindow
 	receiveWindowBytes uint64
 	grantRate          float64 // Of the disk, for all leaders.
-	hasElasticBacklog  bool    // Floods or imports wait at a leader that writes to this disk.
 
 	groupTable
 	published publishedState

@@ -69,8 +69,6 @@ func (h *shardHost) GetReceiveWindowBytes() uint64 { return h.node.receiveWindow
 
 func (h *shardHost) GetLastSpaceTime() time.Duration { return h.node.balance.hasSpaceAt }
 
-func (h *shardHost) HasElasticBacklog() bool { return h.node.hasElasticBacklog }
-
 func (h *shardHost) HasDivergedMetadata() bool {
 	if h.shardIndex == 0 {
 		return h.node.hasDivergedMetadata()

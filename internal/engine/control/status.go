@@ -13,6 +13,7 @@ import (
 
 func (h peerHost) CompleteStatus(status *peerpb.Status) {
 	status.UnixNano, status.ClusterUnixNano = h.loop.UnixNano(), h.clock.GetAnnouncedTime()
+	status.ProbeClockNs = int64(h.getMetadataShard().Scheduler.GetProbeClock(h.loop.Now()))
 }
 
 func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.WitnessChange) {
@@ -52,11 +53,12 @@ func (n *Node) announceChanges(now time.Duration) {
 func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel, status.SpaceNearlyLow = uint32(n.store.GetSpace().Level), n.store.GetSpace().IsNearlyLow
+	status.FairRate, status.BulkRate = shard.ExchangeRates(n.shards)
 	status.CatchUpStarved = false
 	for _, s := range n.shards {
 		status.CatchUpStarved = s.DetectStarvedCatchUp(now) || status.CatchUpStarved
 	}
-	n.updateGrants(now)
+	n.divideGrant(now)
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {

@@ -83,7 +83,6 @@ func (s *Set) admitItems() (hasSpentBudget bool) {
 func (op *operation) checkLimits() *fairlogv1.Failure {
 	t := op.tenant
 	var refusal admission.Refusal
-	op.request.KeepsWindow = t.share.KeepsWindow()
 	if op.upload != nil {
 		refusal = t.share.AcceptUpload(t.set.loop.Now(), &op.upload.slot)
 	} else if op.request.ShareRate, op.request.IsOverShare = t.share.GetLastShare(); t.share.MayRefusePoint(t.acceptedBytes) {

@@ -31,7 +31,6 @@ func startLateTenants(t *testing.T, tenantCount int) *leadertest.Fixture {
 			})
 		}
 		f.Commit()
-		f.Loop.Advance(100 * time.Microsecond) // Admission is paced.
 	}
 	return f
 }

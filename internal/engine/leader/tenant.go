@@ -149,7 +149,6 @@ func (t *tenant) markClosed(failure *fairlogv1.Failure) {
 
 func (leadership *Leadership) removeTenant(t *tenant, failure *fairlogv1.Failure) {
 	t.close(failure)
-	t.share.Remove()
 	delete(leadership.tenantsByLog, t.logID)
 	leadership.tenants = slices.DeleteFunc(leadership.tenants, func(other *tenant) bool { return other == t })
 }

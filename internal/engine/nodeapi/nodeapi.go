@@ -144,8 +144,6 @@ type Append struct {
 	// tenant's share. IsOverShare describes the tenant, not this append.
 	ShareRate   uint64
 	IsOverShare bool
-	// KeepsWindow is set with them while the tenant's backlog has yet to show whether it grows.
-	KeepsWindow bool
 }
 
 // Pipeline is shared by the appends of one tenant on one stream, which are submitted in the order of their RequestID.

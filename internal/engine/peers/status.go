@@ -25,7 +25,7 @@ func (s *Set) SendStatus(p *Peer, needsReply bool) {
 	status := s.self.Status.CloneVT()
 	status.NeedsReply, status.MaxFormatVersion = needsReply, metadata.MaxFormatVersion
 	s.config.Host.CompleteStatus(status)
-	p.fillGrant(status)
+	p.fillGrant(status, s.config.Loop.Now())
 	s.config.Marks.FillStatus(status, p.ID, p.Status)
 	p.statusSentAt = s.config.Loop.Now()
 	s.SendEnvelope(p.ID, transport.Control, &peerpb.Envelope{Status: status})
@@ -34,7 +34,7 @@ func (s *Set) SendStatus(p *Peer, needsReply bool) {
 func (s *Set) handleStatus(p *Peer, status *peerpb.Status) {
 	previous := p.Status
 	p.Status, p.heardAt = status, max(s.config.Loop.Now(), 1)
-	p.applyGrant()
+	p.applyGrant(p.heardAt)
 	change, err := s.config.Marks.HandleStatus(p.ID, status)
 	if err != nil {
 		s.config.Host.HandleFatalError(err)

@@ -80,8 +80,6 @@ type Conditions interface {
 	GetReceiveWindowBytes() uint64
 	// GetLastSpaceTime returns the last time at which this node's disk was not full.
 	GetLastSpaceTime() time.Duration
-	// HasElasticBacklog reports whether floods or imports wait at a leader that writes to this node's disk.
-	HasElasticBacklog() bool
 	// HasDivergedMetadata reports whether the node's metadata is from a history that the metadata group has lost.
 	HasDivergedMetadata() bool
 	// CountLaterGroups returns the number of the node's groups, in all shards, whose ID exceeds groupID.

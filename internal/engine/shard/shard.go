@@ -97,6 +97,8 @@ type Shard struct {
 	nodeLogSizes        logSizes
 	logCount            int // Of all groups, at the start of the tick.
 	ledLogCount         int // The part of it that the shard leads.
+
+	siblingFairRate, siblingBulkRate float64 // See ExchangeRates.
 }
 
 var _ nodeapi.Shard = (*Shard)(nil)

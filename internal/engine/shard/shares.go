@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -9,12 +10,33 @@ import (
 
 func (s *Shard) tickScheduler(now time.Duration) {
 	s.Scheduler.SetLatencyTarget(s.metadata.GetLatencyTarget())
-	s.Scheduler.Tick(now)
+	s.Scheduler.SetNeighborBulkRate(findLowerRate(s.siblingBulkRate, s.findNeighborRate(now, (*peerpb.Status).GetBulkRate)))
+	s.Scheduler.Tick(now, findLowerRate(s.siblingFairRate, s.findNeighborRate(now, (*peerpb.Status).GetFairRate)))
 }
+
+// ExchangeRates makes the schedulers of a node's shards neighbors, and returns the rates for the node's status.
+// Their loops must be paused.
+func ExchangeRates(shards []*Shard) (fairRate, bulkRate float64) {
+	for _, s := range shards {
+		s.siblingFairRate, s.siblingBulkRate = 0, 0
+		for _, other := range shards {
+			if other != s {
+				s.siblingFairRate = findLowerRate(s.siblingFairRate, other.Scheduler.GetFairRate())
+				s.siblingBulkRate = findLowerRate(s.siblingBulkRate, other.Scheduler.GetBulkRate())
+			}
+		}
+		fairRate, bulkRate = findLowerRate(fairRate, s.Scheduler.GetFairRate()), findLowerRate(bulkRate, s.Scheduler.GetBulkRate())
+	}
+	return fairRate, bulkRate
+}
+
+// findLowerRate ignores a rate of 0.
+func findLowerRate(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // HandlePeerStatus passes the scheduler its part of another node's status.
 func (s *Shard) HandlePeerStatus(status *peerpb.Status) {
 	s.loop.AssertOwner()
+	s.Scheduler.RecordProbeClock(s.loop.Now(), time.Duration(status.ProbeClockNs))
 	s.recordShares(status)
 }
 
@@ -30,4 +52,14 @@ func (s *Shard) recordShares(status *peerpb.Status) {
 // GetAnnouncedShareRate implements nodeapi.Shard.
 func (s *Shard) GetAnnouncedShareRate(tenantID uint64) uint64 {
 	return s.Scheduler.GetAnnouncedShareRate(tenantID)
+}
+
+// findNeighborRate returns the lowest result of getRate above 0 among the nodes that share a group, or 0.
+func (s *Shard) findNeighborRate(now time.Duration, getRate func(*peerpb.Status) float64) (lowest float64) {
+	for _, p := range s.peers.ListPeers() {
+		if rate := getRate(p.Status); p != s.self && p.SharesGroup && p.IsHeard(now, MaxStatusAge) && rate > 0 && (lowest == 0 || rate < lowest) {
+			lowest = rate
+		}
+	}
+	return lowest
 }

@@ -107,8 +107,3 @@ func (g *Group) FindStoredLog(logID uint64) *groupstate.Log {
 	}
 	return g.State.Logs[logID]
 }
-
-// IsDiskContended implements logcopy.Host. Paced floods and imports wait without congesting the disk.
-func (s *Shard) IsDiskContended() bool {
-	return s.disk.GetIOScheduler().IsCongested() || s.host.HasElasticBacklog()
-}

@@ -33,8 +33,6 @@ type Host interface {
 	// GetNodeSpaceLevel returns the last known level of a node, which may be this one.
 	GetNodeSpaceLevel(nodeID uint32) storage.SpaceLevel
 	IsNodeInContact(nodeID uint32) bool
-	// IsDiskContended reports whether further writes would displace appends.
-	IsDiskContended() bool
 	// AppendCopiedData adds a record that ends with data, and that a replay ignores, to the WAL.
 	AppendCopiedData(data []byte) wal.Location
 	// CheckStorageError stops the node if err reports damage, and returns err.

@@ -13,7 +13,7 @@ const (
 	// own size, which bounds the extra writes. Half of both suffices while space is low.
 	pinnedSegmentCount = 4
 	pinnedSizeFactor   = 4
-	// On a contended disk the copies would displace appends, so they wait until the chunks pin 1/pinnedSpaceDivisor
+	// On a congested disk the copies would displace appends, so they wait until the chunks pin 1/pinnedSpaceDivisor
 	// of the free space.
 	pinnedSpaceDivisor = 8
 	// relocationInterval separates the checks. relocationRetryDelay follows a chunk that could not be read.
@@ -46,7 +46,7 @@ func (s *Service) relocateStagedChunks() {
 	// The copies must not take the space that trims need. One segment is always allocated ahead.
 	hasRoom := stagedBytes <= max(store.WAL.GetSegmentBytes(), store.GetSpace().FreeBytes/2)
 	pinnedBytes := endPosition - oldestPosition
-	isPostponed := s.config.Host.IsDiskContended() && store.GetSpace().Level == storage.SpaceAvailable &&
+	isPostponed := store.GetIOScheduler().IsCongested() && store.GetSpace().Level == storage.SpaceAvailable &&
 		pinnedBytes < store.GetSpace().FreeBytes/pinnedSpaceDivisor
 	if hasRoom && pinnedBytes > maxPinnedBytes && !isPostponed {
 		s.isRelocating = true

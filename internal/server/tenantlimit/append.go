@@ -221,8 +221,6 @@ func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) ui
 	window := rate*float64(latency-queueTime) + min(rate*float64(targetQueueTime), streamPart*maxQueuedBytes)
 	if !isBacklogged {
 		window = max(window, fairlogv1.InitialWindowBytes)
-	} else if r.KeepsWindow { // The engine tells an open loop from a closed one by the growth of its queue.
-		window = max(window, streamPart*maxQueuedBytes)
 	}
 	limitBytes := float64(r.account.holders[AppendBytes].GetLimit())
 	if isScarce { // A larger window would be refused.

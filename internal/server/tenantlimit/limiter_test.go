@@ -134,15 +134,6 @@ func TestWindowKeepsTheTargetQueueAtAnyRateAndCommitLatency(t *testing.T) {
 	}
 }
 
-func TestWindowOfANewBacklogLetsTheQueueGrow(t *testing.T) {
-	l, _, _ := newTestGate()
-	request := &Append{account: l.GetAccount(1), accountBytes: 100000}
-	request.KeepsWindow = true
-	if actual := request.ComputeWindow(100000, 100*time.Millisecond, 101*time.Millisecond); actual <= fairlogv1.InitialWindowBytes {
-		t.Errorf("window = %d, expected more than the initial window", actual)
-	}
-}
-
 func TestSlowCommitsWithoutAQueueDoNotShrinkTheWindow(t *testing.T) {
 	l, _, _ := newTestGate()
 	request := &Append{account: l.GetAccount(1), accountBytes: 100000}

@@ -146,7 +146,7 @@ func (x Request_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Request_Method.Descriptor instead.
 func (Request_Method) EnumDescriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Envelope is a peer frame that holds no Raft messages. It has one field set.
@@ -262,14 +262,21 @@ type Status struct {
 	DiskDelayMicroseconds uint64 `protobuf:"varint,110,opt,name=disk_delay_microseconds,json=diskDelayMicroseconds,proto3" json:"disk_delay_microseconds,omitempty"`
 	// The groups that the sender leads without progress. Their other voters may elect a successor.
 	StalledGroupIds []uint32 `protobuf:"varint,111,rep,packed,name=stalled_group_ids,json=stalledGroupIds,proto3" json:"stalled_group_ids,omitempty"`
+	// The cost per second and unit of weight at which the sender serves a backlog of point writes; 0 without one.
+	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
+	// The same for bulk work.
+	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
 	// The sender's disk is too congested for the reads of a follower's catch-up, so floods and imports give way.
 	CatchUpStarved bool `protobuf:"varint,84,opt,name=catch_up_starved,json=catchUpStarved,proto3" json:"catch_up_starved,omitempty"`
-	// What the sender's leaders ask of the receiver's disk. A program of format version 3 sets none of these four fields.
-	Demand *Demand `protobuf:"bytes,165,opt,name=demand,proto3" json:"demand,omitempty"`
-	// The admission.Grant of the sender's disk to the receiver's leaders.
-	GrantElasticRate float64 `protobuf:"fixed64,166,opt,name=grant_elastic_rate,json=grantElasticRate,proto3" json:"grant_elastic_rate,omitempty"`
-	GrantOthers      *Demand `protobuf:"bytes,167,opt,name=grant_others,json=grantOthers,proto3" json:"grant_others,omitempty"`
-	GrantOtherCount  uint32  `protobuf:"varint,168,opt,name=grant_other_count,json=grantOtherCount,proto3" json:"grant_other_count,omitempty"`
+	// The admission.Demand of the sender's leaders on the receiver's disk.
+	PointWeight float64 `protobuf:"fixed64,160,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
+	BulkWeight  float64 `protobuf:"fixed64,161,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
+	ElasticRate float64 `protobuf:"fixed64,162,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
+	// The admission.Grant of the sender's disk to the receiver's leaders. 0 is no limit.
+	PointGrant float64 `protobuf:"fixed64,163,opt,name=point_grant,json=pointGrant,proto3" json:"point_grant,omitempty"`
+	BulkGrant  float64 `protobuf:"fixed64,164,opt,name=bulk_grant,json=bulkGrant,proto3" json:"bulk_grant,omitempty"`
+	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
+	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
 	// leader starts from them. Only one status per second has them.
 	ShareTenantIds []uint64 `protobuf:"varint,81,rep,packed,name=share_tenant_ids,json=shareTenantIds,proto3" json:"share_tenant_ids,omitempty"`
@@ -461,6 +468,20 @@ func (x *Status) GetStalledGroupIds() []uint32 {
 	return nil
 }
 
+func (x *Status) GetFairRate() float64 {
+	if x != nil {
+		return x.FairRate
+	}
+	return 0
+}
+
+func (x *Status) GetBulkRate() float64 {
+	if x != nil {
+		return x.BulkRate
+	}
+	return 0
+}
+
 func (x *Status) GetCatchUpStarved() bool {
 	if x != nil {
 		return x.CatchUpStarved
@@ -468,30 +489,44 @@ func (x *Status) GetCatchUpStarved() bool {
 	return false
 }
 
-func (x *Status) GetDemand() *Demand {
+func (x *Status) GetPointWeight() float64 {
 	if x != nil {
-		return x.Demand
-	}
-	return nil
-}
-
-func (x *Status) GetGrantElasticRate() float64 {
-	if x != nil {
-		return x.GrantElasticRate
+		return x.PointWeight
 	}
 	return 0
 }
 
-func (x *Status) GetGrantOthers() *Demand {
+func (x *Status) GetBulkWeight() float64 {
 	if x != nil {
-		return x.GrantOthers
+		return x.BulkWeight
 	}
-	return nil
+	return 0
 }
 
-func (x *Status) GetGrantOtherCount() uint32 {
+func (x *Status) GetElasticRate() float64 {
 	if x != nil {
-		return x.GrantOtherCount
+		return x.ElasticRate
+	}
+	return 0
+}
+
+func (x *Status) GetPointGrant() float64 {
+	if x != nil {
+		return x.PointGrant
+	}
+	return 0
+}
+
+func (x *Status) GetBulkGrant() float64 {
+	if x != nil {
+		return x.BulkGrant
+	}
+	return 0
+}
+
+func (x *Status) GetProbeClockNs() int64 {
+	if x != nil {
+		return x.ProbeClockNs
 	}
 	return 0
 }
@@ -531,99 +566,6 @@ func (x *Status) GetClusterUnixNano() int64 {
 	return 0
 }
 
-// Demand is an admission.Demand.
-type Demand struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	PointWeight        float64                `protobuf:"fixed64,1,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
-	BulkWeight         float64                `protobuf:"fixed64,2,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
-	InShareRate        float64                `protobuf:"fixed64,3,opt,name=in_share_rate,json=inShareRate,proto3" json:"in_share_rate,omitempty"`
-	ElasticRate        float64                `protobuf:"fixed64,4,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
-	AverageElasticRate float64                `protobuf:"fixed64,5,opt,name=average_elastic_rate,json=averageElasticRate,proto3" json:"average_elastic_rate,omitempty"`
-	Capacity           float64                `protobuf:"fixed64,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	NoiseDelayNs       int64                  `protobuf:"varint,7,opt,name=noise_delay_ns,json=noiseDelayNs,proto3" json:"noise_delay_ns,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *Demand) Reset() {
-	*x = Demand{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Demand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Demand) ProtoMessage() {}
-
-func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Demand.ProtoReflect.Descriptor instead.
-func (*Demand) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Demand) GetPointWeight() float64 {
-	if x != nil {
-		return x.PointWeight
-	}
-	return 0
-}
-
-func (x *Demand) GetBulkWeight() float64 {
-	if x != nil {
-		return x.BulkWeight
-	}
-	return 0
-}
-
-func (x *Demand) GetInShareRate() float64 {
-	if x != nil {
-		return x.InShareRate
-	}
-	return 0
-}
-
-func (x *Demand) GetElasticRate() float64 {
-	if x != nil {
-		return x.ElasticRate
-	}
-	return 0
-}
-
-func (x *Demand) GetAverageElasticRate() float64 {
-	if x != nil {
-		return x.AverageElasticRate
-	}
-	return 0
-}
-
-func (x *Demand) GetCapacity() float64 {
-	if x != nil {
-		return x.Capacity
-	}
-	return 0
-}
-
-func (x *Demand) GetNoiseDelayNs() int64 {
-	if x != nil {
-		return x.NoiseDelayNs
-	}
-	return 0
-}
-
 // ClearanceQuestion asks for the state of the receiver's replicas. It is repeated until it is answered.
 type ClearanceQuestion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -637,7 +579,7 @@ type ClearanceQuestion struct {
 
 func (x *ClearanceQuestion) Reset() {
 	*x = ClearanceQuestion{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +591,7 @@ func (x *ClearanceQuestion) String() string {
 func (*ClearanceQuestion) ProtoMessage() {}
 
 func (x *ClearanceQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +604,7 @@ func (x *ClearanceQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearanceQuestion.ProtoReflect.Descriptor instead.
 func (*ClearanceQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClearanceQuestion) GetBootId() uint64 {
@@ -700,7 +642,7 @@ type ClearanceAnswer struct {
 
 func (x *ClearanceAnswer) Reset() {
 	*x = ClearanceAnswer{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +654,7 @@ func (x *ClearanceAnswer) String() string {
 func (*ClearanceAnswer) ProtoMessage() {}
 
 func (x *ClearanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +667,7 @@ func (x *ClearanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearanceAnswer.ProtoReflect.Descriptor instead.
 func (*ClearanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClearanceAnswer) GetBootId() uint64 {
@@ -771,7 +713,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +725,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +738,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaState) GetGroupId() uint32 {
@@ -907,7 +849,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +861,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +874,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1122,7 +1064,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1076,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1089,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1276,7 +1218,7 @@ type MetadataChange struct {
 
 func (x *MetadataChange) Reset() {
 	*x = MetadataChange{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1230,7 @@ func (x *MetadataChange) String() string {
 func (*MetadataChange) ProtoMessage() {}
 
 func (x *MetadataChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1243,7 @@ func (x *MetadataChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataChange.ProtoReflect.Descriptor instead.
 func (*MetadataChange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetadataChange) GetPreviousVersion() uint64 {
@@ -1353,7 +1295,7 @@ type NodeLoad struct {
 
 func (x *NodeLoad) Reset() {
 	*x = NodeLoad{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1307,7 @@ func (x *NodeLoad) String() string {
 func (*NodeLoad) ProtoMessage() {}
 
 func (x *NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1320,7 @@ func (x *NodeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
 func (*NodeLoad) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeLoad) GetStable() bool {
@@ -1424,7 +1366,7 @@ type GroupLoad struct {
 
 func (x *GroupLoad) Reset() {
 	*x = GroupLoad{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1378,7 @@ func (x *GroupLoad) String() string {
 func (*GroupLoad) ProtoMessage() {}
 
 func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1391,7 @@ func (x *GroupLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
 func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupLoad) GetId() uint32 {
@@ -1498,7 +1440,7 @@ type TenantLoad struct {
 
 func (x *TenantLoad) Reset() {
 	*x = TenantLoad{}
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1452,7 @@ func (x *TenantLoad) String() string {
 func (*TenantLoad) ProtoMessage() {}
 
 func (x *TenantLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_engine_peers_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1465,7 @@ func (x *TenantLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLoad.ProtoReflect.Descriptor instead.
 func (*TenantLoad) Descriptor() ([]byte, []int) {
-	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TenantLoad) GetLogId() uint64 {
@@ -1558,7 +1500,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xdb\t\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x88\n" +
+	"\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1583,27 +1526,25 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x11send_window_bytes\x18\x11 \x01(\x04R\x0fsendWindowBytes\x12:\n" +
 	"\x19commit_delay_microseconds\x18\x13 \x01(\x04R\x17commitDelayMicroseconds\x126\n" +
 	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12*\n" +
-	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12(\n" +
-	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12-\n" +
-	"\x06demand\x18\xa5\x01 \x01(\v2\x14.fairlog.peer.DemandR\x06demand\x12-\n" +
-	"\x12grant_elastic_rate\x18\xa6\x01 \x01(\x01R\x10grantElasticRate\x128\n" +
-	"\fgrant_others\x18\xa7\x01 \x01(\v2\x14.fairlog.peer.DemandR\vgrantOthers\x12+\n" +
-	"\x11grant_other_count\x18\xa8\x01 \x01(\rR\x0fgrantOtherCount\x12(\n" +
+	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
+	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
+	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12(\n" +
+	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12\"\n" +
+	"\fpoint_weight\x18\xa0\x01 \x01(\x01R\vpointWeight\x12 \n" +
+	"\vbulk_weight\x18\xa1\x01 \x01(\x01R\n" +
+	"bulkWeight\x12\"\n" +
+	"\felastic_rate\x18\xa2\x01 \x01(\x01R\velasticRate\x12 \n" +
+	"\vpoint_grant\x18\xa3\x01 \x01(\x01R\n" +
+	"pointGrant\x12\x1e\n" +
+	"\n" +
+	"bulk_grant\x18\xa4\x01 \x01(\x01R\tbulkGrant\x12$\n" +
+	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +
 	"shareRates\x12,\n" +
 	"\x12max_format_version\x18\x16 \x01(\rR\x10maxFormatVersion\x12(\n" +
 	"\x10max_tenant_count\x18\x17 \x01(\x04R\x0emaxTenantCount\x12*\n" +
-	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13J\x04\b\x15\x10\x16J\x04\bP\x10QJ\x04\bS\x10TJ\x06\b\xa0\x01\x10\xa5\x01\"\x87\x02\n" +
-	"\x06Demand\x12!\n" +
-	"\fpoint_weight\x18\x01 \x01(\x01R\vpointWeight\x12\x1f\n" +
-	"\vbulk_weight\x18\x02 \x01(\x01R\n" +
-	"bulkWeight\x12\"\n" +
-	"\rin_share_rate\x18\x03 \x01(\x01R\vinShareRate\x12!\n" +
-	"\felastic_rate\x18\x04 \x01(\x01R\velasticRate\x120\n" +
-	"\x14average_elastic_rate\x18\x05 \x01(\x01R\x12averageElasticRate\x12\x1a\n" +
-	"\bcapacity\x18\x06 \x01(\x01R\bcapacity\x12$\n" +
-	"\x0enoise_delay_ns\x18\a \x01(\x03R\fnoiseDelayNs\"a\n" +
+	"\x11cluster_unix_nano\x18< \x01(\x03R\x0fclusterUnixNanoJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x14\x10\x15J\x04\b\x12\x10\x13\"a\n" +
 	"\x11ClearanceQuestion\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\x12\x16\n" +
@@ -1733,43 +1674,40 @@ func file_internal_engine_peers_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_engine_peers_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_peers_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_engine_peers_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_engine_peers_peerpb_peer_proto_goTypes = []any{
 	(Request_Method)(0),       // 0: fairlog.peer.Request.Method
 	(*Envelope)(nil),          // 1: fairlog.peer.Envelope
 	(*Status)(nil),            // 2: fairlog.peer.Status
-	(*Demand)(nil),            // 3: fairlog.peer.Demand
-	(*ClearanceQuestion)(nil), // 4: fairlog.peer.ClearanceQuestion
-	(*ClearanceAnswer)(nil),   // 5: fairlog.peer.ClearanceAnswer
-	(*ReplicaState)(nil),      // 6: fairlog.peer.ReplicaState
-	(*Request)(nil),           // 7: fairlog.peer.Request
-	(*Response)(nil),          // 8: fairlog.peer.Response
-	(*MetadataChange)(nil),    // 9: fairlog.peer.MetadataChange
-	(*NodeLoad)(nil),          // 10: fairlog.peer.NodeLoad
-	(*GroupLoad)(nil),         // 11: fairlog.peer.GroupLoad
-	(*TenantLoad)(nil),        // 12: fairlog.peer.TenantLoad
-	(*v1.Failure)(nil),        // 13: fairlog.v1.Failure
+	(*ClearanceQuestion)(nil), // 3: fairlog.peer.ClearanceQuestion
+	(*ClearanceAnswer)(nil),   // 4: fairlog.peer.ClearanceAnswer
+	(*ReplicaState)(nil),      // 5: fairlog.peer.ReplicaState
+	(*Request)(nil),           // 6: fairlog.peer.Request
+	(*Response)(nil),          // 7: fairlog.peer.Response
+	(*MetadataChange)(nil),    // 8: fairlog.peer.MetadataChange
+	(*NodeLoad)(nil),          // 9: fairlog.peer.NodeLoad
+	(*GroupLoad)(nil),         // 10: fairlog.peer.GroupLoad
+	(*TenantLoad)(nil),        // 11: fairlog.peer.TenantLoad
+	(*v1.Failure)(nil),        // 12: fairlog.v1.Failure
 }
 var file_internal_engine_peers_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: fairlog.peer.Envelope.status:type_name -> fairlog.peer.Status
-	7,  // 1: fairlog.peer.Envelope.request:type_name -> fairlog.peer.Request
-	8,  // 2: fairlog.peer.Envelope.response:type_name -> fairlog.peer.Response
-	4,  // 3: fairlog.peer.Envelope.clearance_question:type_name -> fairlog.peer.ClearanceQuestion
-	5,  // 4: fairlog.peer.Envelope.clearance_answer:type_name -> fairlog.peer.ClearanceAnswer
-	3,  // 5: fairlog.peer.Status.demand:type_name -> fairlog.peer.Demand
-	3,  // 6: fairlog.peer.Status.grant_others:type_name -> fairlog.peer.Demand
-	6,  // 7: fairlog.peer.ClearanceAnswer.replicas:type_name -> fairlog.peer.ReplicaState
-	0,  // 8: fairlog.peer.Request.method:type_name -> fairlog.peer.Request.Method
-	13, // 9: fairlog.peer.Response.failure:type_name -> fairlog.v1.Failure
-	9,  // 10: fairlog.peer.Response.changes:type_name -> fairlog.peer.MetadataChange
-	10, // 11: fairlog.peer.Response.load:type_name -> fairlog.peer.NodeLoad
-	11, // 12: fairlog.peer.NodeLoad.groups:type_name -> fairlog.peer.GroupLoad
-	12, // 13: fairlog.peer.GroupLoad.tenants:type_name -> fairlog.peer.TenantLoad
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 1: fairlog.peer.Envelope.request:type_name -> fairlog.peer.Request
+	7,  // 2: fairlog.peer.Envelope.response:type_name -> fairlog.peer.Response
+	3,  // 3: fairlog.peer.Envelope.clearance_question:type_name -> fairlog.peer.ClearanceQuestion
+	4,  // 4: fairlog.peer.Envelope.clearance_answer:type_name -> fairlog.peer.ClearanceAnswer
+	5,  // 5: fairlog.peer.ClearanceAnswer.replicas:type_name -> fairlog.peer.ReplicaState
+	0,  // 6: fairlog.peer.Request.method:type_name -> fairlog.peer.Request.Method
+	12, // 7: fairlog.peer.Response.failure:type_name -> fairlog.v1.Failure
+	8,  // 8: fairlog.peer.Response.changes:type_name -> fairlog.peer.MetadataChange
+	9,  // 9: fairlog.peer.Response.load:type_name -> fairlog.peer.NodeLoad
+	10, // 10: fairlog.peer.NodeLoad.groups:type_name -> fairlog.peer.GroupLoad
+	11, // 11: fairlog.peer.GroupLoad.tenants:type_name -> fairlog.peer.TenantLoad
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_peers_peerpb_peer_proto_init() }
@@ -1783,7 +1721,7 @@ func file_internal_engine_peers_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_peers_peerpb_peer_proto_rawDesc), len(file_internal_engine_peers_peerpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

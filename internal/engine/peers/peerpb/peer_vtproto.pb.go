@@ -65,11 +65,15 @@ func (m *Status) CloneVT() *Status {
 	r.SendWindowBytes = m.SendWindowBytes
 	r.CommitDelayMicroseconds = m.CommitDelayMicroseconds
 	r.DiskDelayMicroseconds = m.DiskDelayMicroseconds
+	r.FairRate = m.FairRate
+	r.BulkRate = m.BulkRate
 	r.CatchUpStarved = m.CatchUpStarved
-	r.Demand = m.Demand.CloneVT()
-	r.GrantElasticRate = m.GrantElasticRate
-	r.GrantOthers = m.GrantOthers.CloneVT()
-	r.GrantOtherCount = m.GrantOtherCount
+	r.PointWeight = m.PointWeight
+	r.BulkWeight = m.BulkWeight
+	r.ElasticRate = m.ElasticRate
+	r.PointGrant = m.PointGrant
+	r.BulkGrant = m.BulkGrant
+	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.MaxTenantCount = m.MaxTenantCount
 	r.ClusterUnixNano = m.ClusterUnixNano
@@ -111,29 +115,6 @@ func (m *Status) CloneVT() *Status {
 }
 
 func (m *Status) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Demand) CloneVT() *Demand {
-	if m == nil {
-		return (*Demand)(nil)
-	}
-	r := new(Demand)
-	r.PointWeight = m.PointWeight
-	r.BulkWeight = m.BulkWeight
-	r.InShareRate = m.InShareRate
-	r.ElasticRate = m.ElasticRate
-	r.AverageElasticRate = m.AverageElasticRate
-	r.Capacity = m.Capacity
-	r.NoiseDelayNs = m.NoiseDelayNs
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Demand) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -538,44 +519,45 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.GrantOtherCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantOtherCount))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xc0
-	}
-	if m.GrantOthers != nil {
-		size, err := m.GrantOthers.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xba
-	}
-	if m.GrantElasticRate != 0 {
+	if m.BulkGrant != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.GrantElasticRate))))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkGrant))))
 		i--
 		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xb1
+		dAtA[i] = 0xa1
 	}
-	if m.Demand != nil {
-		size, err := m.Demand.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.PointGrant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointGrant))))
 		i--
 		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0xaa
+		dAtA[i] = 0x99
+	}
+	if m.ElasticRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ElasticRate))))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x91
+	}
+	if m.BulkWeight != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkWeight))))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x89
+	}
+	if m.PointWeight != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointWeight))))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.SpaceNearlyLow {
 		i--
@@ -630,6 +612,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.BulkRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkRate))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x99
+	}
 	if len(m.ShareRates) > 0 {
 		var pksize4 int
 		for _, num := range m.ShareRates {
@@ -674,6 +664,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	if m.ProbeClockNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeClockNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.VerifiedMark) > 0 {
 		i -= len(m.VerifiedMark)
 		copy(dAtA[i:], m.VerifiedMark)
@@ -703,6 +700,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.FairRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.FairRate))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.CommitDelayMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitDelayMicroseconds))
@@ -811,80 +816,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskId))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Demand) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Demand) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Demand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.NoiseDelayNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoiseDelayNs))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.Capacity != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Capacity))))
-		i--
-		dAtA[i] = 0x31
-	}
-	if m.AverageElasticRate != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.AverageElasticRate))))
-		i--
-		dAtA[i] = 0x29
-	}
-	if m.ElasticRate != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ElasticRate))))
-		i--
-		dAtA[i] = 0x21
-	}
-	if m.InShareRate != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.InShareRate))))
-		i--
-		dAtA[i] = 0x19
-	}
-	if m.BulkWeight != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkWeight))))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.PointWeight != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PointWeight))))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -1816,6 +1747,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.CommitDelayMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitDelayMicroseconds))
 	}
+	if m.FairRate != 0 {
+		n += 10
+	}
 	if m.MaxFormatVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
 	}
@@ -1828,6 +1762,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.VerifiedMark)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProbeClockNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeClockNs))
 	}
 	if len(m.ShareTenantIds) > 0 {
 		l = 0
@@ -1842,6 +1779,9 @@ func (m *Status) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.BulkRate != 0 {
+		n += 10
 	}
 	if m.CatchUpStarved {
 		n += 3
@@ -1859,53 +1799,23 @@ func (m *Status) SizeVT() (n int) {
 	if m.SpaceNearlyLow {
 		n += 3
 	}
-	if m.Demand != nil {
-		l = m.Demand.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.GrantElasticRate != 0 {
+	if m.PointWeight != 0 {
 		n += 10
 	}
-	if m.GrantOthers != nil {
-		l = m.GrantOthers.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.BulkWeight != 0 {
+		n += 10
 	}
-	if m.GrantOtherCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantOtherCount))
+	if m.ElasticRate != 0 {
+		n += 10
+	}
+	if m.PointGrant != 0 {
+		n += 10
+	}
+	if m.BulkGrant != 0 {
+		n += 10
 	}
 	if m.SavedNextId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedNextId))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Demand) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.PointWeight != 0 {
-		n += 9
-	}
-	if m.BulkWeight != 0 {
-		n += 9
-	}
-	if m.InShareRate != 0 {
-		n += 9
-	}
-	if m.ElasticRate != 0 {
-		n += 9
-	}
-	if m.AverageElasticRate != 0 {
-		n += 9
-	}
-	if m.Capacity != 0 {
-		n += 9
-	}
-	if m.NoiseDelayNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoiseDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2850,6 +2760,17 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FairRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.FairRate = float64(math.Float64frombits(v))
 		case 22:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxFormatVersion", wireType)
@@ -2941,6 +2862,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				m.VerifiedMark = []byte{}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeClockNs", wireType)
+			}
+			m.ProbeClockNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 81:
 			if wireType == 0 {
 				var v uint64
@@ -3093,6 +3033,17 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareRates", wireType)
 			}
+		case 83:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkRate = float64(math.Float64frombits(v))
 		case 84:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStarved", wireType)
@@ -3228,45 +3179,9 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpaceNearlyLow = bool(v != 0)
-		case 165:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Demand == nil {
-				m.Demand = &Demand{}
-			}
-			if err := m.Demand.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 166:
+		case 160:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantElasticRate", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -3274,62 +3189,51 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.GrantElasticRate = float64(math.Float64frombits(v))
-		case 167:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantOthers", wireType)
+			m.PointWeight = float64(math.Float64frombits(v))
+		case 161:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
 			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			var v uint64
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.GrantOthers == nil {
-				m.GrantOthers = &Demand{}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkWeight = float64(math.Float64frombits(v))
+		case 162:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
 			}
-			if err := m.GrantOthers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			iNdEx = postIndex
-		case 168:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantOtherCount", wireType)
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ElasticRate = float64(math.Float64frombits(v))
+		case 163:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointGrant", wireType)
 			}
-			m.GrantOtherCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GrantOtherCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PointGrant = float64(math.Float64frombits(v))
+		case 164:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkGrant", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkGrant = float64(math.Float64frombits(v))
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedNextId", wireType)
@@ -3345,142 +3249,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SavedNextId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Demand) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Demand: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Demand: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.PointWeight = float64(math.Float64frombits(v))
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.BulkWeight = float64(math.Float64frombits(v))
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InShareRate", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.InShareRate = float64(math.Float64frombits(v))
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.ElasticRate = float64(math.Float64frombits(v))
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AverageElasticRate", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.AverageElasticRate = float64(math.Float64frombits(v))
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Capacity = float64(math.Float64frombits(v))
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NoiseDelayNs", wireType)
-			}
-			m.NoiseDelayNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NoiseDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6280,6 +6048,17 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FairRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.FairRate = float64(math.Float64frombits(v))
 		case 22:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxFormatVersion", wireType)
@@ -6368,6 +6147,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VerifiedMark = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeClockNs", wireType)
+			}
+			m.ProbeClockNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeClockNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 81:
 			if wireType == 0 {
 				var v uint64
@@ -6520,6 +6318,17 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShareRates", wireType)
 			}
+		case 83:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkRate = float64(math.Float64frombits(v))
 		case 84:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStarved", wireType)
@@ -6655,45 +6464,9 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpaceNearlyLow = bool(v != 0)
-		case 165:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Demand == nil {
-				m.Demand = &Demand{}
-			}
-			if err := m.Demand.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 166:
+		case 160:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantElasticRate", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -6701,62 +6474,51 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.GrantElasticRate = float64(math.Float64frombits(v))
-		case 167:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantOthers", wireType)
+			m.PointWeight = float64(math.Float64frombits(v))
+		case 161:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
 			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			var v uint64
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.GrantOthers == nil {
-				m.GrantOthers = &Demand{}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkWeight = float64(math.Float64frombits(v))
+		case 162:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
 			}
-			if err := m.GrantOthers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			iNdEx = postIndex
-		case 168:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantOtherCount", wireType)
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ElasticRate = float64(math.Float64frombits(v))
+		case 163:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointGrant", wireType)
 			}
-			m.GrantOtherCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GrantOtherCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PointGrant = float64(math.Float64frombits(v))
+		case 164:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkGrant", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BulkGrant = float64(math.Float64frombits(v))
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedNextId", wireType)
@@ -6772,142 +6534,6 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SavedNextId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Demand) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Demand: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Demand: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PointWeight", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.PointWeight = float64(math.Float64frombits(v))
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BulkWeight", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.BulkWeight = float64(math.Float64frombits(v))
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InShareRate", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.InShareRate = float64(math.Float64frombits(v))
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElasticRate", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.ElasticRate = float64(math.Float64frombits(v))
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AverageElasticRate", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.AverageElasticRate = float64(math.Float64frombits(v))
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Capacity = float64(math.Float64frombits(v))
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NoiseDelayNs", wireType)
-			}
-			m.NoiseDelayNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NoiseDelayNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -216,7 +216,7 @@ class DiskReport(_message.Message):
     def __init__(self, slow: bool = ..., fsync_p50_ms: _Optional[float] = ..., fsync_p99_ms: _Optional[float] = ..., oldest_fsync_age_ms: _Optional[float] = ..., stalled_read_age_ms: _Optional[float] = ..., fsync_count: _Optional[int] = ..., unsynced_bytes: _Optional[int] = ..., used_bytes: _Optional[int] = ..., free_bytes: _Optional[int] = ..., total_bytes: _Optional[int] = ..., key_count: _Optional[int] = ..., key_memory_bytes: _Optional[int] = ..., damaged_append_count: _Optional[int] = ..., repaired_append_count: _Optional[int] = ..., scrubbed_bytes: _Optional[int] = ..., unsorted_bytes: _Optional[int] = ..., unerased_log_count: _Optional[int] = ..., oldest_unerased_age_seconds: _Optional[float] = ..., budget: _Optional[_Union[DiskBudgetReport, _Mapping]] = ...) -> None: ...
 
 class DiskBudgetReport(_message.Message):
-    __slots__ = ("source", "bytes_per_second", "operations_per_second", "wal_bytes_per_second", "background_bytes_per_second", "used_operations_per_second", "grant_bytes_per_second", "capacity", "capacity_source", "in_share_rate", "elastic_rate")
+    __slots__ = ("source", "bytes_per_second", "operations_per_second", "wal_bytes_per_second", "background_bytes_per_second", "used_operations_per_second", "grant_bytes_per_second")
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
@@ -224,10 +224,6 @@ class DiskBudgetReport(_message.Message):
     BACKGROUND_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     USED_OPERATIONS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     GRANT_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
-    CAPACITY_FIELD_NUMBER: _ClassVar[int]
-    CAPACITY_SOURCE_FIELD_NUMBER: _ClassVar[int]
-    IN_SHARE_RATE_FIELD_NUMBER: _ClassVar[int]
-    ELASTIC_RATE_FIELD_NUMBER: _ClassVar[int]
     source: str
     bytes_per_second: int
     operations_per_second: int
@@ -235,11 +231,7 @@ class DiskBudgetReport(_message.Message):
     background_bytes_per_second: int
     used_operations_per_second: int
     grant_bytes_per_second: int
-    capacity: int
-    capacity_source: str
-    in_share_rate: int
-    elastic_rate: int
-    def __init__(self, source: _Optional[str] = ..., bytes_per_second: _Optional[int] = ..., operations_per_second: _Optional[int] = ..., wal_bytes_per_second: _Optional[int] = ..., background_bytes_per_second: _Optional[int] = ..., used_operations_per_second: _Optional[int] = ..., grant_bytes_per_second: _Optional[int] = ..., capacity: _Optional[int] = ..., capacity_source: _Optional[str] = ..., in_share_rate: _Optional[int] = ..., elastic_rate: _Optional[int] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., bytes_per_second: _Optional[int] = ..., operations_per_second: _Optional[int] = ..., wal_bytes_per_second: _Optional[int] = ..., background_bytes_per_second: _Optional[int] = ..., used_operations_per_second: _Optional[int] = ..., grant_bytes_per_second: _Optional[int] = ...) -> None: ...
 
 class ProcessReport(_message.Message):
     __slots__ = ("cpu_seconds", "peak_rss_bytes", "disk_write_bytes", "uninjected_fsync_p99_ms", "disk_read_bytes", "disk_read_operation_count", "disk_write_operation_count", "disk_flush_count", "shard_count", "shard_pause_count", "shard_pause_wait_seconds", "shard_pause_seconds")

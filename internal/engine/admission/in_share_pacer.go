@@ -1,0 +1,98 @@
+package admission
+
+import "time"
+
+// leadersPerDisk is the number of nodes that write to a disk: those of one group's replicas.
+const leadersPerDisk = 3
+
+// inSharePacer limits the rate of the in-share band on one path. It is no window, so a stall or a longer path makes no
+// tenant wait. What exceeds the rate passes the over-share window, ahead of all other work.
+//
+// The rate is at least the leader's part of point_capacity. Above that the shares can add up to more than the capacity,
+// so it follows the rate of the recent in-share commits, and exceeds that only while no commit is delayed.
+type inSharePacer struct {
+	commitRate Rate
+	// usualRate is commitRate, but follows it only at the probes while commits are delayed, which lowers commitRate.
+	usualRate float64
+	// saturatedUntil is one probe period after the last delayed commit.
+	saturatedUntil time.Duration
+
+	// provenDelay is a delay that is known to be no queue of this band. A path that stays above it gets a full probe,
+	// which holds this band back too. The other probes can only lower it.
+	provenDelay time.Duration
+	isFullProbe bool // Of the current or last probe.
+	hasDrained  bool // A commit since that probe took at most provenDelay.
+
+	// As of the last refillTokens.
+	rate, tokens float64
+	refilledAt   time.Duration
+}
+
+func (p *inSharePacer) getProvenDelay(t timing) time.Duration {
+	return max(p.provenDelay, t.getTime(shortDelay))
+}
+
+func (p *inSharePacer) isDelayed(t timing, commitLag time.Duration) bool {
+	return commitLag > t.getDelayLimit(p.getProvenDelay(t), shortDelay)
+}
+
+func (p *inSharePacer) startProbe(t timing, delays *PathDelay, commitLag time.Duration) {
+	// A standing queue does not drain by itself. On a path whose probes exceed the target, a delay that has is noise.
+	isNoise := p.hasDrained && delays.peakDelay > t.latencyTarget
+	p.isFullProbe = !isNoise && (p.isDelayed(t, commitLag) || delays.getStandingDelay() > p.getProvenDelay(t))
+	p.usualRate, p.hasDrained = p.commitRate.Get(p.refilledAt), false
+}
+
+// recordDelay adds the delay of a commit between two probes.
+func (p *inSharePacer) recordDelay(t timing, delay time.Duration) {
+	p.hasDrained = p.hasDrained || delay <= p.getProvenDelay(t)
+}
+
+func (p *inSharePacer) finishProbe(t timing, delays *PathDelay) {
+	if p.isFullProbe {
+		p.provenDelay = min(delays.probeDelays[0], t.getTime(maxLagTime))
+	}
+	p.provenDelay = min(p.provenDelay, 2*max(delays.baseline, delays.probeDelays[0]))
+}
+
+// refillTokens starts a round. commitLag is the age of the oldest uncommitted entry.
+func (p *inSharePacer) refillTokens(s *Scheduler, commitLag time.Duration, isProbing bool) {
+	isDelayed := p.isDelayed(s.timing, commitLag)
+	if isDelayed {
+		p.saturatedUntil = s.now + s.getTime(probePeriod)
+	} else {
+		p.usualRate = p.commitRate.Get(p.refilledAt)
+	}
+	p.rate = max(p.getGain(isDelayed, isProbing)*p.usualRate, s.pointCapacity/leadersPerDisk)
+	// The bucket also holds the tokens of a pause between rounds, whose appends arrive together.
+	elapsed := min(s.now-p.refilledAt, s.getTime(stallTime)).Seconds()
+	p.tokens = min(p.tokens+p.rate*elapsed, p.rate*s.getSeconds(shortDelay)+p.usualRate*elapsed)
+	p.refilledAt = s.now
+}
+
+// getGain returns the band's rate as a multiple of its usual rate.
+func (p *inSharePacer) getGain(isDelayed, isProbing bool) float64 {
+	switch {
+	case p.isFullProbe && isProbing:
+		return 0
+	case p.isFullProbe && isDelayed: // The delay is far above that of the probe, so it is a queue.
+		return decreaseFactor
+	case isDelayed: // A queue does not grow at this rate, and another cause of the delay costs nothing.
+		return 1
+	default:
+		return inShareGain
+	}
+}
+
+// getRefillTime returns the time from which the tokens cover cost.
+func (p *inSharePacer) getRefillTime(cost int) time.Duration {
+	return p.refilledAt + convertToDuration((float64(cost)-p.tokens)/p.rate) + 1
+}
+
+// getGrowthRate returns the rate that the over-share band keeps, which is 0 while this band drains its own queue.
+func (p *inSharePacer) getGrowthRate(s *Scheduler) float64 {
+	if p.rate <= p.usualRate {
+		return 0
+	}
+	return max(p.rate-p.usualRate, s.pointCapacity/leadersPerDisk)
+}

@@ -1,0 +1,196 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// path controls the load that this node's leaders put on one set of replicas. It follows the delay until a majority
+// has flushed an entry, which is what tenants see, and which depends on no single replica. This package calls that a commit.
+type path struct {
+	PathDelay
+	replicas []*Window
+
+	inShare inSharePacer
+	windows [bandCount]window // Of OverShare and Bulk.
+	floor   windowFloor
+	// bulkBandRate is the cost that the bulk window admits, and displacedRate that of the point appends in it.
+	bulkBandRate, displacedRate Rate
+	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
+	longestPause time.Duration
+	// Since the last probe: the delays of all commits, and the calls of resizeWindows.
+	periodDelays delaySamples
+	resizeCount  int
+
+	// As of the last Scheduler.StartRound.
+	groupCount int
+	commitLag  time.Duration // The age of the oldest uncommitted entry of the groups that are not stalled.
+	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
+	isCatchingUp    bool
+	hasQueuedChunks bool
+	unappliedBytes  int  // Over-share and bulk cost that a majority has flushed, and the leader has not applied.
+	lacksDiskCredit bool // unappliedBytes or a replica's laggingBytes has reached diskCreditBytes.
+}
+
+// Window is what a node knows of one replica's disk.
+type Window struct {
+	PathDelay
+	// Slow is set while the disk's fsync service time is far above normal.
+	Slow bool
+	// IsCatchUpStarved is set while the disk is too congested for the reads of another replica's catch-up.
+	IsCatchUpStarved bool
+	// Grant is this node's part of the disk.
+	Grant Grant
+
+	pacers    [bandCount]grantPacer // Of OverShare and Bulk.
+	sizeBytes int                   // Of the last path that has used the disk.
+	// laggingBytes is the over-share and bulk cost that a majority has flushed and this disk has not, as of the last
+	// Scheduler.StartRound. It is 0 for a disk that is slow, stalled or catching up, so that none can stop the others.
+	laggingBytes int
+}
+
+// NewWindow returns the window of an idle disk.
+func NewWindow() *Window { return &Window{} }
+
+// GetSize returns the larger of the over-share and bulk windows, in bytes of cost.
+func (w *Window) GetSize() int { return w.sizeBytes }
+
+// getPath returns the path to members, which it creates at the first call.
+func (s *Scheduler) getPath(members []Member) *path {
+	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
+		return s.paths[index]
+	}
+	idle := window{sizeBytes: initialWindowBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
+	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}, floor: windowFloor{fraction: 1}}
+	for _, member := range members {
+		p.replicas = append(p.replicas, member.Window)
+	}
+	s.paths = append(s.paths, p)
+	return p
+}
+
+func (p *path) hasMembers(members []Member) bool {
+	for _, member := range members {
+		if !slices.Contains(p.replicas, member.Window) {
+			return false
+		}
+	}
+	return len(members) == len(p.replicas)
+}
+
+// startRound starts the probes that are due, and refills the in-share band.
+func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
+	p.longestPause = max(p.longestPause, elapsed)
+	probeStart := s.now - s.GetProbeClock(s.now)%s.getTime(probePeriod)
+	if probeStart > p.probeStart {
+		p.inShare.startProbe(s.timing, &p.PathDelay, p.commitLag)
+	}
+	p.startProbe(s.timing, probeStart)
+	p.extendProbe(s.now, s.now-p.commitLag)
+	if p.inShare.isFullProbe {
+		p.repeatSamples(s.timing, s.now, p.commitLag)
+	}
+	p.lacksDiskCredit = p.unappliedBytes >= diskCreditBytes
+	for _, replica := range p.replicas {
+		p.lacksDiskCredit = p.lacksDiskCredit || replica.laggingBytes >= diskCreditBytes
+		replica.startProbe(s.timing, probeStart)
+		replica.sizeBytes = int(max(p.windows[OverShare].sizeBytes, p.windows[Bulk].sizeBytes))
+	}
+	p.inShare.refillTokens(s, p.commitLag, s.now < p.probeEnd)
+}
+
+// recordCommit adds the sample of one entry, and resizes the windows once per round trip.
+func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry) {
+	p.inShare.commitRate.Add(now, entry.inShareBytes)
+	isProbeRound, wasSampling := p.roundStart < p.probeEnd, p.isSampling
+	roundTime := p.recordDelay(now, entry.proposedAt)
+	p.periodDelays.addSample(now - entry.proposedAt)
+	if !wasSampling {
+		p.inShare.recordDelay(s.timing, now-entry.proposedAt)
+	} else if !p.isSampling {
+		p.inShare.finishProbe(s.timing, &p.PathDelay)
+		p.floor.finishProbe(s.timing, &p.PathDelay)
+		p.drainLongQueue(s.timing)
+	}
+	if roundTime == 0 {
+		return
+	}
+	p.adjustBounds(s, p.rounds[0].highest-max(p.longestPause, now-s.now), roundTime)
+	p.longestPause = 0
+	if !isProbeRound {
+		p.resizeWindows(s)
+		p.resizeCount++
+	}
+}
+
+// drainLongQueue ends a probe period. A long queue lengthens the probes, until too few round trips lie between them for
+// resizeWindows to see it. The windows then shrink by the period's mean delay.
+func (p *path) drainLongQueue(t timing) {
+	delay, delayLimit := p.periodDelays.getMean(), t.getDelayLimit(p.probeDelays[0], overShareDelay)
+	if longDelay := p.probeDelays[0] + t.getTime(longQueueTime); p.resizeCount < standingRoundCount && delay > longDelay {
+		for band := OverShare; band < bandCount; band++ {
+			p.windows[band].reduceSize(delay, min(delayLimit, longDelay))
+		}
+	}
+	p.periodDelays, p.resizeCount = delaySamples{}, 0
+}
+
+// isSlow reports whether the least sizes have given way, or the probes raise the delay from which a commit is late.
+func (p *path) isSlow(t timing) bool {
+	return p.floor.fraction < 1 || p.getLateDelay(t) > t.getTime(lateCommitTime)
+}
+
+func (p *path) getLateDelay(t timing) time.Duration {
+	return max(t.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
+}
+
+// adjustBounds makes floods, and the imports beside them, give way after a late commit. delay is the highest of the
+// round trip, without the pauses of this node.
+func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
+	// Less load cures neither a delay that the probes have too, nor the pauses of processors, which are what delays
+	// commits on a path with the least baseline.
+	isLate := delay > p.getLateDelay(s.timing) && p.baseline > s.getTime(minBaseline)
+	for band := OverShare; band < bandCount; band++ {
+		switch w := &p.windows[band]; {
+		case s.hasLastingBacklog():
+			w.adjustBound(isLate, decreaseFactor, roundTime)
+		case band == Bulk && p.baseline <= s.getTime(minBaseline):
+			// No disk limits imports here, so they cause those pauses, this node's included, at a low mean delay.
+			w.adjustBound(p.rounds[0].highest > s.getTime(maxBulkDelay), 0.5, roundTime)
+			w.maxBytes = max(w.maxBytes, initialWindowBytes)
+		default:
+			w.maxBytes = maxWindowBytes
+		}
+	}
+}
+
+func (p *path) resizeWindows(s *Scheduler) {
+	overShare, bulk := &p.windows[OverShare], &p.windows[Bulk]
+	hasFloods := s.hasLastingBacklog()
+	p.floor.recordRoundTrip(&p.rounds[0], hasFloods && overShare.isAtMinimum() || bulk.isAtMinimum())
+	// However noisy the delay, tenants whose load fits must be able to grow.
+	minBytes := p.inShare.getGrowthRate(s) * min(max(p.baseline, s.getTime(minBaseline)), s.getTime(maxLagTime)).Seconds()
+	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), p.floor.fraction*minBytes)
+	bulk.floorReduction, overShare.floorReduction = 1-p.floor.fraction, 0
+	if hasFloods {
+		minBytes, overShare.floorReduction = p.floor.fraction*minBytes, bulk.floorReduction
+	}
+	// A large bulk window may add less delay, or it would starve a leader whose path is slightly longer.
+	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
+	// It counts from the lowest probe, so imports give way first on a path whose delay varies.
+	lowestDelay := slices.Min(p.probeDelays[:])
+	allowance := bulkDelay * sizeFactor * max(s.bulkRate.factor, minBulkAllowanceFactor)
+	bulk.yieldedFraction = 1 - s.bulkRate.factor
+	bulkLimit := s.getDelayLimit(lowestDelay, allowance)
+	if !hasFloods && bulk.maxBytes < maxWindowBytes { // After a late commit, the allowance does not count from minBaseline.
+		bulkLimit -= max(s.getTime(minBaseline)-p.baseline, 0)
+	}
+	bulk.resize(s.timing, &p.PathDelay, bulkLimit, minBulkBytes)
+	// The baseline takes three probes to follow a step. Until then the backlogs get what the in-share band leaves of its rate.
+	// They get no more than that band commits, since on a slow disk its rate is not capacity, and the delay may be a queue.
+	if delay := min(p.inShare.provenDelay, p.getStandingDelay()); delay > s.latencyTarget {
+		minBytes = max(minBytes, min(p.inShare.rate-p.inShare.usualRate, p.inShare.usualRate)*delay.Seconds())
+	}
+	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
+}
