@@ -1,4 +1,10 @@
-# Admission by a measured capacity
+# Two rewrites of admission that are not in use
+
+**Admission still has its probes and delay windows.** The second rewrite, by a measured capacity, is f31a2efa and d574a809. It was on the main branch, and the commit "Return to admission by delay windows" removed it,
+because [it refuses payers](#why-d574a809-is-not-ready) that the windows serve and had needed looser tests. The files and the page on flow control that are named below are those of 165cd65e.
+Commit 61142d63, which is in the history but not in the tree, has the review's workloads and model probes in `journal/admission-probes/`.
+
+A script that fills three volumes of 1.8 GB with sequential appends of 600 to 800 KB also showed the loss of goodput on a busy host: it ended in 62 s with 97e72d84, and twice did not fill them in 200 s with the rewrite.
 
 ## Problem
 
@@ -8,7 +14,7 @@ measured by delay. It could not tell a flood from payers on a noisy path, and re
 ## Decision
 
 A wrong capacity must be cheap. So the capacity limits only elastic work, and a share does not depend on it. What remains is to decide whose work is elastic, for each tenant, from how it responds to delay.
-[Flow control](../docs/flow-control.md) has the rules.
+`docs/flow-control.md` has the rules.
 
 | File | Job |
 |---|---|

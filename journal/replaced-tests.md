@@ -468,6 +468,8 @@ With the second change, no copy has ended 1 s after its start. The third test fa
 
 ## Admission by a measured capacity
 
+**Undone with that design: the tree has the earlier tests and limits again.** This section is for whoever resumes it.
+
 All are in `internal/engine/admission`. [The design](admission.md) has the reasons.
 
 **Checked by another model: the successors are not as strict.** With their earlier limits and loads, 17 tests fail at f31a2efa with the fix for pools of callers, and the skipped cases rose from 16 to 28.

@@ -1,6 +1,6 @@
 # Payments miss the latency target while admission adapts
 
-**Open.** All figures are the worst p99 of a second in the admission model. [The design](../admission.md) has the reasons for the trade-offs.
+**A defect of [the rewrite of admission](../admission.md), which is not in use.** All figures are the worst p99 of a second in the admission model. [The design](../admission.md) has the reasons for the trade-offs.
 
 | Case | p99, ms | With c141ecf | Cause |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Floods and imports get far less than the spare capacity
 
-**Open.** The figures are from the admission model, on disks of 125 MB/s. The windows of c141ecf gave at least 62 MB/s in each case.
+**A defect of [the rewrite of admission](../admission.md), which is not in use.** The figures are from the admission model, on disks of 125 MB/s. The windows of c141ecf gave at least 62 MB/s in each case.
 
 | Case | MB/s | Cause |
 |---|---|---|

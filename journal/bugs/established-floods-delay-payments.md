@@ -1,6 +1,6 @@
 # Floods that have established their rates delay payments
 
-**Open.** Open or closed loops write steadily, or ramp up, while the disks take their sum, and then exceed the disks together.
+**A defect of [the rewrite of admission](../admission.md), which is not in use.** Open or closed loops write steadily, or ramp up, while the disks take their sum, and then exceed the disks together.
 The figures are the payers' worst p99 of a second, in ms. Those of the model are the median and the highest of 10 fresh seeds.
 
 | Case | Before f31a2efa | With d574a809 |

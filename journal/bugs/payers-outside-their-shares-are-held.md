@@ -1,6 +1,6 @@
 # Payers without an established rate are held although the disks have capacity
 
-**Open.** A payer above its guaranteed rate is elastic until it has established a rate, and the elastic rate can be far below the capacity.
+**A defect of [the rewrite of admission](../admission.md), which is not in use.** A payer above its guaranteed rate is elastic until it has established a rate, and the elastic rate can be far below the capacity.
 The figures are from the admission model, and times are the worst p99 of a second. The noisy path has 10% steal time and disks of 400 MB/s.
 
 | Case | Before f31a2efa | With d574a809 |

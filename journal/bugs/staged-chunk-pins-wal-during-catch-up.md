@@ -11,7 +11,7 @@ snapshot for good.
 that applies nothing, and slow uploads. Dropping the chunks when a snapshot is offered would be wrong, because the replica can return to a replay. Retaining
 only their segments would not help against many slow uploads, which touch all segments.
 
-The copies wait on a congested disk, and since [floods are paced](../admission.md) also while floods or imports wait, because those no longer congest it.
+The copies wait on a congested disk. [Paced floods](../admission.md) do not congest it, so that design needs them to wait while floods or imports do, as in 101c123d.
 Waiting on every disk with free space was tried, and breaks the bound of the test below.
 A second model ran that test beside two importing writers: the chunks pinned 65 MB instead of at most 5, and 70 KB within 3 s of the imports' end. An import that waited only for its `limit_rate` postponed nothing.
 By reading, pinned segments also hold up an erasure, and the copies do not start for one. That matters only if a replica applies nothing for hours.
