@@ -124,12 +124,60 @@ The profile of one node, in the first build with 4 shards. It led few groups.
 
 Four shards cost 25 to 32% more CPU, so they miss the goal of no cost at a light load.
 
+## The limit of the peak
+
+`peak.yaml --node-cores 7` on 32 cores, as above. Temporary counters gave each loop's busy time, its events of over 3 ms, and each flush's write time and wait for the loop.
+**It still fails: three nodes store 750,000 to 800,000/s, and 887,000 in the best second, and the p99 passes 20 ms between 450,000 and 750,000/s.**
+
+**The first limit was the virtual machine's untouched memory.** Its host backs a page at the first access. Touching 110 GiB took 32 cores 26 to 31 s, which is about 30 µs for each page.
+The WAL holds about 5 s of appends, so on tmpfs it grows by gigabytes. `pwrite` had 21% of the nodes' profile, a flush took up to 11 ms, and its node took about 400,000 appends/s while cores were idle.
+A growing heap stalled the loops too. Admission read those stalls as a full disk. Each row is one run with 4 shards and a ramp to 1,000,000/s in 8 or 10 s.
+
+| Memory | Admission | Best second | Also |
+|---|---|---|---|
+| Untouched, the machine's first run | Default | 260,000/s | Refusals from the third second |
+| Partly touched, by earlier runs | None | 601,000 to 835,000/s in five configurations | Each fell to between 193,000 and 398,000/s afterwards |
+| Untouched; a job writes zeros to each new segment | None | 480,000/s | Flushes were short, but the processors were full. Not kept |
+| Touched | None | 746,000/s; 847,000 without inline batches | `pwrite` has under 7% |
+| Touched | Default | 847,000/s, without inline batches | A p99 of 9 ms at 546,000/s, and 27 at 747,000/s |
+
+**The second was the control loop.** Every flush starts and ends there, behind the batches of its data groups: near 700,000/s a flush waited 0.4 ms for it, against 0.08 without them.
+Since de0358b3, the first of five or more shards has no data groups. Three alternating runs at 750,000/s with 5 shards, default admission and touched memory, scored from 6 to 10 s, with up to 3% steal time:
+
+| Build | Stored/s | p50, ms | p99, ms | Refused | Peak RSS, MiB |
+|---|---|---|---|---|---|
+| Data groups in all five | 567,000, 712,000, 750,000 | 420, 63, 5.5 | Infinite, 4,096, 135 | 292,832, 15,356, 0 | 1,200, 1,100, 926 |
+| In four | 750,000, 747,000, 750,000 | 4.6, 4.3, 3.8 | 89, 114, 97 | 0 | 701, 746, 734 |
+| Also no inline batch after one of 100 µs: 236fce55, removed by be2a80f9 | 751,000, 744,000, 749,000 | 4.5, 4.0, 3.9 | 100, 61, 100 | 0 | 730, 693, 770 |
+
+Three single pairs had suggested the last change. The threshold of five shards is an estimate: at 800,000/s four data loops are 60 to 89% busy, so three would be full.
+The simulator's seeds have at most four shards. One script has five, and seeds 9,300,001 to 9,300,300 passed with the maximum raised to six.
+
+**The third is the processors.** An append costs 22 to 24 µs, so 1,000,000/s would need all 21 cores, and queues form from about 18. That needs 17 µs or less.
+The profile is flat: system calls 18%, `memmove` 7%, prefetches 7%, checksums 4%. At 750,000/s single seconds have a p99 of 25 to 150 ms. The cause of the slow ones was not traced.
+
+The only two runs that were scored from 10 s on had up to 49% and 37% steal time. Of 500,000/s they stored 250,000, with a p99 of 26 to 71 ms before the steal time rose, and of 1,000,000/s 688,000.
+
+Wrong guesses, with one run each: the collector (`GOGC=800` was no better), the generator on the nodes' cores (pinning it changed nothing), and too few streams (12 clients had the same knee).
+The WAL's mutex was contended on untouched memory, and was not profiled again.
+
+**A light load,** 12,000/s as above, in three alternating runs of 7 s. The last two rows include 236fce55.
+
+| Shards | µs per append | p50, ms | p99, ms |
+|---|---|---|---|
+| 1, before de0358b3 | 363, 354, 346 | 1.0, 0.8, 0.7 | 3.6, 3.2, 2.7 |
+| 1 | 359, 360, 345 | 0.9, 0.9, 0.7 | 3.5, 3.5, 2.8 |
+| 5 | 423, 385, 402 | 0.6, 0.5, 0.6 | 2.5, 2.1, 2.3 |
+
+Five shards cost 7 to 18% more CPU there, and have a lower latency.
+
 ## What is open
 
 - **Leaders are not balanced by shard.** A leader's append costs its loop about four times a follower's, and the balancer chooses groups without regard to their shard.
 - Each shard runs its own rounds, so rounds are smaller and their fixed cost multiplies. That is the cost at a light load, and part of it at the peak.
-- The first shard has data groups, so a flush waits for its batch. A first loop without them was tried above; the host's noise hid any effect.
+- With two to four shards, the first has data groups, so a flush waits for its batch. With more, it still counts in the budgets that are divided equally.
 - A pause stops every shard until the longest running event ends, so shards do not yet confine a long event.
 - A shard that waits for the WAL backlog of the others gets no wake-up when it ends, only its next tick.
 - Each shard has its own link window, and its own allowance of one large page. Their minimums multiply by the number of shards.
-- The peak has not been measured since the rotation was shifted and the rewrite of admission was finished.
+- Beyond the capacity the stored rate falls, and the generator lags by seconds. A client whose buffer fills with the appends of one slow node may idle the others; that was not traced.
+- A ramp from zero to 750,000/s in 5 s has a p99 of 90 to 170 ms in its first second. One to 1,000,000/s in 10 s has 2 to 4 ms. Admission is the likely cause.
