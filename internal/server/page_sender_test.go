@@ -30,7 +30,8 @@ func TestRevokedTailSendsNothingAfterAPartialMessage(t *testing.T) {
 				names = append(names, f.createTenant(f.leader, fmt.Sprint("idle-", len(names))).Name)
 			}
 			for name, fillByte := range fillBytes {
-				body := record.EncodeBody(nil, [][]byte{bytes.Repeat([]byte{fillByte}, dataBytes)})
+				// The messages have equal sizes, so the result does not depend on which is first.
+				body := record.EncodeBody(nil, [][]byte{bytes.Repeat([]byte{fillByte}, dataBytes-len(name))})
 				stored := record.Append{RecordCount: 1, Body: body, BodyBytes: uint32(len(body))}
 				f.runOnLoop(func() { f.cluster.logs[f.leader.metadata.GetTenantByName(name).Id] = []record.Append{stored} })
 			}
@@ -38,7 +39,7 @@ func TestRevokedTailSendsNothingAfterAPartialMessage(t *testing.T) {
 			connection := f.connect(f.leader, grpc.WithContextDialer(socket.dial), grpc.WithStaticStreamWindowSize(windowBytes+1))
 			tail := openTail(f.withToken(token.Token), fairlogv1.NewLogServiceClient(connection), names...)
 			f.waitUntil("both pages are reserved, and the window is full", func() bool {
-				return f.leader.getUsed(tenantlimit.ResponseBytes) > 2*dataBytes && socket.receivedBytes.Load() > windowBytes
+				return f.leader.getUsed(tenantlimit.ResponseBytes) > 3*dataBytes/2 && socket.receivedBytes.Load() > windowBytes
 			})
 			f.abortCallsOfToken(token.TokenId)
 			f.waitUntilReleased()
