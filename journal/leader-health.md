@@ -47,4 +47,5 @@ Eighteen rules of this package, the transfer and the election were disabled one 
 
 A leader's load counted only in-share appends. With [the measured capacity](admission.md), steady tenants of 20 MB/s went in and out of their shares, so a group's load varied between 0 and 19 MB/s from one second to the next.
 Two nodes then passed groups back and forth, which ended a snapshot's copy in `TestAbandonedReplayWaitsForAnotherGroupsCopyOnlyUntilATimeout` at 3 of 5 seeds. Appends beyond the share now count up to the guaranteed rate, and seeds 1 to 8 pass.
+That admission was removed later, and this rule stays, because the windows also moved load toward the most throttled node ([many clients](many-clients.md)). Its effect there was not measured.
 Counting all of them was not tried: a flood takes what is left on any node. A tenant far above its guaranteed rate can still vary.

@@ -129,6 +129,15 @@ Four shards cost 25 to 32% more CPU, so they miss the goal of no cost at a light
 `peak.yaml --node-cores 7` on 32 cores, as above. Temporary counters gave each loop's busy time, its events of over 3 ms, and each flush's write time and wait for the loop.
 **It still fails: three nodes store 750,000 to 800,000/s, and 887,000 in the best second, and the p99 passes 20 ms between 450,000 and 750,000/s.**
 
+The default admission of this section's runs was [the rewrite](admission.md) at f31a2efa, which has since been removed. With the delay windows, 0ab7cbdb ran the whole workload with 5 shards, alternately with c141ecf, on touched memory:
+
+| Build | Stored/s | µs of CPU per append | p50, ms | Most steal time |
+|---|---|---|---|---|
+| c141ecf | 233,000, 269,000, 263,000 | 32.6, 29.9, 30.3 | Infinite | 12, 3, 0% |
+| 0ab7cbdb | 733,000, 752,000, 685,000 | 22.0, 21.7, 23.8 | 1,761, 3,801, 181 | 7, 21, 6% |
+
+Both refuse the rest, so the p99 is infinite. The nodes use 16 of their 21 cores, and c141ecf's use 8. Every answer that was checked was right.
+
 **The first limit was the virtual machine's untouched memory.** Its host backs a page at the first access. Touching 110 GiB took 32 cores 26 to 31 s, which is about 30 µs for each page.
 The WAL holds about 5 s of appends, so on tmpfs it grows by gigabytes. `pwrite` had 21% of the nodes' profile, a flush took up to 11 ms, and its node took about 400,000 appends/s while cores were idle.
 A growing heap stalled the loops too. Admission read those stalls as a full disk. Each row is one run with 4 shards and a ramp to 1,000,000/s in 8 or 10 s.
