@@ -45,6 +45,7 @@ func TestSlowUploadDoesNotArriveAfterTheErasure(t *testing.T) {
 }
 
 func TestUploadOfAnIsolatedNodeDoesNotArriveAfterTheErasure(t *testing.T) {
+	t.Parallel()
 	for _, sizeBytes := range []int{1, objectBytes} {
 		t.Run(fmt.Sprint("sizeBytes=", sizeBytes), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

@@ -58,6 +58,7 @@ func TestMetadataLeaderChangeKeepsTheLagOfTheCatalog(t *testing.T) {
 }
 
 func TestMoveDoesNotDelayAnErasure(t *testing.T) {
+	t.Parallel()
 	for _, isNeighborMoved := range []bool{true, false} {
 		t.Run(fmt.Sprint("isNeighborMoved=", isNeighborMoved), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -98,6 +99,7 @@ func TestDamagedPackIsReplacedBySegments(t *testing.T) {
 }
 
 func TestRestoreOmitsATrimThatARecoveryHasUndone(t *testing.T) {
+	t.Parallel()
 	for _, appendCount := range []int{0, 1} {
 		t.Run(fmt.Sprint("appendCount=", appendCount), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -122,6 +124,7 @@ func TestRestoreOmitsATrimThatARecoveryHasUndone(t *testing.T) {
 
 // With isGroupLost the tenant stays unlisted, and the leader of a new group with that ID collects its packs.
 func TestRecoveryKeepsTheArchiveOfALostTenant(t *testing.T) {
+	t.Parallel()
 	for _, isGroupLost := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isGroupLost=%t", isGroupLost), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -185,6 +188,7 @@ func TestUploadKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
 
 // An erasure deletes the segments first, so a pack can remain that continues nothing.
 func TestRecoveryReplacesTheErasedChainOfARevivedTenant(t *testing.T) {
+	t.Parallel()
 	for _, hasPack := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasPack=", hasPack), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -242,6 +246,7 @@ func (s *script) findFirstArchivedOffset() uint64 {
 }
 
 func TestExpiredAppendsLeaveASegmentThatRetainedOnesKeep(t *testing.T) {
+	t.Parallel()
 	for _, faultChance := range []float64{0, 0.1} {
 		t.Run(fmt.Sprint("faultChance=", faultChance), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -295,6 +300,7 @@ func TestGroupWithoutALeaderKeepsItsArchiveLag(t *testing.T) {
 }
 
 func TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
+	t.Parallel()
 	for name, changeLeader := range map[string]func(s *script){
 		"transfer": func(s *script) { s.moveLeader(s.b) },
 		"restart":  func(s *script) { s.restartAllNodes() },
@@ -329,6 +335,7 @@ func TestUploadOfANewLeaderKeepsAFenceThatALaterAppendReplaces(t *testing.T) {
 }
 
 func TestRestartOfAllNodesKeepsTheArchiveLag(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(s *script){
 		"catalog": func(s *script) { s.addTenant(&fairlogv1.CreateTenantRequest{}) },
 		"records": func(s *script) { s.appendRecords(1) },

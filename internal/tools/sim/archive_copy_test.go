@@ -22,6 +22,7 @@ func putMissingObjects(target *objectstore.Memory, objects map[string][]byte) (o
 }
 
 func TestExpiredSegmentsThatTheSecondCopyRestoresLeaveTheBucket(t *testing.T) {
+	t.Parallel()
 	for description, copyDelay := range map[string]time.Duration{"first day": 0, "second day": 25 * 240 * archiveInterval} {
 		t.Run(description, func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -84,6 +85,7 @@ func (s *script) uploadAfterReverseCopy(copiesAll, deletesOthers bool) bool {
 }
 
 func TestNodeLeavesABucketThatReceivedTheNewLocationBeforeItsProbe(t *testing.T) {
+	t.Parallel()
 	for _, copiesAll := range []bool{false, true} {
 		t.Run(fmt.Sprintf("copiesAll=%t", copiesAll), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

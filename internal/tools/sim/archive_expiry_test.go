@@ -19,6 +19,7 @@ func (s *script) trimAndExpireKeys(startOffset uint64) *groupstate.Log {
 }
 
 func TestNewestTrimmedAppendsLeaveTheBucket(t *testing.T) {
+	t.Parallel()
 	for _, localAge := range []time.Duration{0, 30 * dayDuration} {
 		t.Run(fmt.Sprint("localAge=", localAge), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -68,6 +69,7 @@ func (s *script) trimWithinOneEntry(formatVersion uint32) *groupstate.Log {
 }
 
 func TestRetainedAppendWithTheCommitTimeOfATrimmedOneKeepsItsKey(t *testing.T) {
+	t.Parallel()
 	for _, localAge := range []time.Duration{0, 30 * dayDuration} {
 		t.Run(fmt.Sprint("localAge=", localAge), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

@@ -74,6 +74,7 @@ func (s *script) declareOldBucketLost() *answer {
 }
 
 func TestMoveToAnOutdatedCopyNeedsNoSecondCopy(t *testing.T) {
+	t.Parallel()
 	for _, isRolling := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRolling=%t", isRolling), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -92,6 +93,7 @@ func TestMoveToAnOutdatedCopyNeedsNoSecondCopy(t *testing.T) {
 }
 
 func TestMoveSurvivesACrashOfTheCopyingNode(t *testing.T) {
+	t.Parallel()
 	for step := 1; step <= 21; step += 2 {
 		t.Run(fmt.Sprint("step=", step), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

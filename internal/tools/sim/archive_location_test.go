@@ -51,6 +51,7 @@ func TestPackThatACopyOfTheBucketLacksIsUploadedAgain(t *testing.T) {
 }
 
 func TestSegmentThatACopyOfTheBucketLacksCountsAsLag(t *testing.T) {
+	t.Parallel()
 	for description, index := range map[string]int{"head": 0, "middle": 20} {
 		t.Run(description, func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -103,6 +104,7 @@ func (s *script) getLocalStartOffset() uint64 {
 }
 
 func TestReplicasKeepTheAppendsOfASegmentThatIsDamagedInACopyOfTheBucket(t *testing.T) {
+	t.Parallel()
 	for description, damage := range map[string]func([]byte) []byte{
 		"truncated":     func(object []byte) []byte { return object[:len(object)/2] },
 		"zeroed range":  func(object []byte) []byte { clear(object[20:60]); return object },
@@ -313,6 +315,7 @@ func TestRecoveryAfterASimultaneousChangeOfTheURLAcceptsTheCompleteCopy(t *testi
 
 // The survivor cannot tell this from a repetition of a lost change, before which the old bucket has grown.
 func TestRecoveryIgnoresTheVerificationOfAMissedChangeOfTheURL(t *testing.T) {
+	t.Parallel()
 	for _, isAbandoned := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isAbandoned=%t", isAbandoned), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -387,6 +390,7 @@ func TestRecoveryWaitsForASecondCopyInAnyOrder(t *testing.T) {
 
 // All URLs name the shared bucket. No node can tell that from the return to a bucket that the cluster has left.
 func TestSecondSpellingOfANewURLIsNoEvidenceOfACopy(t *testing.T) {
+	t.Parallel()
 	for _, isNewURL := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isNewURL=%t", isNewURL), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -403,6 +407,7 @@ func TestSecondSpellingOfANewURLIsNoEvidenceOfACopy(t *testing.T) {
 }
 
 func TestNodesWithDifferentURLsOfOneBucketAnnounceEachOnce(t *testing.T) {
+	t.Parallel()
 	for startDelay := time.Duration(0); startDelay < 50*time.Millisecond; startDelay += 3 * time.Millisecond {
 		t.Run(startDelay.String(), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

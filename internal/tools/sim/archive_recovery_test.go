@@ -67,6 +67,7 @@ func (s *script) expectReadable(startOffset, endOffset uint64) {
 }
 
 func TestRecoveryFromAnUnfinishedRefillKeepsArchivedRecords(t *testing.T) {
+	t.Parallel()
 	for _, stage := range []string{"before the copy", "during the copy", "after a restart"} {
 		t.Run(stage, func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -135,6 +136,7 @@ func TestDeletionKeepsTheDiscardedRecordsOfOtherTenantsInPacks(t *testing.T) {
 
 // c lags behind the chain. As a deposed leader, it also has appends that were never committed.
 func TestRecoveryAdoptsAChainThatIsAheadOfTheSurvivor(t *testing.T) {
+	t.Parallel()
 	for _, uncommittedCount := range []int{0, 1, 20} {
 		t.Run(fmt.Sprintf("uncommittedCount=%d", uncommittedCount), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -156,6 +158,7 @@ func TestRecoveryAdoptsAChainThatIsAheadOfTheSurvivor(t *testing.T) {
 
 // The recovery needs no segment that c knows already. A later one can have records that c lacks.
 func TestRecoveryWaitsForADamagedSegmentOnlyIfTheSurvivorHasMissedIt(t *testing.T) {
+	t.Parallel()
 	for _, isMissed := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isMissed=%t", isMissed), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {
@@ -203,6 +206,7 @@ func TestRecoveryUploadsAgainWhatOnlyADiscardedSegmentHas(t *testing.T) {
 }
 
 func TestRecoveryUnderLoadWithAnArchive(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

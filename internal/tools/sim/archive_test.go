@@ -49,6 +49,7 @@ func (s *script) archiveSegments(segmentCount int) {
 }
 
 func TestArchivingSurvivesAFaultAtEachStep(t *testing.T) {
+	t.Parallel()
 	// Two segments and a pack take fewer steps, with their verification and the pack's deletion.
 	stepCount := 28
 	if testing.Short() {

@@ -39,6 +39,7 @@ func (s *script) findVersionWithTenant(t *tenant) string {
 }
 
 func TestErasureWaitsForEachKindOfOldVersion(t *testing.T) {
+	t.Parallel()
 	for _, keptDirectory := range []string{"/packs/", "/tenants/"} {
 		t.Run(strings.Trim(keptDirectory, "/"), func(t *testing.T) { checkErasureWaitsForVersions(t, keptDirectory) })
 	}

@@ -26,6 +26,7 @@ func (s *script) startSteadyWrites(groupID uint32, retentionBytes uint64) *load 
 }
 
 func TestFollowerGetsASnapshotOnlyIfItLagsByMoreThanIsRetained(t *testing.T) {
+	t.Parallel()
 	for name, retentionBytes := range map[string]uint64{"short retention": 2 << 20, "no retention": 0} {
 		t.Run(name, func(t *testing.T) {
 			runLoadScript(t, func(s *script) {
@@ -103,6 +104,7 @@ func (s *script) waitForCatchUp(m *machine) {
 
 // Only the payments of a lag. The entries of another group separate them in its WAL, or else they share disk reads.
 func TestFollowerGetsASnapshotOnlyInsteadOfEntriesThatAreScatteredOnDisk(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates 400 MB of writes")
 	}
@@ -135,6 +137,7 @@ func TestFollowerGetsASnapshotOnlyInsteadOfEntriesThatAreScatteredOnDisk(t *test
 }
 
 func TestFollowerCatchesUpFromTheLog(t *testing.T) {
+	t.Parallel()
 	runCase := func(name string, interruption func(s *script)) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {

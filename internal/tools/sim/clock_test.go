@@ -182,6 +182,7 @@ func (s *script) useTenantWithRetention() {
 }
 
 func TestKeyExpiryIsRightAfterClocksWereWrongForAKeysWholeLife(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-10 * yearDuration, -2 * dayDuration, 2 * dayDuration, 10 * yearDuration} {
 		t.Run(offset.String(), func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -253,6 +254,7 @@ func TestClocksThatAreBehindAfterAnOutageReviveNoKey(t *testing.T) {
 
 // The commit time of the key agrees with the clocks of the second fault.
 func TestClocksThatAreBehindTwiceReviveNoKey(t *testing.T) {
+	t.Parallel()
 	for _, isExpiredBetween := range []bool{true, false} {
 		t.Run(fmt.Sprint("isExpiredBetween=", isExpiredBetween), func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -278,6 +280,7 @@ func TestClocksThatAreBehindTwiceReviveNoKey(t *testing.T) {
 
 // The ages of the keys from before the outage omit it, so the wrong clocks give those keys a date after their commit times.
 func TestClocksThatAreBehindWhileKeysFromBeforeAnOutageExpireReviveNoKey(t *testing.T) {
+	t.Parallel()
 	const step = 15 * time.Minute
 	for _, earlierStepCount := range []int{3, 10} { // With 10, the first keys expire before the outage.
 		t.Run(fmt.Sprint("earlierStepCount=", earlierStepCount), func(t *testing.T) {

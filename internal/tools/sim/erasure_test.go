@@ -27,6 +27,7 @@ func (m *machine) findFilesWith(writes []*write) []string {
 }
 
 func TestDeletedTenantIsErasedFromEveryDiskDespiteCrashes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runScript(t, func(s *script) {

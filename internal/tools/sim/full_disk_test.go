@@ -17,6 +17,7 @@ func (s *script) keepFreeBytes(m *machine, freeBytes int64) {
 }
 
 func TestFullFollowerRejoinsTheQuorumWhenAnotherNodeDies(t *testing.T) {
+	t.Parallel()
 	// Without free space only a replay is possible, and after the leader has reclaimed the entries only a snapshot.
 	for name, freeBytes := range map[string]int64{"replay": 0, "snapshot": 900 << 10} {
 		t.Run(name, func(t *testing.T) {

@@ -23,6 +23,7 @@ func TestTransferFailsIfTheLeaderOnlyLosesItsQuorum(t *testing.T) {
 }
 
 func TestRequiredTransfersEndOnUniformlySlowDisks(t *testing.T) {
+	t.Parallel()
 	for _, syncDelay := range []time.Duration{25 * time.Millisecond, 150 * time.Millisecond, 400 * time.Millisecond} {
 		runCase := func(name string, body func(s *script)) {
 			t.Run(fmt.Sprint(name, " at ", syncDelay), func(t *testing.T) {
@@ -73,6 +74,7 @@ func (s *script) expectNoLostLeadership(m *machine) {
 }
 
 func TestHandoffFromASlowDiskLeavesNoUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	for _, followerDelay := range []time.Duration{0, 160 * time.Millisecond} {
 		t.Run(fmt.Sprint("one follower at ", followerDelay), func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -92,6 +94,7 @@ func TestHandoffFromASlowDiskLeavesNoUnknownOutcome(t *testing.T) {
 
 // The outage lasts from the power loss until a new leader has stored an append.
 func TestOutageAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	// A leader is steady if it was under load in all of the last 1.6 s. Any other is given more time.
 	type condition struct{ resetsConnections, isSteady bool }
 	for test, maxOutage := range map[condition]time.Duration{
@@ -141,6 +144,7 @@ func TestIsolatedLeaderReleasesItsClientsWithinAnElectionTimeout(t *testing.T) {
 
 // The leader's link carries 1.5 copies of the payments, of which the quorum needs one.
 func TestQuorumTrafficGoesFirstOnASaturatedLink(t *testing.T) {
+	t.Parallel()
 	const paymentBytes, egressBandwidth = 16_000, 12e6
 	runCase := func(name string, body func(s *script, payments *load)) {
 		t.Run(name, func(t *testing.T) {

@@ -25,6 +25,7 @@ func (s *script) updateTenantAt(m *machine, request *fairlogv1.UpdateTenantReque
 }
 
 func TestProtectingSettingIsNotConfirmedWhileATrimCanCommit(t *testing.T) {
+	t.Parallel()
 	for name, request := range map[string]*fairlogv1.UpdateTenantRequest{
 		"hold": {Hold: new(true)}, "retention_bytes": {RetentionBytes: new(uint64(1 << 30))},
 	} {

@@ -32,6 +32,7 @@ func TestCandidateWithAStalledDiskCannotWinATermTwice(t *testing.T) {
 }
 
 func TestReplacedLeaderGivesNoStaleAnswer(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"paused", "stuck in fsync"} {
 		t.Run(fault, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -76,6 +77,7 @@ func TestRetryOfADiscardedWriteAtTheSameLeaderIsStoredOnce(t *testing.T) {
 }
 
 func TestDelayedAttemptsHaveNoEffect(t *testing.T) {
+	t.Parallel()
 	const delay = 500 * time.Millisecond
 	lateRoute := func(s *script) route { return route{machine: s.a, delay: delay, timeout: stepTimeout} }
 	for name, submitLate := range map[string]func(s *script, w *write) *answer{
@@ -112,6 +114,7 @@ func TestDelayedAttemptsHaveNoEffect(t *testing.T) {
 }
 
 func TestPipelineStopsAtARefusedOrLostWrite(t *testing.T) {
+	t.Parallel()
 	for _, fate := range []string{"refused", "lost"} {
 		t.Run(fate, func(t *testing.T) {
 			runScript(t, func(s *script) {

@@ -37,6 +37,7 @@ func runLatencyScript(t *testing.T, body func(s *script)) {
 }
 
 func TestPaymentsStayFastBesideASlowReplicaAFloodAndImports(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			runLatencyScript(t, func(s *script) {
@@ -89,6 +90,7 @@ func TestLeaderChangeDuringAnImportWithSlowDisksKeepsInFlightBytesBounded(t *tes
 }
 
 func TestFollowerThatNeverAdvancesCostsNoRateLatencyOrMemory(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		cause         string
 		diskBandwidth float64

@@ -43,6 +43,7 @@ func TestLowSpaceDoesNotLeaveAMovingTenantSealed(t *testing.T) {
 }
 
 func TestLowSpaceRefusesTheLargestTenantOfAllGroups(t *testing.T) {
+	t.Parallel()
 	for _, shardCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("shardCount=", shardCount), func(t *testing.T) { checkRefusalOfLargestTenant(t, shardCount) })
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestMovesOfAllGroupsShareTheMemoryOfTheirNode(t *testing.T) {
+	t.Parallel()
 	for _, shardCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("shards=%d", shardCount), func(t *testing.T) { checkMoveMemory(t, shardCount) })
 	}

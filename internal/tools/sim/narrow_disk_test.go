@@ -29,6 +29,7 @@ func TestFollowerGetsNoSnapshotOfUnsortedRecords(t *testing.T) {
 // The rates are a fifth of 10,000 appends/s and of the reads that the WAL leaves of 3,000 IOPS. The entries of a group
 // are 32 KB apart on average, as with 32 groups and records of 1 KB.
 func TestFollowerCatchesUpFromDisksWithFewReadsPerSecond(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates saturated disks")
 	}

@@ -104,6 +104,7 @@ func (s *script) interceptWALReads(beforeRead func() error) {
 }
 
 func TestReassignmentSurvivesAFaultInItsBacklog(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"read error", "kill", "power loss"} {
 		t.Run(fault, func(t *testing.T) {
 			runBacklogScript(t, func(*script) {}, waitForSorts, func(s *script) {

@@ -66,6 +66,7 @@ func (s *script) waitForShardLogs(m *machine, expected ...int) {
 }
 
 func TestUpgradedNodesSpreadTheirGroupsUnderLoad(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{1, 3} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodeCount, seed), func(t *testing.T) {
@@ -113,6 +114,7 @@ func TestFirstOfFiveShardsGivesUpItsDataGroupsUnderLoad(t *testing.T) {
 }
 
 func TestReassignmentSurvivesAPowerLossAtEachDiskOperation(t *testing.T) {
+	t.Parallel()
 	const scriptCount, maxOperationCount = 8, 96
 	for firstCount := range scriptCount {
 		t.Run(fmt.Sprint(firstCount), func(t *testing.T) {
@@ -235,6 +237,7 @@ func TestGroupsSpreadOnADiskWithoutRoomForTwoCopies(t *testing.T) {
 
 // The source sorts the entries out of the WAL while they wait in the queue. The queue overflows on the small disk.
 func TestReassignmentKeepsTheEntriesThatArriveDuringItsCopy(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ writeCount, freeBytes, expectedSnapshots int }{
 		{5, diskBytes, 1}, {20, diskBytes, 1}, {70, diskBytes, 1}, {70, smallFreeBytes, 2},
 	} {

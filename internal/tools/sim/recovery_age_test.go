@@ -24,6 +24,7 @@ func TestRecoveryKeepsTheAgesOfAnIdleLog(t *testing.T) {
 }
 
 func TestRecoveryDoesNotAgeArchivedRecordsByAClockStep(t *testing.T) {
+	t.Parallel()
 	for name, knownRecordCount := range map[string]int{"idle log": 1, "unknown log": 0} {
 		t.Run(name, func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

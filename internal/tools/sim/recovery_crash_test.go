@@ -17,6 +17,7 @@ import (
 
 // The salvage of the source replaces c's uncommitted append by the archive. Meanwhile the target is the longer log.
 func TestCrashDuringARecoveryKeepsAMovingLog(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 600*time.Microsecond; delay += 100 * time.Microsecond { // It orders the groups' commands.
 		t.Run(delay.String(), func(t *testing.T) { runCrashAfterTenantChange(t, delay) })
 	}
@@ -84,6 +85,7 @@ type recoveryResult struct {
 
 // Both runs of a seed are the same until the recovery starts.
 func TestCrashesDoNotChangeTheResultOfARecovery(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

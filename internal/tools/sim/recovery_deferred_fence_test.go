@@ -10,6 +10,7 @@ import (
 
 // c resumes as a deposed leader, and proposes a fence for a key that its successor has stored and archived.
 func TestRecoveryOmitsAnUncommittedFenceOfAnArchivedKey(t *testing.T) {
+	t.Parallel()
 	for _, sizeBytes := range []int{10, objectBytes} {
 		t.Run(fmt.Sprintf("sizeBytes=%d", sizeBytes), func(t *testing.T) {
 			runArchiveScript(t, func(s *script) {

@@ -106,6 +106,7 @@ func TestMetadataRecoveryKeepsAMoveBetweenGroupsThatOtherNodesRebuild(t *testing
 
 // With isShared, the group's only members with its records are on the lost node b, and on the added node.
 func TestMetadataRecoveryKeepsAMoveToAnAddedGroup(t *testing.T) {
+	t.Parallel()
 	for name, isShared := range map[string]bool{"on an added node": false, "beside a lost metadata member": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithZoneDown(t, 6, 4, sourceGroupID, func(s *script) {
@@ -148,6 +149,7 @@ func TestMetadataRecoveryKeepsTheSuccessorsOfDrains(t *testing.T) {
 
 // The nodes stop before their periodic checkpoints have the move.
 func TestMetadataRecoveryKeepsAMoveThatEndedJustBeforeAnOutage(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 2*time.Second; delay += 500 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			runWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {

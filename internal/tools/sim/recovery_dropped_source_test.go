@@ -68,6 +68,7 @@ func (s *script) recoverTargetGroup(survivor *machine, startOffset, endOffset ui
 // The survivor is current in the source group of a move, and receives no entry of the target group. With five nodes
 // it is the only member of both, so the source group keeps its quorum.
 func TestRecoveryKeepsTheRecordsThatTheSurvivorHadBeforeAMove(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {
 		for _, crashDelay := range []time.Duration{0, 60 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second} {
 			t.Run(fmt.Sprintf("nodeCount=%d,crashDelay=%v", nodeCount, crashDelay), func(t *testing.T) {
@@ -94,6 +95,7 @@ func TestRecoveryKeepsTheRecordsThatTheSurvivorHadBeforeAMove(t *testing.T) {
 
 // c lags in both groups, and then copies a snapshot of the source group. That lacks the log, or loses it during the copy.
 func TestRecoveryKeepsTheSourceOfAMoveThatASnapshotHasDropped(t *testing.T) {
+	t.Parallel()
 	for _, isDroppedDuringCopy := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isDroppedDuringCopy=%t", isDroppedDuringCopy), func(t *testing.T) {
 			runTwoGroupScript(t, func(s *script) {
@@ -118,6 +120,7 @@ func TestRecoveryKeepsTheSourceOfAMoveThatASnapshotHasDropped(t *testing.T) {
 }
 
 func TestRetainedSourceOfAMoveIsFreed(t *testing.T) {
+	t.Parallel()
 	for name, trigger := range map[string]func(s *script){
 		"catch-up": func(s *script) { s.healNetwork() },
 		"deletion": func(s *script) { s.deleteTenant(s.tenant, nil) },
@@ -167,6 +170,7 @@ func TestRecoveryReportsALogThatASnapshotHasSkipped(t *testing.T) {
 
 // The disk of c is not low on space, but has no room for a second copy of the source.
 func TestRecoveryKeepsASourceThatExceedsTheFreeSpace(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRestarted=%t", isRestarted), func(t *testing.T) {
 			runTwoGroupScript(t, func(s *script) {

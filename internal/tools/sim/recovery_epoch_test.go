@@ -120,6 +120,7 @@ func (s *script) keepsFenceInRestoreAfterRecovery(beforeUpload func()) bool {
 }
 
 func TestRestoreAfterARecoveryKeepsTheFencesOfEarlierPacks(t *testing.T) {
+	t.Parallel()
 	for name, beforeUpload := range map[string]func(*script){
 		"known upload":  func(*script) {},
 		"missed upload": func(s *script) { s.isolateWithUncommittedAppends(s.c, 0) },
@@ -164,6 +165,7 @@ func (s *script) startRecoveryWithArchivedFence(uncommittedCount int, isInSegmen
 }
 
 func TestRestoreKeepsAnArchivedFenceThroughoutARecovery(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		uncommittedCount      int
 		isInSegment, restarts bool
@@ -201,6 +203,7 @@ func (s *script) crashAfterSalvage() {
 }
 
 func TestRestoreKeepsAnArchivedFenceAfterARecoveryOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		uncommittedCount int
 		isInSegment      bool

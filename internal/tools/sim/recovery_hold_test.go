@@ -28,6 +28,7 @@ func (s *script) dropSelectedMessages(m *machine, groupID uint32, isSelected fun
 
 // c proposes a trim that reaches no follower. Its successor confirms the change, of which c learns through the metadata.
 func TestRecoveryOmitsAnUncommittedTrimThatALaterSettingForbids(t *testing.T) {
+	t.Parallel()
 	for name, request := range map[string]*fairlogv1.UpdateTenantRequest{
 		"hold": {Hold: new(true)}, "retention_bytes": {RetentionBytes: new(uint64(1 << 30))},
 	} {

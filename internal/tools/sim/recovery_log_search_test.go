@@ -100,6 +100,7 @@ func TestTenantContinuesInTheIntactTargetOfALostMove(t *testing.T) {
 }
 
 func TestTenantContinuesInAnIntactGroupWhoseAdditionIsLost(t *testing.T) {
+	t.Parallel()
 	const addedGroupID = 4 // It is on the nodes of sourceGroupID.
 	for _, isAdditionLost := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isAdditionLost=%t", isAdditionLost), func(t *testing.T) {
@@ -159,6 +160,7 @@ func runLostMetadataScriptWith(t *testing.T, sizes settings, body func(s *script
 }
 
 func TestLogAfterALostIDSkipIsContinuedOrErased(t *testing.T) {
+	t.Parallel()
 	for _, isDeletedFirst := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isDeletedFirst=%t", isDeletedFirst), func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
@@ -192,6 +194,7 @@ func TestLogAfterALostIDSkipIsContinuedOrErased(t *testing.T) {
 }
 
 func TestIntactLogOfALostTenantIsServedUntilItsDeletion(t *testing.T) {
+	t.Parallel()
 	for _, move := range []string{"none", "sealed", "complete"} {
 		t.Run("move="+move, func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
@@ -284,6 +287,7 @@ func (s *script) recoverTargetOfLostMove(hasSecondMove bool) uint64 {
 
 // With hasSecondMove, the survivor has missed a further move to an intact group.
 func TestRecoveredTargetOfALostMoveKeepsItsAppends(t *testing.T) {
+	t.Parallel()
 	for _, hasSecondMove := range []bool{false, true} {
 		t.Run(fmt.Sprintf("hasSecondMove=%t", hasSecondMove), func(t *testing.T) {
 			runLostMetadataScriptWith(t, makeNineNodeArchiveSettings(), func(s *script) {
@@ -418,6 +422,7 @@ func (s *script) recoverGroupOfLostTenant() {
 }
 
 func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
+	t.Parallel()
 	for _, deletesTenant := range []bool{false, true} {
 		t.Run(fmt.Sprintf("deletesTenant=%t", deletesTenant), func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {
@@ -462,6 +467,7 @@ func TestReplicaOfALostGroupIsKeptAndReportedUntilItsDeletion(t *testing.T) {
 
 // Without store_commit_index, the leader's disk is as after a crash just before it answers the creation.
 func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
+	t.Parallel()
 	for _, storesCommitIndex := range []bool{true, false} {
 		t.Run(fmt.Sprintf("storesCommitIndex=%t", storesCommitIndex), func(t *testing.T) {
 			sizes := makeScriptSettings()
@@ -510,6 +516,7 @@ func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
 
 // With isEmptied, the lost group drops its last log before one of its two running members restarts. Otherwise that member loses its disk.
 func TestUnlistedReplicaWithoutAQuorumDelaysNoErasure(t *testing.T) {
+	t.Parallel()
 	for _, isEmptied := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isEmptied=%t", isEmptied), func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {

@@ -20,6 +20,7 @@ func (s *script) drainSourceReplica(m *machine) {
 }
 
 func TestReplicasThatLostDrainsDeletedAreNoQuorum(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ isThirdLost, hasCheckpoint bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		isThirdLost := test.isThirdLost
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {

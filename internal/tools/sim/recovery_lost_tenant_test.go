@@ -45,6 +45,7 @@ func (s *script) expectRecoveredTenant() {
 }
 
 func TestRecoveryOfItsGroupKeepsAndReportsALostTenantWithAnArchive(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ hasLog, hasSegments, restarts bool }{
 		{true, false, false}, {true, true, false}, {false, false, false}, {false, true, false}, {true, true, true}, {false, true, true},
 	} {
@@ -116,6 +117,7 @@ func TestSalvagedLogOfALostTenantDoesNotReplaceTheIntactTargetOfItsMove(t *testi
 
 // The survivor stops following at a random step, and can crash during the recovery. The archive has every append.
 func TestLostTenantReturnsAfterRandomOperations(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := newRandom(seed)
@@ -153,6 +155,7 @@ func TestLostTenantReturnsAfterRandomOperations(t *testing.T) {
 }
 
 func TestLostTenantWithAReusedNameAcceptsItsPositions(t *testing.T) {
+	t.Parallel()
 	for _, isMoved := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isMoved=%t", isMoved), func(t *testing.T) {
 			runLostMetadataScript(t, 6, func(s *script) {

@@ -13,6 +13,7 @@ import (
 // After a restart of all nodes, the creation is an unapplied entry of the metadata leader. The only evidence of its
 // commit is the tenant's log, which is on other nodes or in an unapplied entry.
 func TestRecoveryKeepsTheIDOfATenantThatHasALog(t *testing.T) {
+	t.Parallel()
 	for _, groupID := range []uint32{1, 2} {
 		for _, appendCount := range []int{1, 3} {
 			t.Run(fmt.Sprintf("groupID=%d,appendCount=%d", groupID, appendCount), func(t *testing.T) {

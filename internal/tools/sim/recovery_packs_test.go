@@ -12,6 +12,7 @@ import (
 
 // c lags behind the packs. As a deposed leader, it also has appends that were never committed.
 func TestRecoveryKeepsAppendsThatOnlyPacksHave(t *testing.T) {
+	t.Parallel()
 	for _, segmentCount := range []int{0, 1} {
 		for _, uncommittedCount := range []int{0, 1, 20} {
 			t.Run(fmt.Sprintf("segmentCount=%d,uncommittedCount=%d", segmentCount, uncommittedCount), func(t *testing.T) {

@@ -52,6 +52,7 @@ func (s *simulation) findArchivedFences(t *tenant) map[*key]uint64 {
 
 // Under load, nearly every segment has appends, and nearly every fenced key is stored at once. This tenant is mostly idle.
 func TestRepeatedRecoveriesWithArchivedFences(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

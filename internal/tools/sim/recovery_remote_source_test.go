@@ -67,6 +67,7 @@ func (s *script) expectRecoveredLog(startOffset, endOffset uint64) {
 }
 
 func TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes(t *testing.T) {
+	t.Parallel()
 	for _, trimOffset := range []uint64{0, 1, 4} {
 		t.Run(fmt.Sprintf("trimOffset=%d", trimOffset), func(t *testing.T) {
 			runMissedMove(t, func(s *script, sourceLogID uint64) {
@@ -87,6 +88,7 @@ func TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes(t *testing.T) {
 }
 
 func TestRecoveryCopiesARemoteSourceDespiteFaults(t *testing.T) {
+	t.Parallel()
 	for name, recoverGroup := range map[string]func(s *script, sources []*machine){
 		"restarted sources": func(s *script, sources []*machine) {
 			for _, m := range sources {
@@ -142,6 +144,7 @@ func TestRecoveryCopiesARemoteSourceDespiteFaults(t *testing.T) {
 }
 
 func TestRecoveryCopiesARemoteSourceAcrossACrash(t *testing.T) {
+	t.Parallel()
 	for crashDelay := time.Duration(0); crashDelay <= 300*time.Millisecond; crashDelay += 20 * time.Millisecond {
 		t.Run(crashDelay.String(), func(t *testing.T) {
 			runMissedMove(t, func(s *script, _ uint64) {
@@ -164,6 +167,7 @@ func TestRecoveryCopiesARemoteSourceAcrossACrash(t *testing.T) {
 }
 
 func TestRecoverySkipsDamagedRemoteSources(t *testing.T) {
+	t.Parallel()
 	for validIndex := range 3 {
 		t.Run(fmt.Sprintf("validIndex=%d", validIndex), func(t *testing.T) {
 			runMoveLoss(t, func(s *script) {
@@ -194,6 +198,7 @@ func (s *script) reduceFreeSpace(machines []*machine) {
 }
 
 func TestRemoteSourceOfAMoveIsFreed(t *testing.T) {
+	t.Parallel()
 	for name, trigger := range map[string]func(s *script){
 		"catch-up":  func(s *script) { s.healNetwork() },
 		"deletion":  func(s *script) { s.deleteTenant(s.tenant, nil) },
@@ -245,6 +250,7 @@ func TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace(t *testing.T) {
 
 // The only node that still has the source is down, and returns with or without its disk.
 func TestRecoveryWaitsForTheLastNodeWithASource(t *testing.T) {
+	t.Parallel()
 	for _, isDiskLost := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isDiskLost=%t", isDiskLost), func(t *testing.T) {
 			runMissedMove(t, func(s *script, _ uint64) {
@@ -271,6 +277,7 @@ func TestRecoveryWaitsForTheLastNodeWithASource(t *testing.T) {
 
 // The survivor of the source group has missed the move too, and has appends that were never committed.
 func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
+	t.Parallel()
 	for _, isSourceFirst := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isSourceFirst=%t", isSourceFirst), func(t *testing.T) {
 			runMoveLoss(t, func(s *script) {
@@ -309,6 +316,7 @@ func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 }
 
 func TestRecoveryKeepsATrimThatOnlyOneSourceHas(t *testing.T) {
+	t.Parallel()
 	const trimOffset = 2
 	for trimmedIndex := range 3 {
 		t.Run(fmt.Sprintf("trimmedIndex=%d", trimmedIndex), func(t *testing.T) {
@@ -391,6 +399,7 @@ func TestRecoveryWaitsForTheSourceOfTheLastMove(t *testing.T) {
 }
 
 func TestRecoveryUsesASourceInWhichAnEarlierRecoveryBeganAnEpoch(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ restartsSources, lacksEpochVersion bool }{{}, {restartsSources: true}, {lacksEpochVersion: true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runMoveLoss(t, func(s *script) {

@@ -36,6 +36,7 @@ func (s *script) expectEpochStart(expected uint64) {
 
 // After its restart, c does not know that the last entry of the metadata group is committed.
 func TestRecoveryKeepsATenantFromTheUnappliedMetadataLog(t *testing.T) {
+	t.Parallel()
 	for _, isLeader := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isLeader=%t", isLeader), func(t *testing.T) {
 			sizes := makeScriptSettings()
@@ -126,6 +127,7 @@ func TestErasureIsConfirmedAfterAnAbandonedSnapshot(t *testing.T) {
 
 // c leads the source with one append in flight, misses the move, and is offered a snapshot without the log.
 func TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks(t *testing.T) {
+	t.Parallel()
 	for _, isSpaceLow := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isSpaceLow=%t", isSpaceLow), func(t *testing.T) {
 			runTwoGroupScript(t, func(s *script) {
@@ -241,6 +243,7 @@ func (s *script) loseSourceDuringMove(survivor *machine, targetGroupID uint32) u
 }
 
 func TestRecoveryExtendsTheSourceOfAMoveFromItsTarget(t *testing.T) {
+	t.Parallel()
 	sizes := makeScriptSettings()
 	sizes.nodeCount, sizes.groupCount = 6, 2
 	for _, uncommittedCount := range []int{0, 1, 200} {

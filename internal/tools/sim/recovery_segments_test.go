@@ -65,6 +65,7 @@ func TestSecondRecoveryOmitsAFenceThatTheFirstHasOmitted(t *testing.T) {
 }
 
 func TestRecoveryDoesNotWaitForDamagedContentThatTheSurvivorHas(t *testing.T) {
+	t.Parallel()
 	for description, c := range map[string]struct {
 		damagedIndex int // From the newest segment.
 		missesAppend bool
@@ -154,6 +155,7 @@ func (s *script) damageObject(name string, isDeleted bool) (repair func()) {
 }
 
 func TestRecoveryKeepsTheStoredAppendsOfAnUnreadableSegment(t *testing.T) {
+	t.Parallel()
 	for description, c := range map[string]struct {
 		evictedCount, missedCount int // Of segments.
 		isDeleted                 bool

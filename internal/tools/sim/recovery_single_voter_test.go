@@ -117,6 +117,7 @@ func TestRecoveredGroupOfOneReplicaAcceptsWrites(t *testing.T) {
 }
 
 func TestRecoveryUnderLoadWithoutSingleVoters(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount / 3 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

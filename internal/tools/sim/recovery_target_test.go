@@ -47,6 +47,7 @@ func (s *script) recoverGroupOn(m *machine, groupID uint32) {
 
 // The groups are rebuilt on different nodes.
 func TestRecoveryOfBothGroupsOfAMoveKeepsTheLongerTarget(t *testing.T) {
+	t.Parallel()
 	for _, isTargetFirst := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isTargetFirst=%t", isTargetFirst), func(t *testing.T) {
 			runTargetScript(t, func(s *script, survivor *machine, targets []*machine) {

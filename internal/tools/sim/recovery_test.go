@@ -214,6 +214,7 @@ func TestRecoveryKeepsEntriesThatTheSurvivorHasNotApplied(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheSourceOfAMoveThatTheSurvivorMissed(t *testing.T) {
+	t.Parallel()
 	sizes := makeScriptSettings()
 	sizes.groupCount = 2
 	for _, crashDelay := range []time.Duration{0, 20 * time.Millisecond, 210 * time.Millisecond, 2 * time.Second} {
@@ -263,6 +264,7 @@ func TestDeadNodesCanBeRemovedAfterRecovery(t *testing.T) {
 
 // The sources fail at each stage of the survivor's snapshot copy: before, among and after its records and keys.
 func TestRecoveryFromUnfinishedSnapshot(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 40*time.Millisecond; delay += 4 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -337,6 +339,7 @@ func TestRecoveryDiscardsKeysOfLostAppends(t *testing.T) {
 }
 
 func TestRecoveryUnderLoad(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

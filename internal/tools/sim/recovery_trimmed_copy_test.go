@@ -29,6 +29,7 @@ func (s *script) trimBehindDeposedLeader(survivor *machine, recordCount int) (un
 
 // With a recordCount of 3, the trim is inside an append of c.
 func TestRecoveryReplacesAppendsThatAnArchivedTrimContradicts(t *testing.T) {
+	t.Parallel()
 	for _, isChained := range []bool{false, true} {
 		for _, recordCount := range []int{1, 3} {
 			t.Run(fmt.Sprintf("isChained=%t,recordCount=%d", isChained, recordCount), func(t *testing.T) {
@@ -80,6 +81,7 @@ func (s *script) recoverSourceOn(survivor *machine) {
 }
 
 func TestRecoveryReplacesAppendsThatTheTrimOfATargetContradicts(t *testing.T) {
+	t.Parallel()
 	for _, recordCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("recordCount=%d", recordCount), func(t *testing.T) {
 			runTargetScript(t, func(s *script, survivor *machine, targets []*machine) {

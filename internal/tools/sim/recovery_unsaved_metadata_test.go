@@ -107,6 +107,7 @@ func (s *script) finishEmptyRestore() {
 
 // The follower has saved the start of the restore. A recovery of its group drops the log of an unfinished restore.
 func TestMetadataRecoveryKeepsARestoreWhoseEndOnlyALostLeaderHasSaved(t *testing.T) {
+	t.Parallel()
 	for name, isGroupRebuilt := range map[string]bool{"with a quorum": false, "in a rebuilt group": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {

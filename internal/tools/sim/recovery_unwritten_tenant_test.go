@@ -11,6 +11,7 @@ import (
 )
 
 func TestRecoveryOfTheMetadataListsNoTenantThatWasNeverWritten(t *testing.T) {
+	t.Parallel()
 	t.Run("settings", func(t *testing.T) {
 		runLostMetadataChange(t, 0, func(s *script) {
 			s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{RetentionBytes: new(uint64(1 << 30))}).expectSuccess()

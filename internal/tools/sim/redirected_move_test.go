@@ -129,6 +129,7 @@ func TestRecoveryOfTheSourceReplacesAnInactiveTarget(t *testing.T) {
 }
 
 func TestRecoveryOfARedirectedTargetKeepsOrReportsItsAppends(t *testing.T) {
+	t.Parallel()
 	for _, isActive := range []bool{false, true} {
 		t.Run(fmt.Sprint("active at the survivor ", isActive), func(t *testing.T) {
 			runLastRound(t, func(s *script) {
@@ -185,6 +186,7 @@ func runTargetRecovery(t *testing.T, write, check func(s *script)) {
 }
 
 func TestRecoveryOfARedirectedTargetKeepsItsArchivedAppends(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ appendCount, recordBytes int }{{0, 0}, {3, 10}, {3, objectBytes}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runTargetRecovery(t, func(s *script) {
@@ -238,6 +240,7 @@ func (s *script) recoverMetadataGroup() {
 
 // The source's leader can reach the recovered metadata group long before the target's.
 func TestMetadataRecoveryStartsNoEpochBelowTheAppendsOfATarget(t *testing.T) {
+	t.Parallel()
 	for _, hasDelayedRequest := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasDelayedRequest=", hasDelayedRequest), func(t *testing.T) {
 			runLastRound(t, func(s *script) {

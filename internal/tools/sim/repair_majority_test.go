@@ -27,6 +27,7 @@ func (s *script) flipBodyBit(m *machine, w *write, index int) {
 }
 
 func TestAppendWithDifferentDamageOnEveryReplicaIsRepaired(t *testing.T) {
+	t.Parallel()
 	for name, distanceBytes := range map[string]int{"three copies": 1, "two copies": 100} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {

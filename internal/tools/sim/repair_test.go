@@ -148,6 +148,7 @@ func TestTenantMoveSurvivesDamageAtItsSource(t *testing.T) {
 }
 
 func TestScrubRepairsAppendsThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	for name, compactionAge := range map[string]time.Duration{"WAL": time.Hour, "data file": time.Second} {
 		t.Run(name, func(t *testing.T) {
 			sizes := makeScriptSettings()
@@ -170,6 +171,7 @@ func TestScrubRepairsAppendsThatNobodyReads(t *testing.T) {
 }
 
 func TestScrubQuarantinesADamagedIndex(t *testing.T) {
+	t.Parallel()
 	for _, directory := range []string{"offset-index", "key-index"} {
 		t.Run(directory, func(t *testing.T) {
 			sizes := makeScriptSettings()
@@ -186,6 +188,7 @@ func TestScrubQuarantinesADamagedIndex(t *testing.T) {
 }
 
 func TestRepairsConvergeUnderCrashesPartitionsAndMoves(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sizes := makeScriptSettings()

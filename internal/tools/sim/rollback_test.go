@@ -138,6 +138,7 @@ func TestCrashedNodesResumeWithoutTheThirdZone(t *testing.T) {
 }
 
 func TestTwoZonesResumeAfterPowerLossOnceTheirDisksAreConfirmed(t *testing.T) {
+	t.Parallel()
 	for _, assumesNoRollback := range []bool{false, true} {
 		t.Run(fmt.Sprint("assumesNoRollback=", assumesNoRollback), func(t *testing.T) {
 			sizes := makeScriptSettings()

@@ -21,6 +21,7 @@ func (s *script) startLastRound() {
 }
 
 func TestMoveEndsSoonAfterTheDeathOfItsSourceLeader(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 800*time.Millisecond; delay += 100 * time.Millisecond {
 		t.Run(fmt.Sprint("start after ", delay), func(t *testing.T) {
 			runTwoCellScript(t, func(s *script) {
@@ -68,6 +69,7 @@ func (s *script) storeKeys(keyCount int) {
 }
 
 func TestNewLeaderCopiesNoKeysAgainInTheLastRound(t *testing.T) {
+	t.Parallel()
 	for _, isTrimmed := range []bool{false, true} {
 		t.Run(fmt.Sprint("trimmed ", isTrimmed), func(t *testing.T) {
 			runTwoCellScript(t, func(s *script) {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestFixedSeedsPass(t *testing.T) {
+	t.Parallel()
 	seedCount := uint64(60)
 	if testing.Short() {
 		seedCount = 2

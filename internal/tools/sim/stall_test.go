@@ -21,6 +21,7 @@ func (s *script) expectSuccessorWithin(timeout time.Duration) {
 }
 
 func TestFollowersReplaceALeaderThatCannotCommit(t *testing.T) {
+	t.Parallel()
 	for name, startFault := range map[string]func(s *script){
 		"stalled fsync and a cut link": func(s *script) {
 			s.a.disk.isSyncStalled = true
@@ -43,6 +44,7 @@ func TestFollowersReplaceALeaderThatCannotCommit(t *testing.T) {
 }
 
 func TestLeaderThatCannotCommitStaysIfTheOthersCouldNotEither(t *testing.T) {
+	t.Parallel()
 	for name, startFault := range map[string]func(s *script){
 		"both followers stall": func(s *script) { s.b.disk.isSyncStalled, s.c.disk.isSyncStalled = true, true },
 		"one follower stalls":  func(s *script) { s.a.disk.isSyncStalled, s.c.disk.isSyncStalled = true, true },
@@ -61,6 +63,7 @@ func TestLeaderThatCannotCommitStaysIfTheOthersCouldNotEither(t *testing.T) {
 }
 
 func TestLeaderWithAStalledReadIsReplaced(t *testing.T) {
+	t.Parallel()
 	for hasCutLink, timeout := range map[bool]time.Duration{false: time.Second, true: 3 * time.Second} {
 		t.Run(fmt.Sprint("cut link ", hasCutLink), func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -82,6 +85,7 @@ func TestLeaderWithAStalledReadIsReplaced(t *testing.T) {
 }
 
 func TestFollowerCatchesUpAtOnceIfCommitsWaitForASlowDisk(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			runLoadScript(t, func(s *script) {
@@ -107,6 +111,7 @@ func TestFollowerCatchesUpAtOnceIfCommitsWaitForASlowDisk(t *testing.T) {
 }
 
 func TestTargetOfATransferWinsOnUniformlySlowDisks(t *testing.T) {
+	t.Parallel()
 	for _, syncDelay := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, 750 * time.Millisecond} {
 		t.Run(syncDelay.String(), func(t *testing.T) {
 			runScript(t, func(s *script) {

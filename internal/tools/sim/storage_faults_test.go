@@ -44,6 +44,7 @@ func TestNodeStartsAfterATornTail(t *testing.T) {
 }
 
 func TestDamageOnAMinorityIsRepaired(t *testing.T) {
+	t.Parallel()
 	for name, findPath := range map[string]func(m *machine) string{
 		"segment":      func(m *machine) string { return m.disk.memory.ListFiles(walDirectory)[0] },
 		"offset index": func(m *machine) string { return m.disk.memory.ListFiles(m.getIndexDirectory("offset-index"))[0] },

@@ -15,6 +15,7 @@ func init() {
 }
 
 func TestStreamsMatchTheSurvivingRecordsAfterRandomRecoveries(t *testing.T) {
+	t.Parallel()
 	for seed := range *recoverySeedCount / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

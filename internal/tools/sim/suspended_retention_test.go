@@ -29,6 +29,7 @@ func (s *script) restoreTenantWithRetention(retentionBytes uint64) *tenant {
 }
 
 func TestSuspendedRetentionStopsOnlyItsTenantBeforeADiskIsLow(t *testing.T) {
+	t.Parallel()
 	for _, smallDiskCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("smallDiskCount=%d", smallDiskCount), func(t *testing.T) {
 			runScript(t, func(s *script) {
