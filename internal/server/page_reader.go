@@ -88,7 +88,6 @@ func (r *pageReader) startPart(part *page, extraTime time.Duration) {
 	r.part, r.decoded, part.Records = part, r.start.encodingPosition, nil
 	r.nextSlice, r.stopSlices = iter.Pull(r.encode(records, r.start.sizeBytes == 0))
 	table := getCaller(r.ctx).connection.table
-	shortenedCount := table.shortenedPageCount.Load()
 	holdDeadline := time.Now().Add(maxHoldTime + extraTime)
 	r.holdTimer = time.AfterFunc(r.idleTime+extraTime, func() {
 		r.mutex.Lock()
@@ -101,7 +100,7 @@ func (r *pageReader) startPart(part *page, extraTime time.Duration) {
 			return
 		}
 		holder := part.account.GetHolder(tenantlimit.ResponseBytes)
-		isShorteningPages := table.shortenedPageCount.Load() > shortenedCount && computePageLimit(holder.Pool) < defaultReadBytes
+		isShorteningPages := table.shortenedPageCount.Load() > part.shortenedCount && computePageLimit(holder.Pool) < defaultReadBytes
 		if (holder.IsDelayingOthers() || isShorteningPages) && !table.retainsPages.Load() {
 			r.releasePart()
 			r.idleTime = min(2*r.idleTime, maxHoldTime)

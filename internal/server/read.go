@@ -47,6 +47,8 @@ type page struct {
 	isForwarded   bool
 	isArchived    bool
 	omitsRepeats  bool // It is for a node that forwards the read.
+	// shortenedCount is the node's shortenedPageCount from before the page's reservation, plus 1 if the page is shortened.
+	shortenedCount uint64
 }
 
 // readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
@@ -145,6 +147,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 	}
 	if request.MaxBytes < fullPageBytes && result.NextOffset < result.EndOffset {
 		s.connections.shortenedPageCount.Add(1)
+		result.shortenedCount++
 	}
 	if request.Stream == nil {
 		s.recordPage(ctx, request.TenantId, pageBounds{request.Offset, result.NextOffset})
@@ -157,6 +160,7 @@ func (s *Server) readPage(ctx context.Context, request *fairlogv1.ReadRequest, m
 // lower request.MaxBytes, or once its memory is reserved.
 func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode) (*page, *fairlogv1.Failure) {
 	result := &page{request: request, account: getCaller(ctx).account, omitsRepeats: getCaller(ctx).NodeID != 0 && request.ReservedBytes > 0}
+	result.shortenedCount = s.connections.shortenedPageCount.Load()
 	holder := result.account.GetHolder(tenantlimit.ResponseBytes)
 	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
 	for previousBytes, holdTime := math.MaxInt, minForwardedHoldTime; ; {
