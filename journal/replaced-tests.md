@@ -533,3 +533,9 @@ It passes at those seeds, and fails if retention ignores the suspension.
 |---|---|---|---|
 | `TestUnusualCallsGoToTheLibrary` | It no longer expects a call after a reduced HPACK table at the library | Such a call is direct now: `TestDirectResponseAnnouncesASmallerHeaderTable` | **Weaker:** its other cases are unchanged, but no call ran with a table size above 30 bytes, whose update takes several bytes. A wrong encoding of those passed. `TestTableSizeUpdateEqualsThatOfTheHPACKEncoder` now fails for it. The successor fails without the update, and if the size is not the lowest one |
 | `TestProblemsOfNodesPrecedeOneLineForEachTenantCondition` | It expects the new text of `latency_target_missed` | The verdict [counts failures too, and the p99 covers other appends](bugs/missed-target-with-low-p99.md) | Not yet checked |
+
+## The simulator's table tests run in parallel
+
+No assertion changed. 120 tests with subtests ran one after another, because only their subtests called `t.Parallel`. Under the race detector that took over 10 minutes on about three cores, and the package exceeded its timeout of 18.
+
+`TestUnreadPageIsDroppedWhileOtherPagesAreShortened` failed once under the race detector, and is unchanged. By reading, a page noticed only the pages that were shortened after its sending began. It now counts from before its reservation.
