@@ -27,6 +27,7 @@ require (
 	github.com/prometheus/procfs v0.22.0
 	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.9
+	github.com/yuin/goldmark v1.8.8
 	go.etcd.io/raft/v3 v3.7.0
 	go.yaml.in/yaml/v3 v3.0.6
 	golang.org/x/net v0.60.0
@@ -64,3 +65,5 @@ require (
 	github.com/ysmood/leakless v0.9.0 // indirect
 	golang.org/x/text v0.42.0 // indirect
 )
+
+ignore node_modules

@@ -17,11 +17,27 @@ var (
 
 // Causes that an error can match in addition to its outcome. GetFailure returns the others.
 var (
-	ErrClosed         = sdk.ErrClosed
-	ErrTenantNotFound = sdk.ErrTenantNotFound
-	ErrKeyFenced      = sdk.ErrKeyFenced
-	ErrKeyExpired     = sdk.ErrKeyExpired
+	ErrClosed           = sdk.ErrClosed
+	ErrTenantNotFound   = sdk.ErrTenantNotFound
+	ErrConsumerNotFound = sdk.ErrConsumerNotFound
+	ErrKeyFenced        = sdk.ErrKeyFenced
+	ErrKeyExpired       = sdk.ErrKeyExpired
 )
+
+// ErrNotCommitted means that Consume has ended without its last commit of a tenant. The next worker repeats those records.
+var ErrNotCommitted = sdk.ErrNotCommitted
+
+// PartialBatchError ends Consume like Err, but first commits the position after the first HandledCount records of the batch.
+//
+//	type PartialBatchError struct {
+//		HandledCount int
+//		Err          error
+//	}
+//
+//	func (e *PartialBatchError) Error() string
+//
+//	func (e *PartialBatchError) Unwrap() error
+type PartialBatchError = sdk.PartialBatchError
 
 // Error is a failed call. Every error of a call is an *Error or wraps one. Its Failure has the outcome
 // of the whole call and the reason of the last attempt, and must not be modified.
@@ -70,6 +86,14 @@ type OffsetMismatchError = sdk.OffsetMismatchError
 //		CurrentVersions map[string]uint64 // Of each stream in ExpectedVersions.
 //	}
 type VersionMismatchError = sdk.VersionMismatchError
+
+// GenerationMismatchError means that a consumer's generation differs from ExpectedGeneration. It matches ErrOutcomeUnknown
+// if an earlier attempt of the call may have been stored before another writer's change, and otherwise ErrNotStored.
+//
+//	type GenerationMismatchError struct {
+//		CurrentGeneration uint64 // 0 if the consumer does not exist.
+//	}
+type GenerationMismatchError = sdk.GenerationMismatchError
 
 // OffsetTrimmedError means that a read began below its StartOffset.
 //

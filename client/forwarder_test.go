@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,10 @@ func forwardAppend(ctx context.Context, forwarder *sdk.Client, key string, isBul
 	return err
 }
 
+func (n *mockNode) CheckDeletion(ctx context.Context, request *fairlogv1.CheckDeletionRequest) (*fairlogv1.CheckDeletionResponse, error) {
+	return new(fairlogv1.CheckDeletionResponse), n.serveTenant(ctx, request.Name, request.TenantId, func(*mockTenant) *fairlogv1.Failure { return nil })
+}
+
 func TestForwardedCallLeavesASilentLeaderAsSoonAsItIsReplaced(t *testing.T) {
 	key := &fairlogv1.KeyRequest{Tenant: "a", IdempotencyKey: "before"}
 	for name, forward := range map[string]func(context.Context, *sdk.Client) error{
@@ -39,6 +44,17 @@ func TestForwardedCallLeavesASilentLeaderAsSoonAsItIsReplaced(t *testing.T) {
 		},
 		"lookup": func(ctx context.Context, c *sdk.Client) error {
 			_, err := c.ForwardLookupKey(ctx, key)
+			return err
+		},
+		"trim": func(ctx context.Context, c *sdk.Client) error {
+			response, err := c.ForwardTrim(ctx, &fairlogv1.TrimRequest{Tenant: "a", Offset: 1})
+			if err == nil && response.PreviousStartOffset != nil {
+				return fmt.Errorf("previous_start_offset after a repeated send = %d, expected none", *response.PreviousStartOffset)
+			}
+			return err
+		},
+		"deletion check": func(ctx context.Context, c *sdk.Client) error {
+			_, err := c.ForwardCheckDeletion(ctx, &fairlogv1.CheckDeletionRequest{Name: "a"})
 			return err
 		},
 		"resolve": func(ctx context.Context, c *sdk.Client) error {

@@ -86,6 +86,7 @@ func (n *mockNode) AppendStream(stream fairlogv1.LogService_AppendStreamServer) 
 	if refusal != nil {
 		return newStatusError(refusal)
 	}
+	defer m.update(func() { m.eventCounts["end of AppendStream"]++ })
 	storingIDs := map[uint64]bool{0: true}
 	err := stream.SendHeader(nil)
 	for err == nil {
@@ -222,7 +223,7 @@ func (n *mockNode) Read(ctx context.Context, request *fairlogv1.ReadRequest) (*f
 }
 
 func (n *mockNode) Trim(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, error) {
-	return &fairlogv1.TrimResponse{StartOffset: request.Offset}, n.serveTenant(ctx, request.Tenant, request.TenantId, func(tenant *mockTenant) *fairlogv1.Failure {
+	return &fairlogv1.TrimResponse{PreviousStartOffset: new(uint64), StartOffset: request.Offset}, n.serveTenant(ctx, request.Tenant, request.TenantId, func(tenant *mockTenant) *fairlogv1.Failure {
 		tenant.startOffset = request.Offset
 		return nil
 	})

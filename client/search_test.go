@@ -92,6 +92,23 @@ func TestAppendFindsTheSuccessorOfAStoppedLeaderWithoutALookup(t *testing.T) {
 	requireEqual(t, "lookups", cluster.getEventCount("GetRoutes"), lookupCount)
 }
 
+func TestAppendReturnsToARestartedLeaderWithoutALookup(t *testing.T) {
+	cluster := startCluster(t)
+	c := cluster.newClient(client.Config{SilenceTimeout: time.Minute})
+	requireAppend(t, c, "a", "before")
+	restarted := cluster.nodes[1]
+	for round := range 2 {
+		restarted.server.Stop()
+		cluster.setLeader(1, 2)
+		requireAppend(t, c, "a", fmt.Sprint("during-", round))
+		restarted.startServer(listenLocally(t, restarted.address))
+		cluster.setLeader(1, 1)
+		lookupCount := cluster.getEventCount("GetRoutes")
+		requireAppend(t, c, "a", fmt.Sprint("after-", round))
+		requireEqual(t, "lookups", cluster.getEventCount("GetRoutes"), lookupCount)
+	}
+}
+
 func TestReplicasThatRefuseStreamsAreNotDialedInALoop(t *testing.T) {
 	cluster := startCluster(t)
 	c := cluster.newClient(client.Config{SilenceTimeout: time.Minute})

@@ -9,7 +9,7 @@ import "github.com/hollowmere/fairlog/internal/sdk"
 //		Endpoints []string
 //		// Token is sent as a bearer token.
 //		Token string
-//		// GetToken, if set, replaces Token. It is called for each RPC, concurrently, and must not block.
+//		// GetToken, if set, replaces Token. It is called for each RPC and every 5 s for each stream, concurrently, and must not block.
 //		GetToken func() string
 //		// TLS enables TLS. The default is plaintext.
 //		TLS *tls.Config
@@ -101,8 +101,20 @@ type WriterOptions = sdk.WriterOptions
 //		Retry *RetryPolicy
 //		// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
 //		OnProgress func(sentBytes, totalBytes int)
+//		// Trace, if set, is filled before a point append succeeds. It costs a few allocations, so set it in a sample of appends.
+//		Trace *AppendTrace
 //	}
 type AppendRequest = sdk.AppendRequest
+
+// AppendTrace divides the latency of an append whose request has a Trace.
+//
+//	type AppendTrace struct {
+//		// RoundTrip runs from the encoding of the attempt to the receipt of its result.
+//		RoundTrip time.Duration
+//		// Leader has the part of RoundTrip that was spent at the leader. It is nil for a duplicate, and from an earlier release.
+//		Leader *fairlogv1.AppendTrace
+//	}
+type AppendTrace = sdk.AppendTrace
 
 // AppendResult has the FirstOffset and RecordCount of a stored append, and whether it was a Duplicate.
 // TenantID, Key, FirstSentTime and AttemptCount are also set with an error.
@@ -274,6 +286,22 @@ type Record = sdk.Record
 //		Offsets map[string]uint64
 //		// MaxBytes limits a batch, as in ReadRequest.
 //		MaxBytes int
+//		// Consumer gives the position of each selected tenant, and of each with the zero Position. A tenant without it
+//		// starts at its oldest retained record. Tail does not change the consumer; Consume does.
+//		Consumer string
+//		// TenantPrefix also selects the token's tenants whose names start with it, including new ones. AllTenants selects
+//		// every one, which is the default with Consumer or PartCount, if Positions and Offsets are empty.
+//		TenantPrefix string
+//		AllTenants   bool
+//		// PartIndex, from 0, selects one of PartCount parts of those tenants. A tenant's part depends only on its name and PartCount.
+//		PartIndex, PartCount uint32
+//		// StreamPrefix, if set, omits the records whose stream does not start with it. A batch can then have only a NextPosition.
+//		StreamPrefix string
+//		// HeartbeatInterval, if set, is 100 ms to 10 min. An idle tenant then has a batch without records at the start and in each interval.
+//		HeartbeatInterval time.Duration
+//		// ReuseRecords makes a batch's Records and their Data valid only until the handler returns. Keys, streams and headers stay valid.
+//		// The tail then makes almost no garbage. Set it if the handler decodes or copies the data. See journal/polled-streams.md.
+//		ReuseRecords bool
 //	}
 type TailRequest = sdk.TailRequest
 
@@ -284,10 +312,108 @@ type TailRequest = sdk.TailRequest
 //		Records      []Record
 //		NextPosition Position
 //		NextOffset   uint64
-//		Err          error
+//		// EndOffset is the log's end when the node took the records from it.
+//		EndOffset uint64
+//		Err       error
 //	}
 type TailBatch = sdk.TailBatch
 
 // NoForwardHeader is the gRPC metadata key or HTTP header that, with the value "1", asks a node to
 // answer NOT_LEADER instead of forwarding the call.
 const NoForwardHeader = sdk.NoForwardHeader
+
+// Consumer is a named position in one tenant's log.
+//
+//	type Consumer struct {
+//		Tenant string
+//		Name   string
+//		// Position is that of the next record to process.
+//		Position Position
+//		// Generation rises with each put, and never repeats for a name, even after a deletion.
+//		Generation uint64
+//		// Lag is the number of records from Position to EndOffset.
+//		Lag                    uint64
+//		StartOffset, EndOffset uint64 // Of the log.
+//		// DiscardedOffset is set if a recovery or a restore has discarded the records from that offset to Position.
+//		// A read at Position then fails with a *PositionDiscardedError, and Lag counts from that offset.
+//		DiscardedOffset *uint64
+//	}
+type Consumer = sdk.Consumer
+
+// PutConsumerRequest stores the position of a consumer.
+//
+//	type PutConsumerRequest struct {
+//		Tenant string
+//		// Name has 1 to 128 letters, digits, '.', '_' and '-', and starts with a letter or digit. A tenant has at most 100 consumers.
+//		Name string
+//		// Position is the zero value, or the NextPosition of a result.
+//		Position Position
+//		// ExpectedGeneration is the consumer's generation, or 0 to create it. Otherwise the put fails with a *GenerationMismatchError.
+//		ExpectedGeneration uint64
+//		// Key identifies the put in its retries. The default is random. Set it to repeat a call whose outcome is unknown.
+//		Key string
+//		// Retry, if set, replaces the client's policy.
+//		Retry *RetryPolicy
+//	}
+type PutConsumerRequest = sdk.PutConsumerRequest
+
+// DeleteConsumerRequest deletes a consumer.
+//
+//	type DeleteConsumerRequest struct {
+//		Tenant string
+//		Name   string
+//		// ExpectedGeneration, if not 0, must be the consumer's generation.
+//		ExpectedGeneration uint64
+//		// TenantID, if not 0, must be the ID of Tenant.
+//		TenantID uint64
+//		// Retry, if set, replaces the client's policy.
+//		Retry *RetryPolicy
+//	}
+type DeleteConsumerRequest = sdk.DeleteConsumerRequest
+
+// ConsumerLagRequest selects a consumer in those tenants of the token that match every field that is set.
+//
+//	type ConsumerLagRequest struct {
+//		Name string
+//		// Tenants, if set, replaces TenantPrefix and the part.
+//		Tenants      []string
+//		TenantPrefix string
+//		// PartIndex, from 0, selects one of PartCount parts of the tenants. A tenant's part depends only on its name and PartCount.
+//		PartIndex, PartCount uint32
+//		// IncludeMissing also selects the tenants without the consumer, with generation 0 and the position of their oldest retained record.
+//		IncludeMissing bool
+//	}
+type ConsumerLagRequest = sdk.ConsumerLagRequest
+
+// ConsumerLagResult has a consumer in many tenants.
+//
+//	type ConsumerLagResult struct {
+//		// Consumers is sorted by tenant.
+//		Consumers []Consumer
+//		// Errors has, by name, the selected tenants that could not be read, such as those of a group without a leader.
+//		Errors map[string]error
+//	}
+type ConsumerLagResult = sdk.ConsumerLagResult
+
+// ConsumeRequest selects what Consume processes. By default that is every tenant of the token, including new ones.
+//
+//	type ConsumeRequest struct {
+//		// Consumer is the name under which the positions are stored. A tenant without it starts at its oldest retained record.
+//		Consumer string
+//		// Tenants, if set, replaces TenantPrefix and the part.
+//		Tenants      []string
+//		TenantPrefix string
+//		// PartIndex, from 0, selects one of PartCount parts of the tenants, so that PartCount workers share them.
+//		PartIndex, PartCount uint32
+//		// StreamPrefix, if set, selects the records whose stream starts with it.
+//		StreamPrefix string
+//		// MaxBytes limits a batch, as in ReadRequest.
+//		MaxBytes int
+//		// CommitInterval is the shortest time between two commits of one tenant. The default is 1 s.
+//		CommitInterval time.Duration
+//		// OnTenantError receives an error that ends one tenant: a *GenerationMismatchError if another worker has taken it over,
+//		// an *OffsetTrimmedError, a *PositionDiscardedError or ErrTenantNotFound. If it returns nil, the other tenants continue.
+//		// By default Consume returns the error, except that of a deleted tenant which Tenants does not name.
+//		OnTenantError func(tenant string, err error) error
+//	}
+type ConsumeRequest = sdk.ConsumeRequest

@@ -6,6 +6,35 @@ Commit 61142d63, which is in the history but not in the tree, has the review's w
 
 A script that fills three volumes of 1.8 GB with sequential appends of 600 to 800 KB also showed the loss of goodput on a busy host: it ended in 62 s with 97e72d84, and twice did not fill them in 200 s with the rewrite.
 
+## What replaced them
+
+[A calibration](disk-calibration.md) measures a throttled volume, and its grant limits floods and imports above the windows. That has the rewrites' gain on such volumes, and changes nothing elsewhere.
+
+**It makes almost no rule of the windows redundant,** because only a token bucket gets a grant. Admission has 65 named constants and the I/O scheduler 32, against an aim of 25.
+Each rule was switched off in turn, under the package's tests:
+
+| Rule | What failed without it |
+|---|---|
+| `window_floor.go`; the probe's window on a slow path; `extendProbe` | 3 or 4 tests each, on slow FIFO disks and long queues |
+| `bulk_rate.go`; `getNeighborFactor` | Weights across leaders; reservations too for the second |
+| The late commit; its exemptions for a fast baseline and for pauses; the peak delay and its bound | A stalling disk; goodput on busy processors and under steal time; both |
+| `needsSlowDisk`, `starvesCatchUp`, the least window in a catch-up, `drainLongQueue`, the lowest probe for imports, the displacement of chunks, the order of waits for a replica, the halving of the bulk window | 1 to 3 tests each |
+| The shrinking of an unused window | 32 tests |
+| The allowance from the baseline after a halving | Nothing, but [`bursts.yaml` needed it](bugs/bursts-within-a-share-wait.md) |
+| A smaller allowance for a large bulk window | Nothing, at seven seeds. It stays: on a busy host `bursts.yaml` had 29 and 25 ms without it, and 23 and 27 with it, which decides nothing |
+
+To delete the others, FIFO disks and links need a measured rate too. At 85% of it, floods would lose a tenth of the goodput that the tests and `overload.yaml` require.
+
+**Links** are limited by the windows. With one `tbf` queue of 2 Gbit/s on the loopback device, which the clients' traffic also passes, a slow zone and 10,000 payments a second:
+
+| Round trip between zones | p99 alone | Beside floods and imports, which get 65 MB/s |
+|---|---|---|
+| 2 ms | 4.8 | 18.6, of which 7 are the clients' passages |
+| 10 ms | 13.3 | **35.3**, of which 12 |
+| 10 ms, with an allowance that does not grow with the baseline | 13.2 | **25.6**, of which 6 |
+
+That allowance was not kept. In the model, floods under jitter then got 50 to 62 of 125 MB/s, and the in-share pacer, which shares the function, refused payers on a changing delay.
+
 ## Problem
 
 Probes and delay windows let floods take the payers' p99 from 3 to 46-76 ms on throttled volumes. [A first rewrite](#the-first-rewrite-which-was-not-merged) fixed that, but derived the shares from a capacity that it

@@ -4,6 +4,8 @@
 
 Three nodes spent 19.5 µs on each 1 KB append at saturation. The roofline is 3.7 µs without TLS and the sort, and the target is 12. Shards use more cores, and do not lower that figure.
 
+[peak-rate.md](peak-rate.md) continues this on 32 cores.
+
 ## Method
 
 `peak.yaml` with `--admission none`, `--node-cores 2`, one shard, and a closed loop of 2 appends for each tenant, for 7 to 9 s on tmpfs. The nodes and the generator had 8 cores of an AMD EPYC virtual machine to themselves.

@@ -95,3 +95,30 @@ on objects that a stream creates once and a call each time. Sockets and TLS take
 - 35 unusual HTTP requests got the same responses from both servers, but for two differences: a redirect is chunked, and a half-closed connection cancels a direct request only after 100 ms.
 - 1,000 connections without a token, at `--memory-limit 512MiB`, raised the peak RSS from 39 MiB to 76 when idle, 258 with unfinished calls, 363 with unread refusals and 161 by HTTP.
   97e72d84 reached 71, 209, 391 and 120. Both exceed the 64 KiB that a connection is budgeted, and [a later run exceeded the limit](bugs/unread-refusals-exceed-memory.md).
+
+## The pieces of a page
+
+`page_sender.go` calls the `Write` method of grpc-go's transport stream by reflection, because its last parameter has an internal type. grpc-go 1.85 has no supported way to send one message in pieces:
+
+- `SendMsg` and `PreparedMsg` take a whole message, and keep it until the client's window has admitted it.
+- A `mem.BufferSlice` over a small ring could be refilled as its buffers are freed. That runs on the connection's writer, and a dropped page must be read from the disk again.
+- Sending each piece as a message and removing the prefixes below the library would make its windows disagree with the client's.
+
+## The neighbor's behaviors
+
+All 73 behaviors of `neighbor` ran once at 272e02a1, with 2,000 plaintext connections and nodes of two processors on busy cores. That shows failed calls and memory, but not the p99, which was 3 to 28 ms without a neighbor.
+Only `http2-settings` had failures or over 430 MiB, [from a regression that is fixed](bugs/first-read-of-frames-is-free.md). The direct paths' behaviors and the slowest others then ran on reserved cores with `-node-cores 1`.
+The figures are the payer's worst p99 in ms, of one run each. The host was busy, and equal builds differ by a factor of ten.
+
+| Behavior | c141ecf | Now | Behavior | c141ecf | Now |
+|---|---|---|---|---|---|
+| `http2-settings` | 13, 94 | 29; 162 before the fix | `forwarded-resolve` | 7 | 6 |
+| `http2-small-data` | 285 | 11 | `reconnect` | 87 | 66 |
+| `http2-abandoned` | 98 | 105 | `sdk-one-key` | 61 | 87 |
+| `append` | 22 | 9 | `upload` | 22 | 24 |
+| `read-small` | 10, 26, 21 | 118, 10, 7, 16 | `usage` | 11 | 14 |
+| `http-append` | 7 | 5 | `read-records` | 24 | 8 |
+| `lookup` | 236 | 18 | `trim` | 10 | 6 |
+| `tails-and-write` | 16 | 9 | | | |
+
+Both builds miss 20 ms beside `http2-abandoned`, `reconnect`, `sdk-one-key` and `upload`, and each had one failed call beside the first. The 118 ms did not recur, and was not traced. Nothing ran with `-tls`.

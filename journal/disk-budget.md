@@ -149,10 +149,10 @@ Next to try: the highest rate of any interval in the series, and one threshold o
 
 ## Open
 
-- Nothing corrects the grant if the declared limits are too high or the disk degrades, and there is none without them.
+[A calibration](disk-calibration.md) has since replaced the learned limits, and corrects the declared ones.
+
 - A tail does not catch up on an undeclared token-bucket disk of 200 MB/s and 3,000 IOPS, in the run above.
 - A leader that another disk limits leaves its part of the grant unused.
 - Catch-up entries reach a follower's WAL without waiting for its budget. Directory syncs, segment allocation and small files are not charged.
-- Other stalls break a series, so under steal time a bucket is recognized late: after about 20 s in the last run.
 - A flood takes the room that the sort gives up, because both aim at about the same delay. Everybody's records then stay unsorted until it ends.
-- The pacer still has about fifteen numbers.
+- The pacer still has 32 named constants, with those of the calibration.

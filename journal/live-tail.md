@@ -78,3 +78,42 @@ a tenant without any, on the same relays, never waited 2 s. Not tried: recoverie
 
 `live-tail.yaml` passed at bc529491 on 8 idle cores, in one run: 75,000 records/s at a p99 of 3.3 ms. `node_cpu_us_per_tailed_record` was −2.2 µs, beside 64 µs for each write.
 So an open loop below saturation cannot resolve a few microseconds, and the target is still unproven.
+
+## A tail that starts behind
+
+`live-tail.yaml --variant saturated` had a tail's p99 of 1.2 to 1.8 s. By the second, on 32 idle cores, it was 0.2 to 0.8 s for the first 6 s, and then 18 to 27 ms. So the figure was the start, which outlasted the warmup.
+On nodes of one core, a temporary build counted why subscriptions ended. No debt, full queue or commit above 100 ms ended one in the steady state. The reads were those of positions that had never reached the end of their logs.
+
+1. **Each position doubled its own page** from 32 KiB, and waited for all other positions of its stream at each step. The size is now the stream's. A client that never reads still starts at 32 KiB.
+2. **A stream of under 64 positions had one worker**, and the workload's have about 62. Storage ends a page of scattered appends at about 100 KB, so that worker read about 60,000 records/s, little more than was appended.
+   All positions stayed equally far behind. A stream now has a worker for each 8 positions instead of 32, and still at most 8.
+
+| Change alone, on nodes of one core | Catch-up before, s | After, s |
+|---|---|---|
+| 1, with about 62 positions in each of 12 streams, after 2 s of writes | 3.55, 2.55; 1,405 reads at one node | 1.60; 310 reads |
+| 1, with 62 positions in each of 3 streams, after 1 s | Not within 8 s | Not within 8 s |
+| 2, in that case | Not within 7 s; 2.65 | 3.50; 2.40 |
+
+The first cause was taken for the only one. On 32 cores with nodes of two, and 7 scored seconds:
+
+| Build | The tail's p99, ms | `node_cpu_us_per_tailed_record` |
+|---|---|---|
+| 858226d1, on two machines | 451; 15 | 5.8; 3.3 |
+| With the first change and `batchingSession` | **1,028; 1,221** | 4.1; 2.7 |
+
+Both runs of the later build had about 1% of the records in a stream that stayed behind, and the runs are too few to say whether larger pages made that more likely. **The second change has not run on 32 cores.**
+The tail of `dense.yaml` does not lag: its p99 was 18 and 15 ms.
+
+A commit above 100 ms still ends its group's subscriptions, and costs each tenant a read. Keeping them through one read barrier was not built.
+
+## One system call for several TLS records
+
+A write of 32 KiB of frames was three records, the last of 18 bytes, and so three system calls. Three alternating runs of the saturated variant on nodes of one core, whose speed varied by half.
+So each figure is the profile's samples in gRPC's writer and `directgrpc`, in percent of the nodes' work outside the tail.
+
+| Build | Writer, % | Verdict |
+|---|---|---|
+| Before | 12.2, 11.3, 12.2 | |
+| `batchingSession` | 10.1, 10.9, 9.6 | Kept: about 0.3 µs of a record's 3.3 to 3.9 |
+| Also the library's goroutine writes a full queue, instead of a worker | 9.1, 11.2, 12.8 | No gain |
+| Also a queue of 64 KiB instead of 24 | 7.5, 9.1, 8.0 | 0.3 µs more. Not kept, because each stalled connection would hold 48 KiB or more outside every pool |

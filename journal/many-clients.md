@@ -99,6 +99,8 @@ Nodes of one core stored 151,000/s in `capacity.yaml`. At twice that demand, one
 The refusals are not the cost: they happen in the clients' windows, and are in both rows. The loss comes with admission's smaller rounds and queues, and longer waits between rounds did not recover it.
 At three times the capacity of two cores, the generator was the limit: 4 processors refused about 500,000 appends/s, and the nodes were two thirds idle.
 
+[polled-streams.md](polled-streams.md) continues with the cost of an append.
+
 ## Review
 
 Sixty TLS clients of one process, built with the race detector, each sent one append at a time. They canceled a quarter of them within 2 ms, overwrote the buffer and repeated the key, and were sometimes replaced by new clients.

@@ -114,7 +114,7 @@ The new signal alone raised their p99 in 4 of 7 pairs, by up to 16 ms. On three 
 
 ## What remains
 
-- [Performance](../docs/performance.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.
+- [Performance](earlier-figures.md#isolation-on-processors) has the misses. Marking the stacks of 2,000 connections still takes 40 to 150 ms on two cores.
 - Among handshakes from one address, the newest goes first, so a reconnecting tenant can starve a new client behind the same proxy. That made five calls fail in the last run.
 - A stream whose tenant has no key checks left still refuses the retry of a stored key. Waiting instead would let gRPC buffer 2 MiB for each stream. Only the tenant's own flood causes it.
 

@@ -539,3 +539,189 @@ It passes at those seeds, and fails if retention ignores the suspension.
 No assertion changed. 120 tests with subtests ran one after another, because only their subtests called `t.Parallel`. Under the race detector that took over 10 minutes on about three cores, and the package exceeded its timeout of 18.
 
 `TestUnreadPageIsDroppedWhileOtherPagesAreShortened` failed once under the race detector, and is unchanged. By reading, a page noticed only the pages that were shortened after its sending began. It now counts from before its reservation.
+
+Four cases of `TestMinuteWithAnOutageMissesTheTarget` tested the withdrawal of a transfer's coverage, which is deleted. `TestMinuteIsIncompleteIfTheEndOfTheInheritedTermIsNotRecorded` replaces them.
+A crash within 600 ms of a transfer still makes the row incomplete, but no longer counts as an outage.
+
+## Shards share one Live connection
+
+`TestEachLoopHasItsOwnLiveConnectionToAPeerWithOneLoop` became `TestLoopsShareOneLiveConnection`, and expects 2 connections instead of 4, because [the design changed](shards.md#a-light-load). It still checks the order of each loop's frames.
+`TestShardsPassTheCheckUnderLoadWithoutADataRace` now runs with 3 and with 5 shards. The simulator draws 1 to 5 shards instead of 1 to 4; seeds with one shard keep it.
+`TestLeadersReturnEvenlyToTheShardsOfANode` also passed without the change that it was written for, since its groups had equal loads. `TestNodeHandsOffTheGroupsOfItsBusiestShard` replaces it, and fails without.
+
+## A script's move repeats its command
+
+`moveTenantTo` sent one command to a random node. Once checkpoints had another job, `TestRecoveryWaitsForTheSourceOfTheLastMove` drew the node that it had isolated, and the move never started.
+The helper now repeats the command until the metadata has the move, as `addGroup` does. Its timeout, and every assertion after the move, are unchanged.
+
+## The learned limits of the I/O scheduler became a calibration
+
+`ioscheduler/token_bucket.go` is deleted, and its tests are replaced in `capacity_test.go`.
+
+| Removed | Successor |
+|---|---|
+| `TestFlushesStayWithinATokenBucketOfOperations`: 0.5% of the time stalled | The same name: no latency over 5 ms |
+| `TestStallsOfAnotherCauseRarelySpaceFlushes`, `TestRandomStallsDoNotSpaceFlushes` | `TestStallsOfAnotherCauseLimitNothingBelowTheCapacity` |
+| `TestSortTakesOnlyWhatTheWALLeavesOfATokenBucketOfBytes`, `TestReadsStayWithinATokenBucketOfBytes` | `TestJobsTakeOnlyWhatTheWALLeavesOfAMeasuredLimit`, with the same rates and limits |
+| `TestBucketIsRecognizedRightAfterPeriodicStallsOfAnotherCause`, `TestLimitOfTheWrongResourceIsUndone` | `TestCalibrationMeasuresATokenBucketAndLimitsNoQueue`, `TestBucketIsMeasuredWhenAFloodFindsIt`. Each resource is measured, so none is guessed. A bucket that *appears* right after other periodic stalls waits for the pause between calibrations |
+| `TestLearnedLimitThatTheWALUsesUpStopsNoWork`: an eighth of the WAL's rate | `TestMeasuredLimitThatTheWALUsesUpStopsNoWork`: **a sixteenth of the budget**, as under a declared limit |
+
+`TestFailedCalibrationKeepsTheMeasuredLimits` expects the writes of one resource, since an error now ends the whole calibration.
+The model's floods now report the rate that they wrote, as leaders do, and not their grant.
+
+## Shards divide the memtables
+
+`TestKeyIndexLendsNoMemoryOfItsMemtablesOrStreamCaches` expects 100 MiB of memtables with 4, 8 and 16 shards, instead of 400 and 800, because [they are now smaller](many-tenants.md#memory). It has a new case for 8 GiB.
+
+## The projector uses a consumer
+
+`TestProjectorDoesNotResumeInARecreatedTenant` now appends each transfer to two streams, as the ledger does, because the projector finds repeats by their versions. It still expects `ErrTenantNotFound` and 3 transfers
+after the re-creation, and also repeats all records once. `examples/run` reads the same end offsets from the consumer instead of the state file.
+Three of seven simulator seeds now have [consumers](consumers.md), which changes their runs.
+
+## Review of the changes since 2c5a5ba7
+
+A model that wrote none of them compared both versions of each test. The verdicts are model-labelled, and come from reading unless they say otherwise.
+
+| Change | Verdict |
+|---|---|
+| Four cases of `TestMinuteWithAnOutageMissesTheTarget` | **Weaker:** a crash within 600 ms of a transfer was an outage and a missed target, and no test requires either now. At most those 600 ms go uncounted. The mark `incomplete` is tested more strictly, on any clocks |
+| `TestLoopsShareOneLiveConnection` | As strict: an exact count for the new design, and the same check of the order |
+| `TestShardsPassTheCheckUnderLoadWithoutADataRace`; the simulator's 1 to 5 shards | Stricter: the case of 3 shards is unchanged |
+| `TestLeadersReturnEvenlyToTheShardsOfANode` | Both versions are newer than 2c5a5ba7, so nothing is lost. Its successor was not run without its change |
+| `moveTenantTo` | As strict: the repeats end once the move has started, so they cannot restart one that is stuck |
+| The token bucket of operations, and jobs beside a bucket of bytes | As strict or stricter, at the same rates. The first runs for 1 minute instead of 5, and allows no stall. Both start after a calibration, so its own stalls are not counted |
+| Stalls of another cause | **Weaker:** the old tests bounded the time with spaced flushes, at 20% and 2%. The new one bounds the budget and the calibrations' bytes, and not the payments' latency. It has more kinds of disks |
+| A bucket right after other stalls | **Weaker:** it had no successor. Ported and run, it [fails](bugs/throttle-after-other-stalls-waits-for-calibration.md) with 2.4% against 0.5% |
+| `TestLimitOfTheWrongResourceIsUndone` | Rightly removed with the guess. Both budgets are now asserted |
+| A limit that the WAL uses up | **Weaker,** by about half, as its row says. It still fails if jobs stop |
+| `TestKeyIndexLendsNoMemoryOfItsMemtablesOrStreamCaches` | As strict: exact values for the new sizes, and one more case |
+| `TestProjectorDoesNotResumeInARecreatedTenant` | Stricter: the same error and count, and a repeat of all records |
+| Consumers in three of seven seeds | No check is removed. A fixed seed of that kind can miss the interleaving for which it was chosen; not tried |
+
+A second model compared the tests of admission, of the I/O scheduler and the simulator's isolation scripts with 2c5a5ba7, up to aae141dc. These verdicts are model-labelled too, and it agrees with the five rows on the I/O scheduler above.
+
+| Change | Verdict |
+|---|---|
+| `internal/engine/admission` | No bound, seed or load changed. The model's new parameters default to the earlier values |
+| The script of token-bucket disks | Stricter: the same assertions, now also with measured limits |
+| The disk model's floods report what they wrote | As strict. Its WAL has no admission, so it cannot show refusals, which real processes [did](bugs/payers-near-a-disk-limit-are-refused.md) |
+| `TestFailedCalibrationKeepsTheMeasuredLimits` expects 4 writes instead of 8 | Stricter: an error now ends the whole calibration |
+
+`TestMoveOnEquallySlowDisksCausesOneHandoff` shares its body with a new expected failure, and is otherwise unchanged.
+
+A third model compared the tests of [lazy checkpoints, the key index, the WAL and the shared loops](storage-engine-review.md) with 2c5a5ba7, up to 5422f612. Its verdicts are model-labelled, and come from reading.
+
+| Change | Verdict |
+|---|---|
+| `TestLoopsShareOneLiveConnection` | As strict: only the name and the exact count changed |
+| `moveTenantTo` | As strict: the wait for the move's end is unchanged |
+| `TestKeyIndexLendsNoMemoryOfItsMemtablesOrStreamCaches` | As strict: the exact values follow from the divided memtables |
+| No row: the seed of `FuzzDecodeFrame` has zeros for its record's checksum | As strict: it must be 0 for `encodeFrame` to compute it, so the seed stays a valid frame |
+| No row: `TestDemandsOfManyLogsAreRecordedInSeveralEvents`, the fixtures' `CaptureState`, and the tests of a shard's scans | As strict: the same values through the new structures. The scan also has a bound for each event |
+
+Expected failures that became normal tests with their fixes.
+
+| Test | Change |
+|---|---|
+| `TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant` | The source also records the move, as its leader now does. It asserts the mark for the summary too |
+| `TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` | It has the same faults, and now reads every record and appends. The model keeps the appends of a tenant whose lost move the command completes |
+| No row: `TestOnlyPathsToTheSameNodesDivideAWindowAndTheProbes` uses the over-share window instead of the bulk window | Unchecked. The bulk window is now divided by weight, which `TestShardsDivideTheBulkWindowByTheWeightsOfTheirImports` tests |
+| `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords` | It has the same faults, asserts the version, and then appends to every stream |
+| `TestFloorsReplaceExpiredVersions`, which was no expected failure | It expects exactly two entries for each stream instead of one: the floor and its backup |
+
+A model that wrote none of those changes checked four of those rows. Its verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant` | As strict. It supplies the move's event itself, and `TestBothGroupsOfAMoveRecordIt` shows that leaders do. It fails if the target group is ignored. On three processes, a kill of the target's leader after a move marked the row and not a neighbor's, and 858226d1 marked neither |
+| `TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` | Stricter. The model follows the command's targets, but the script compares the end offset from before the faults. It fails without `completeLostMoves` |
+| `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords` | Stricter: the exact version. It fails without the reset |
+| `TestFloorsReplaceExpiredVersions` | As strict: an exact count |
+
+It also added to the four replacements since 2c5a5ba7 that are marked as weaker:
+
+| Replacement | Now |
+|---|---|
+| Stalls of another cause | Restored. `TestStallsOfAnotherCauseRarelySpaceFlushes` has the old stalls and the old bounds of 20% and 2%, for 1 minute instead of 5. Calibrations may make at most 0.5% more payments late. It fails if flushes are always 400 µs apart. On a token bucket they made up to 6.7% more take over 20 ms, which no test bounds |
+| A bucket right after other stalls | The old bound is still an expected failure. The test now fails above 3%, or if the stalls outlast those 5 minutes |
+| A limit that the WAL uses up | **Still weaker,** by design: jobs get 5.4 MB/s, and the old bound was 10. The bound is now a literal 5.3 instead of 4.8 from the code's own constants, and the payments' p99 is bounded. It fails with a twentieth |
+| Four cases of `TestMinuteWithAnOutageMissesTheTarget` | `TestCrashAfterATransferMarksTheMinuteAndHidesAtMost600Milliseconds` restores the gap of 700 ms, and tests both sides of 600 ms. **Still weaker** below that: the minute is incomplete, but no outage, as the docs' limit says |
+
+## An overload needs a growing queue, and a step keeps its least rate
+
+| Test | Replacement |
+|---|---|
+| `TestShortStallsStartNoOverload`, and the expected failure `TestOverloadEndsWhenTheDiskCarriesThePayments` | `TestStallsOfAnotherCauseStartNoOverloadNearTheLimit`: the same load with stalls of 15, 40 and 80 ms. No overload may start at any time, where the old tests looked only at the end |
+| The expected failure `TestStepThatBusyProcessorsCanStoreIsNotRefused` | It now asserts no refusal at the same load and seed. The mark moved to a new test with 1.3 times the load |
+| `TestLowGrantDoesNotCutARetainedShareUnlessTheDiskIsOverloaded` | **Weaker,** and unchecked: its case without an overload is an expected failure, because [its change was reverted](shares-on-throttled-disks.md#reverted-a-retained-share-is-bounded-again). The load and the bound are the same |
+
+A model that wrote neither of the first two changes checked them. Its verdicts are model-labelled.
+The first is stricter, and fails without the condition on the arrival rate. The second is stricter: it also bounds the p99, and has 668 refusals without the least rate.
+
+## Refusals before a WINDOW_UPDATE
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestManyRefusalsBeforeAWindowUpdateKeepTheConnection` | It was an expected failure with 12,000 `SETTINGS` frames. It now sends 12,000 refused calls, and checks each status and the later calls | The frames only stood for refusals. 10,000 `SETTINGS` frames before a `WINDOW_UPDATE` still close the connection |
+| `TestImportsInManyShardsKeepTheirPartBesideFloods` became `TestImportsAndFloodsInManyShardsShareByWeight`, with one node instead of three | Weaker, so the three-node case is back as `TestImportsOfThreeLeadersShareByWeight`, whose bound on the imports' spread is an expected failure. The one-node test has the same bounds, and one for the floods. With three nodes, its bound on the imports held for 1 of 7 seeds, because of the leaders on different nodes ([the runs](imports-with-shards.md#tests)). It now passes 10 of 10 seeds, and none at 858226d1 |
+
+## A shorter CI, and tests that a busy machine made fail
+
+[ci-duration.md](ci-duration.md) has the measurements. [Another model's verdicts](#review-of-the-shorter-ci) follow.
+
+| Test | Change |
+|---|---|
+| The simulator's scripts, its tests of loops, and `TestSmallClustersGrowToThreeReplicas` | CI no longer runs them under `-race -short`. They all run without the detector. `TestFixedSeedsPass` and `TestSeedReproducesItsRun` still run under it. Lost: the detector's view of package variables, and the pointer checks that `-race` turns on, in code that only a script reaches |
+| Every test of `startProcessCluster` | Stricter: it fails if a node's log has a report of the race detector |
+| `TestBenchMergesShardsOfARunningCluster` | It gave the generators 5 s to become ready. It now sends the start time once both are ready, with the same assertions. The new `TestBenchRefusesAStartTimeThatHasPassed` covers a time in `--start-at`, in both formats |
+| `TestRecoverRebuildsGroupsAfterTwoLostDisks` | The warning about one disk ends when node 3 is refilled, which could precede `fairlog status`. Node 3's fsync now stalls from the recovery until the status is read. The assertions are the same, and hold with a sleep of 8 s before the status |
+| `TestAppendStreamLeavesTheWrongNodeOrCluster`, Python's `test_connection_to_the_wrong_node_is_replaced` and its TypeScript twin | The wrong node had to answer within the first call's 700 ms. The call is now repeated until its error names that node, and each call must fail. Looser only in that an earlier call may end with another error |
+
+### Review of the shorter CI
+
+A model that wrote none of it read 65133be3 to 16cbad1e. Its verdicts are model-labelled, and nobody has checked its two restorations.
+
+| Change | Verdict |
+|---|---|
+| The simulator without `-race` | **Weaker.** The remaining seeds run no recovery and share package variables, such as the archiver's and the identity's failures, in fewer paths. CI now also runs 12 random recoveries under it, which took 26 s with the seeds on 12 shared cores, and all scripts run under it [before a release](../docs/testing.md#before-a-release). The pointer checks lose nothing: each package that converts pointers has its own tests under `-race` |
+| The three tests of the wrong node | **Weaker:** they passed if only a later call of a client named the node. Each repeat now uses a new client, so its first call must, within the same 700 ms |
+| Parallel tests of `cmd/fairlog` and of the key index | As strict. No load, seed or bound changed, and the three tests that count allocations stay serial |
+| `GORACE=atexit_sleep_ms=0` | A node's detector no longer runs for 1 s after `main` returns. The new check of the logs outweighs that, because a killed node's report failed no test |
+| `TestBenchMergesShardsOfARunningCluster` | As strict. The new test asserts the parsed time of both formats |
+| `TestRecoverRebuildsGroupsAfterTwoLostDisks` | The same assertions. Its refill no longer overlaps the command, as it still can in the fault `lose-quorum` |
+| `gctuner` in the simulator's tests | As strict: it changes no simulated event |
+
+## Four reproduction scripts that no longer reached their trigger
+
+Each ended in its setup. A model that wrote none of the fixes adapted them, and changed no load, limit or final check. Nobody else has checked that.
+Each row is one run of each program on 12 shared cores.
+
+| Bug | Change | 77f9a9b | 16cbad1e |
+|---|---|---|---|
+| [A starved last round](bugs/sealed-move-starved.md) | It polled one node with `CheckDeletion` for a 503, which forwarding now retries. It polls every node with `fairlog-no-forward`, for `TENANT_MOVING` | Unavailable for 34 s | Passes |
+| [A metadata outage](bugs/metadata-outage-strands-sealed-tenant.md) | The same | No append within 30 s | Passes |
+| [All keys copied again](bugs/sealed-move-copies-all-keys-again.md) | The same | Unavailable for 25 s | Passes |
+| [A staged chunk](bugs/staged-chunk-pins-wal-during-catch-up.md) | 36 s of silence no longer cause a snapshot, so the two other nodes restart before the follower returns. The snapshot must now be of the import's group | The disk fills | Passes, with at most 320 MiB of WAL |
+
+A first attempt polled only the source's leader, and missed the round in two of three scripts: since the redirection, the target's leader refuses the tenant.
+Its refusal starts just before the source is sealed, so the fault can now come that much earlier in the round.
+
+## A late upload slows nobody
+
+| Test | Change |
+|---|---|
+| `TestImportsDoNotOutrunTheArchive` became `TestArchiveSlowsImportsOnlyIfItsBacklogFillsTheDisk` | Read by a second model: as strict for the remaining rule, and it fails if the removed one returns. The loads and the bound are the same, and so is the case of a disk that fills. The case of waiting uploads now expects **the opposite**, because [its rule was removed](bugs/slow-bucket-refuses-new-payers.md) |
+
+## Review of the replaced tests of admission and of gRPC refusals
+
+A model that wrote none of them read these changes. It ran no mutation, and its verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `TestOnlyPathsToTheSameNodesDivideAWindowAndTheProbes` | As strict for the fractions, with the new test's exact values for the bulk window. Slightly weaker for the turns: no case had a path that uses only the bulk window. That case has since been restored |
+| `TestStallsOfAnotherCauseStartNoOverloadNearTheLimit` | Stricter for the start of an overload. No test shows that a true overload ends with payers at 88% of the limit, which the name of the replaced expected failure suggested |
+| `TestStepThatBusyProcessorsCanStoreIsNotRefused` | Stricter: the same load and seed, with a bound on the latency and no refusal |
+| `TestManyRefusalsBeforeAWindowUpdateKeepTheConnection` | Stricter for calls: it checks the statuses, later calls and the released memory. The case of `SETTINGS` frames is gone, as its row says |
+| `TestImportsOfThreeLeadersShareByWeight` | **Weaker,** as its row says. The load and the bound on the imports' part are the original ones. The bound on their spread uses `AllowFailure`, so no spread fails it |
+| `TestLowGrantDoesNotCutARetainedShareUnlessTheDiskIsOverloaded` | **Weaker,** as its row says. The test and the reverted change are both later than 858226d1 |

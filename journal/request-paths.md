@@ -191,7 +191,11 @@ watch for a new leader, and is sent again within its attempt. It stays `UNKNOWN`
 
 Within a second of the cluster's start, three appends took 0.46 to 0.59 s, and 4 s later none did. The cause is probably a slower election, and was not traced.
 A notification from the node's own replica was not built: on 12 nodes, most forwarding nodes have no replica of the group, and the watch polls every 10 ms.
-A trim is not repeated, because the second response would hide from the audit log what the first has deleted. It still waits 2.4 s.
+A trim was at first not repeated, because the second response would hide from the audit log what the first has deleted. It now is, and that response has no `previous_start_offset`,
+so the entry is written without its old value. Four trims took 0.24 to 0.27 s. `CheckDeletion` uses the same watch.
+`TransferLeader` names no tenant, so its forwarder polls the other replicas' reports every 75 ms, and sends it again once one has led twice in a row. The second poll lets a live leader answer for its own transfer.
+It took 0.39 to 0.47 s in four calls on three nodes and 0.32 to 0.42 on six. Before, three of three ended with status 504 after 10 s. A leader that goes silent just after its transfer can cause a second one.
+`GetTenant` omits the usage after 1 s. A consumer's change without a generation is not safe to repeat.
 
 ### Review of the unary paths and of forwarding
 

@@ -321,3 +321,36 @@ separates the code from the hosts.
 | Then 375,000/s on the 15 nodes | 36.1 ms | No refusal |
 
 Not solved: with a replica out, a second slow machine or link still ends in refusals, and single seconds of 130 to 210 ms remain even without a backlog. Most of those were not matched by a slow echo, which samples each link only 25 times a second.
+
+## Clients that write to every node, again
+
+**Question.** On one host, 48 nodes at a sixth of the rate saturate all 32 cores, because an idle loop spends its time on smaller rounds. So only separate machines show whether
+48 nodes store as much for each node as 12 do, and whether the clients' packet rate is what stands in the way. That needs 48 nodes and 16 generators, which also form four clusters of 12.
+
+On that host, `scale-out.yaml --variant 48-nodes` stored 501,000/s at 49 µs for each write, with the generator short of processors. Twelve nodes stored their 300,000/s at 65 µs.
+
+The separate machines ran `scale-out.yaml` with one client on each generator and `--admission none`, which leaves the rest of the system to be measured. One run each, on the same machines, with up to 62% steal time:
+
+| Nodes | Stored of offered | p50 | p99 | CPU for each write | Packets/s of a generator | Failed |
+|---|---|---|---|---|---|---|
+| 48 | 1,199,544 of 1,200,000/s | 17.3 | 1,270 | 62 µs | 37,000 | 18,050 refused; 57,906 unknown |
+| 12, second cluster | 300,078 of 300,000/s | 11.1 | 56 | 60 µs | 23,000 | 0 |
+| 12, third | 300,029 | 14.8 | 164 | 57 µs | 17,000 | 0 |
+| 12, fourth | 299,304 | 17.0 | 868 | 59 µs | 16,000 | 229 refused |
+| 12, first. One generator's results were lost | | About 15 | About 3,000 | | 17,000 | |
+
+**The cluster's size does not limit the rate per node. Its slowest triple limits the p99.** Three of the 48 nodes led 96% of the slowest 1%. They were one triple, of which two machines had 30 to 55% steal time for most of the run.
+Its links carried less than it was offered, replication took up to 2 s, and its leaders lost their groups. A cluster of 12 with such a triple was as bad. A triple is 6% of the load of 48 nodes, so one in 16 sets the p99, and a larger cluster is more likely to have one.
+Leaders cannot escape that, because every commit needs one of the two. Moving tenants takes a minute, and the steal time moved to other machines sooner.
+
+Wrong guess: that the clients' packets are the cost. Each message of results releases the next batch, so with a round trip of many intervals, the interval hardly limits a stream's messages.
+fca0b468 lets only the result of the last batch do so, and switched the interval every 4 s. On 48 nodes:
+
+| Batches | p50 | The client's queue; the network | Packets/s of a generator; of a node | Cores of a node |
+|---|---|---|---|---|
+| Each result releases one | 16.4 | 1.7; 6.6 | 37,000; 20,000 | 1.54 |
+| Every 2 ms | 18.0 | 1.3; 8.1 | 42,000; 21,000 | 1.53 |
+| Every 4 ms | 17.4 | 2.3; 6.4 | 28,000; 17,000 | 1.54 |
+| Every 8 ms | 16.7 | 4.1; 4.7 | 19,000; 14,000 | 1.51 |
+
+Half the packets save in the network what they cost in the client's queue. On 12 nodes, 8 ms added 1 to 4 ms and saved 15 to 20% of the nodes' CPU. It was not kept.

@@ -6,7 +6,7 @@ One event loop caps three nodes at 300,000 to 600,000 appends/s with most cores 
 Real shards could not be built on `node.Node`: its 140 methods in 38 files joined the data plane to membership, checkpoints and recovery, and any of them could read any group.
 
 The design is several loops over one WAL. Engines with a WAL each would need no new locks, but have several fsync streams on one disk, I/O schedulers that see each other as delay,
-and several identities to confirm and recover. It takes twelve steps. Steps 6 and 12, the indexes and the moves of groups between shards, are in [shard-storage.md](shard-storage.md). **Step 11, the tuning, is open, and the default is one shard.**
+and several identities to confirm and recover. It takes twelve steps. Steps 6 and 12, the indexes and the moves of groups between shards, are in [shard-storage.md](shard-storage.md). Step 11, the tuning, is under [a light load](#a-light-load) and in [peak-rate.md](peak-rate.md).
 
 ## Decisions
 
@@ -31,7 +31,7 @@ and several identities to confirm and recover. It takes twelve steps. Steps 6 an
 | 8 | A recovery, or a read for one, makes each batch of each loop exclusive | Posting each callback of a recovery to the control loop |
 | 8 | A fatal error stops its own shard at once, and the others at the next pause, before it is reported | A flag that each answer checks. Shards share no group, so their answers can be ordered before the error |
 | 9 | Other nodes see one scheduler: the sum of the demands. A send window is divided among the shards that had bytes in flight at the last tick | A fixed division, which gives one busy group a quarter of the window |
-| 10 | A further loop dials its own Live connection, which every release accepts as one more of that class | A class for each shard, which c141ecf refuses in the hello |
+| 10 | A further loop dialed its own Live connection, until [they shared one](#a-light-load) | A class for each shard, which c141ecf refuses in the hello |
 
 `clearance`, `continuity` and `witness` became `rollback`, with `ContinuityMark` and `WitnessMark`. Only names changed.
 
@@ -180,13 +180,50 @@ The WAL's mutex was contended on untouched memory, and was not profiled again.
 
 Five shards cost 7 to 18% more CPU there, and have a lower latency.
 
+## A light load
+
+The runs above had too few cores to show the cost. With 7 cores for each node, five shards took twice the CPU time of one at 50,000/s. Each shard ran its own rounds without pause,
+and a round costs three nodes about 900 µs on this virtual machine, nearly all in thread wake-ups and system calls.
+
+`peak.yaml --scale ... --node-cores 7` for 4 s on 32 cores. Each cell has µs of CPU per append, then p50 and p99 in ms. The first three rows are the worse of two alternating runs on one host, and the last two are single runs on another.
+
+| Build | Shards | 3,000/s | 12,000/s | 50,000/s |
+|---|---|---|---|---|
+| 2c5a5ba7 | 1 | 964; 1.0, 3.0 | 412; 1.3, 3.9 | 125; 2.1, 6.0 |
+| 2c5a5ba7 | 5 | 1,010; 0.8, 2.0 | 646; 0.9, 2.2 | 270; 1.0, 2.9 |
+| aeb4ae12: a flush starts and ends without waking another loop's thread | 5 | 1,030; 0.8, 2.3 | 634; 0.9, 2.1 | 273; 1.0, 2.9 |
+| 933c507d | 1 | 909; 0.9, 2.7 | 406; 1.2, 3.3 | 125; 2.2, 6.0 |
+| 933c507d | 5 | 853; 0.7, 1.9 | 462; 1.1, 3.1 | 169; 1.7, 4.1 |
+
+**The guess that the two extra handoffs of each flush were the cost was wrong:** aeb4ae12 gained nothing. The cost was the number of rounds, frames and flushes. 933c507d has three parts, which work only together:
+
+- One round clock for the node. Shards that wait for a round start it together.
+- One Live connection for all shards, so a round is one write and one read. That also removed the further connections' code.
+- `eventloop.Dispatch`. The goroutine that brings work runs each idle loop whose batches are short, and wakes the writers and starts the flush after the last. Loops with long batches run in parallel.
+
+Five shards now cost 6% less than one at 3,000/s, but **14% more at 12,000/s and 35% more at 50,000/s,** against 57 and 116% before. Their latency is lower at each rate, because they still complete more rounds.
+With three nodes on 6 cores they cost 6 to 10% more at 12,000/s, and the same at 8,000/s.
+
+| Not kept | Result |
+|---|---|
+| A limit of 40 or 300 µs for a short batch, instead of 100 | Within 5% at each rate |
+| A round ends when each of its shards has committed, not the first | 381 and 411 µs at 8,000/s on 6 cores, against 331 and 369, and a higher latency. Not committed |
+| Spacing each shard's own rounds | By arithmetic, the rounds of one shard at 12,000/s need 2.8 ms between them. Not built |
+
+The shared connection has a price near the peak: at 700,000/s the median was 5.6 ms against 3.7, for 6% less CPU time, in one run each.
+
+## The default
+
+The loops take about a third of a node's CPU time, so a node has one data shard for every two cores, from 4 cores on, and at most 8. Each shard has minimums of memory, so it also needs 256 MiB of the limit.
+Only 1 and 5 shards were measured on 7 cores; the other counts follow from that ratio. A local cluster passes each node the count for its share of the cores, because it raises `GOMAXPROCS` to 8.
+
+A node hands off leaderships from its busiest shard first. Nodes with equal shard counts assign groups alike, so that also evens the receiver's shards. Nothing swaps leaderships between nodes whose totals are even.
+
 ## What is open
 
-- **Leaders are not balanced by shard.** A leader's append costs its loop about four times a follower's, and the balancer chooses groups without regard to their shard.
-- Each shard runs its own rounds, so rounds are smaller and their fixed cost multiplies. That is the cost at a light load, and part of it at the peak.
 - With two to four shards, the first has data groups, so a flush waits for its batch. With more, it still counts in the budgets that are divided equally.
 - A pause stops every shard until the longest running event ends, so shards do not yet confine a long event.
 - A shard that waits for the WAL backlog of the others gets no wake-up when it ends, only its next tick.
 - Each shard has its own link window, and its own allowance of one large page. Their minimums multiply by the number of shards.
-- Beyond the capacity the stored rate falls, and the generator lags by seconds. A client whose buffer fills with the appends of one slow node may idle the others; that was not traced.
+- Beyond the capacity the stored rate fell, [partly because of the WAL and the generator](peak-rate.md#changes). It can still fall, and the generator lags by seconds. A client whose buffer fills with the appends of one slow node may idle the others; that was not traced.
 - A ramp from zero to 750,000/s in 5 s has a p99 of 90 to 170 ms in its first second. One to 1,000,000/s in 10 s has 2 to 4 ms. Admission is the likely cause.

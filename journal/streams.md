@@ -29,7 +29,7 @@ Rejected:
 ## Floors
 
 Version entries expire with the keys of trimmed records. Before that, the leader lists the streams that would lose an entry, and commits a floor for each (`RenewStreams`). A floor is stored like a fence, so copies and uploads
-select it by its commit time, and `Progress.Covers` sees it. Floors expire too, and each renewal rewrites those that would. So an idle stream costs one entry for each key retention, and the archive can still delete old segments.
+select it by its commit time, and `Progress.Covers` sees it. Floors expire too, and each renewal rewrites those that would. So an idle stream costs a floor and its backup for each key retention, and the archive can still delete old segments.
 
 ## The expiry limit
 
@@ -48,7 +48,7 @@ The limit survives a recovery, where the earlier design reset the index's horizo
 | That append is older than the archive's horizons, so it would be retained without its key and versions | The log is replaced by the chain, if the chain has all appends up to a later commit time | `TestRecoveryDiscardsAnUncommittedAppendThatTheHorizonsHavePassed` |
 
 Rejected: a recovery that raises only the date of the key horizon, which the leader would correct as misdated; and one that writes floors itself, which leaves `max_key_age` broken.
-[A floor of lost records](bugs/recovery-keeps-floor-of-lost-records.md) is still open.
+[A floor of lost records](bugs/recovery-keeps-floor-of-lost-records.md) is fixed unless a copy has skipped appends.
 
 ## Overload
 

@@ -18,6 +18,7 @@ import (
 )
 
 func TestAdministrationCommandsSendTheirRequests(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		commandLine, method string
 		request             proto.Message
@@ -62,6 +63,7 @@ func TestAdministrationCommandsSendTheirRequests(t *testing.T) {
 }
 
 func TestSettingsThatAnEarlierReleaseIgnoresAreReported(t *testing.T) {
+	t.Parallel()
 	for _, commandLine := range []string{
 		"tenant update a --hold", "tenant update a --max-key-age 2h", "tenant create a --max-key-age 2h",
 	} {
@@ -88,6 +90,7 @@ func startScriptedCluster(t *testing.T, responses ...proto.Message) *commandRunn
 }
 
 func TestMoveAndDrainWaitForCompletion(t *testing.T) {
+	t.Parallel()
 	moving := &fairlogv1.Tenant{GroupId: 1, TargetGroupId: 2}
 	stale := &fairlogv1.Tenant{GroupId: 1}
 	unavailable := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the node is stopping")
@@ -104,12 +107,14 @@ func TestMoveAndDrainWaitForCompletion(t *testing.T) {
 }
 
 func TestSafeToStopReportsThroughExitCode(t *testing.T) {
+	t.Parallel()
 	runner := startScriptedCluster(t, &fairlogv1.CheckSafeToStopResponse{Safe: true}, &fairlogv1.CheckSafeToStopResponse{Reasons: []string{"group 3 would lose its quorum"}})
 	runner.checkCommand("node safe-to-stop 1", "", 0, "is safe to stop")
 	runner.checkCommand("node safe-to-stop 1", "", exitNegativeAnswer, "group 3 would lose its quorum")
 }
 
 func TestTenantListFollowsPages(t *testing.T) {
+	t.Parallel()
 	startScriptedCluster(t,
 		&fairlogv1.ListTenantsResponse{Tenants: []*fairlogv1.Tenant{{Name: "a", TenantId: 1, GroupId: 1, Weight: 1, GuaranteedRate: 2e6}}, NextPageToken: "a"},
 		&fairlogv1.ListTenantsResponse{Tenants: []*fairlogv1.Tenant{{Name: "b", TenantId: 2, GroupId: 2, Weight: 4, GuaranteedRate: 8e6, LimitRate: 9e6}}},
@@ -120,6 +125,7 @@ b     2   2      4       8.0 MB/s    9.0 MB/s
 }
 
 func TestStatusNamesProblemsAndEscapesControlCharacters(t *testing.T) {
+	t.Parallel()
 	startScriptedCluster(t, &fairlogv1.GetStatusResponse{
 		Nodes: []*fairlogv1.NodeStatus{
 			{Id: 1, Zone: "a", State: "up", GrpcAddress: "a:1", Report: &fairlogv1.NodeReport{Disk: &fairlogv1.DiskReport{Slow: true, FsyncP99Ms: 150}}},
@@ -137,6 +143,7 @@ func TestStatusNamesProblemsAndEscapesControlCharacters(t *testing.T) {
 }
 
 func TestStatusShowsTheDiskBudgets(t *testing.T) {
+	t.Parallel()
 	budget := &fairlogv1.DiskBudgetReport{
 		Source: "declared", BytesPerSecond: 111e6, WalBytesPerSecond: 18e6, BackgroundBytesPerSecond: 3e6, UsedOperationsPerSecond: 900, GrantBytesPerSecond: 90e6,
 	}
@@ -153,13 +160,14 @@ NODE  DISK BUDGET  WAL      BACKGROUND  FOR FLOODS AND IMPORTS  IOPS BUDGET  IOP
 }
 
 func TestTokenCreateSignsOfflineWithClusterKey(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	keyPath := filepath.Join(runner.directory, "cluster.key")
 	runner.requireNoError(clusterkey.Generate(keyPath))
 	key, err := clusterkey.Load(keyPath)
 	runner.requireNoError(err)
 	token := runner.checkCommand("token create --all-tenants --scopes admin --cluster-key-file cluster.key", "", 0, "token ID")
-	claims, err := auth.NewVerifier(key, time.Now, 1).Verify(strings.TrimSpace(token))
+	claims, err := auth.NewVerifier(clusterkey.NewFixedStore(key), time.Now, 1).Verify(strings.TrimSpace(token))
 	if err != nil || !claims.IsClusterAdmin() {
 		t.Errorf("claims = %+v, %v, expected those of a cluster admin", claims, err)
 	}

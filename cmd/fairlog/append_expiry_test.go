@@ -12,6 +12,7 @@ import (
 )
 
 func TestImportWhoseFirstKeyHasExpiredDoesNotStartAgain(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	horizon := time.Now().Add(-24 * time.Hour)
 	runner.checkCommand("append payments --import-id growing", "a\n", 0, "appended 1 record")
@@ -31,6 +32,7 @@ func TestImportWhoseFirstKeyHasExpiredDoesNotStartAgain(t *testing.T) {
 }
 
 func TestGeneratedImportIDResumesWithATokenThatCannotRead(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "the token lacks the scope read")
 	}})

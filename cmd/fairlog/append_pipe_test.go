@@ -16,6 +16,7 @@ import (
 )
 
 func TestPipeWithAGeneratedIDStoresNoTruncatedLine(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	input := strings.Repeat("payment 10\n", 1000)
 	runner.checkCommand("append payments", input[:8192], exitFailure, "line 745 was not appended")
@@ -25,6 +26,7 @@ func TestPipeWithAGeneratedIDStoresNoTruncatedLine(t *testing.T) {
 }
 
 func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	runner.checkCommand("append payments", "payme", exitFailure, "--allow-unterminated-line")
 	runner.checkCommand("append payments --key atomic", "payment 10\npayme", exitFailure, "--allow-unterminated-line")
@@ -39,6 +41,7 @@ func TestPipeThatEndsInsideALineStoresNoTruncatedLine(t *testing.T) {
 }
 
 func TestFileNeedsNoFinalNewline(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	runner.writeFile("input", "a\nb")
 	runner.checkCommand("append payments --file input", "", 0, "appended 2 records")
@@ -47,6 +50,7 @@ func TestFileNeedsNoFinalNewline(t *testing.T) {
 }
 
 func TestAllowedUnterminatedLineIsStored(t *testing.T) {
+	t.Parallel()
 	for _, lineEnding := range []string{"\n", "\r\n"} {
 		node, runner := startMockCluster(t, mocknode.Options{})
 		input := strings.TrimSuffix(strings.Repeat("payment 10"+lineEnding, 1000), "\n") // As the shell's $(cat FILE) does.
@@ -58,6 +62,7 @@ func TestAllowedUnterminatedLineIsStored(t *testing.T) {
 }
 
 func TestEndOfPipeWaitsForTheSignalThatKilledItsProducer(t *testing.T) {
+	t.Parallel()
 	for _, isInterrupted := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -77,6 +82,7 @@ func TestEndOfPipeWaitsForTheSignalThatKilledItsProducer(t *testing.T) {
 }
 
 func TestPipeIsDrainedDuringTheWaitForASignalUnlessALineIsIncomplete(t *testing.T) {
+	t.Parallel()
 	for input, expected := range map[string]bool{"a\n": true, "a\nb": false} {
 		synctest.Test(t, func(t *testing.T) {
 			reader := newPipeReader(t.Context(), strings.NewReader(input))
@@ -91,6 +97,7 @@ func TestPipeIsDrainedDuringTheWaitForASignalUnlessALineIsIncomplete(t *testing.
 }
 
 func TestBinaryPipeOfAFailedProducerStoresNoRecord(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	runner.readOutput("append payments --binary", "payme")
 	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", len(node.GetRecords()) > 0, "records = %q, expected none", node.GetRecords())

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAppendSkipsOnlyARepeatedFile(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	runner.checkCommand("append payments", "\xef\xbb\xbfa\r\n\r\nb\r\n", 0, "appended 2 records at offsets 0 to 1")
 	runner.checkCommand("append payments", "a\nb\n", 0, "appended 2 records at offsets 2 to 3")
@@ -34,6 +35,7 @@ func TestAppendSkipsOnlyARepeatedFile(t *testing.T) {
 }
 
 func TestKilledPipeImportResumesWithPrintedID(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	process := runner.newProcess("append payments")
 	stdin, err := process.StdinPipe()
@@ -60,6 +62,7 @@ func TestKilledPipeImportResumesWithPrintedID(t *testing.T) {
 }
 
 func TestKeyedAppendAndKeyQueries(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	const payload = "\xef\xbb\xbf\x00\r\n\n\xff"
 	runner.checkCommand("append payments --binary --key k --header type=image --json", payload, 0, `{"firstOffset":"0","recordCount":1,"duplicate":false}`)
@@ -76,6 +79,7 @@ func TestKeyedAppendAndKeyQueries(t *testing.T) {
 }
 
 func TestUnknownOutcomeHasItsOwnExitCode(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{HandleAppend: func(*fairlogv1.AppendRequest, func() *fairlogv1.AppendResult) *fairlogv1.AppendResult {
 		return &fairlogv1.AppendResult{Failure: fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "the leader changed")}
 	}})
@@ -84,6 +88,7 @@ func TestUnknownOutcomeHasItsOwnExitCode(t *testing.T) {
 }
 
 func TestReadThatTimesOutIsAPlainFailure(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
 		return fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the disk is stalled")
 	}})
@@ -91,6 +96,7 @@ func TestReadThatTimesOutIsAPlainFailure(t *testing.T) {
 }
 
 func TestReadAndTailSelectOffsets(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{HandleCluster: func(string, any) (any, error) {
 		return &fairlogv1.Empty{}, nil
 	}})
@@ -114,12 +120,14 @@ func TestReadAndTailSelectOffsets(t *testing.T) {
 }
 
 func TestTruncatedPipeStoresNoPartialLineAndResumes(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	runner.checkCommand("append payments --import-id daily", "one\ntw", exitFailure, "line 2 was not appended")
 	runner.checkCommand("append payments --import-id daily", "one\ntwo\n", 0, "appended 1 record and skipped 1")
 }
 
 func TestZeroPaddedOffsetIsDecimal(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	runner.checkCommand("append payments", strings.Repeat("earlier\n", 10), 0, "at offsets 0 to 9")
 	runner.checkCommand("append payments --expected-offset 010", "last\n", 0, "at offset 10")

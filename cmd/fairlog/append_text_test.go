@@ -16,6 +16,7 @@ import (
 )
 
 func TestAppendRefusesInputThatIsNotLinesOfText(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	lines := strings.Repeat(`{"payee": "Zoë"}`+"\n", 2000)
 	var gzipped, zipped, tarred strings.Builder
@@ -55,6 +56,7 @@ func TestAppendRefusesInputThatIsNotLinesOfText(t *testing.T) {
 }
 
 func TestAppendKeepsTheBytesOfLines(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	const textLines, rawLines = "BZh Zo\xeb\n\x1b[1mbold\tcell\n", "\x1f\x8b\x00\na\rb\n"
 	runner.checkCommand("append payments", textLines, 0, "2 records")

@@ -102,6 +102,7 @@ func (c *processCluster) checkReason(description string, err error, expected fai
 }
 
 func TestArchivedRecordsAreServedAsBefore(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	c := startArchivingCluster(t, 3, "file://"+directory, segmentInterval)
 	c.checkCommand("tenant create payments --group 1", "", 0, "")
@@ -149,6 +150,7 @@ func (c *processCluster) setBucketOutage(isDown bool) {
 }
 
 func TestRestoreRebuildsTenantsFromDirectory(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []string{packInterval, segmentInterval} {
 		t.Run(interval, func(t *testing.T) { checkRestore(t, "file://"+t.TempDir(), interval) })
 	}
@@ -246,6 +248,7 @@ func hidePacks(t *testing.T, address string) (restorePacks func()) {
 }
 
 func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
+	t.Parallel()
 	address := "file://" + t.TempDir()
 	c := startArchivingCluster(t, 3, address, segmentInterval)
 	c.checkCommand("tenant create payments", "", 0, "")
@@ -272,6 +275,7 @@ func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
 }
 
 func TestRestoreContinuesAfterADamagedObjectIsRepaired(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	c := startArchivingCluster(t, 1, "file://"+directory, segmentInterval)
 	c.checkCommand("tenant create payments", "", 0, "")
@@ -301,6 +305,7 @@ func TestRestoreContinuesAfterADamagedObjectIsRepaired(t *testing.T) {
 }
 
 func TestCheckPassesWithAnArchive(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	faults := " --faults kill,wipe,archive-errors,archive-outage,move-tenant,transfer-leader"
 	runner.checkCommand(smallCheck+faults, "", exitUsage, "needs an archive URL")
@@ -308,6 +313,7 @@ func TestCheckPassesWithAnArchive(t *testing.T) {
 }
 
 func TestDirectoryOfOneNodeIsNoReasonToDropRecords(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{
 		GroupCount: 1, NodeWrapper: "env FAIRLOG_ARCHIVE_URL=file://" + t.TempDir() + "/{id}",
 		ExtraArguments: []string{"--archive-interval=" + segmentInterval, "--archive-local-age=0"},

@@ -19,6 +19,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/bench"
 	"github.com/hollowmere/fairlog/internal/tools/bench/report"
 	"github.com/hollowmere/fairlog/internal/tools/bench/workload"
+	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 // The generator allocates generatorGarbageBytesPerCore, and at least minGeneratorGarbageBytes, between two
@@ -33,6 +34,7 @@ func newBenchCommand() *cobra.Command {
 		outputs   reportOutputs
 		scale     float64
 		startAt   string
+		tracePath string
 		overrides workload.Overrides
 	)
 	command := &cobra.Command{
@@ -51,8 +53,11 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 				return newUsageError("%w", err)
 			}
 			garbageBytes := max(minGeneratorGarbageBytes, generatorGarbageBytesPerCore*uint64(runtime.GOMAXPROCS(0)))
+			gctuner.ReserveHugePages(minGeneratorGarbageBytes)
 			gctuner.Start(garbageBytes, garbageBytes)
-			if options.StartTime, err = parseStartTime(startAt); err != nil {
+			if startAt == "-" {
+				options.AwaitStartTime = func() (time.Time, error) { return bench.AwaitStartTime(command.InOrStdin(), command.OutOrStdout()) }
+			} else if options.StartTime, err = parseStartTime(startAt); err != nil {
 				return err
 			}
 			if options.External, err = loadExternalConfig(command); err != nil {
@@ -60,10 +65,25 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			}
 			if options.External == nil && os.Getenv("GOMAXPROCS") == "" {
 				// Idle Go schedulers spin, on cores that the nodes need.
-				runtime.GOMAXPROCS(max(min(runtime.GOMAXPROCS(0), 4), runtime.GOMAXPROCS(0)*3/8))
+				runtime.GOMAXPROCS(max(min(runtime.GOMAXPROCS(0), 4), runtime.GOMAXPROCS(0)*3/8/w.Generators))
 			}
 			if err := cmp.Or(options.Validate(w), outputs.checkDirectories()); err != nil {
 				return newUsageError("%w", err)
+			}
+			if coreCount := options.Local.NodeCoreCount; options.External == nil && coreCount > 0 {
+				if ownCoreCount, err := localcluster.PinOwnProcess(w.Cluster.Nodes, coreCount); err != nil {
+					return err
+				} else if ownCoreCount > 0 {
+					runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), ownCoreCount))
+				}
+			}
+			if tracePath != "" {
+				traceFile, err := os.Create(tracePath)
+				if err != nil {
+					return newUsageError("--traces: %w", err)
+				}
+				defer func() { _ = traceFile.Close() }()
+				options.Traces = traceFile
 			}
 			options.Progress = command.ErrOrStderr()
 			result, err := bench.Run(command.Context(), w, options)
@@ -86,11 +106,12 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 	flags.IntVar(&options.Local.NodeCoreCount, "node-cores", 0, "pin each node to this many cores of its own, with taskset")
 	addNodeFlags(command, &options.Local)
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "directory for CPU profiles of the nodes and the generator")
+	flags.StringVar(&tracePath, "traces", "", "write the phases of 1 in 128 in-share appends, and each in-share failure, to the CSV `FILE`")
 	flags.DurationVar(&options.SendInterval, "send-interval", bench.DefaultSendInterval, "minimum time between an open-loop sender's wake-ups")
 	flags.IntVar(&options.ShardIndex, "shard-index", 0, "with --endpoints: this generator's shard, from 0")
 	flags.IntVar(&options.ShardCount, "shard-count", 1, "with --endpoints: number of generators")
 	flags.BoolVar(&options.PinGroups, "pin-groups", false, "with --shard-count N: create this shard's tenants in every N-th group only")
-	flags.StringVar(&startAt, "start-at", "", "start of the load, as RFC 3339 or Unix seconds")
+	flags.StringVar(&startAt, "start-at", "", "start of the load, as RFC 3339 or Unix seconds; - prints a line once the generator is ready, and then reads the time")
 	flags.BoolVar(&options.ExternalFaults, "external-faults", false, "ignore the workload's faults, and permit an external cluster's nodes to restart")
 	flags.BoolVar(&options.KeepTenants, "keep-tenants", false, "with --endpoints: do not delete the tenants afterwards")
 	command.AddCommand(newBenchMergeCommand(), newBenchPlotCommand())

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -55,6 +58,24 @@ faults:
 		}
 	}
 	runner.checkCommand("bench plot first=report.json report.json", "", 0, "payments: p99")
+}
+
+func TestBenchAttributesASlowFsyncToTheFollowersFlush(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	runner.writeFile("traced.yaml", `
+duration: 1s
+cluster: {groups: 1, disk: {fsync_latency: 30ms}}
+populations: [{name: payments, tenants: 5, rate: 1000, record_bytes: 200, clients: 1, in_share: true}]
+`)
+	runner.checkCommand("bench traced.yaml --json report.json --traces traces.csv", "", 0, "follower_flush")
+	phases := loadBenchReport(runner, "report.json").Phases
+	if index := slices.Index(report.PhaseNames[:], "follower_flush"); phases[index].Typical < 20 {
+		t.Errorf("phases = %+v, expected a follower_flush of at least 20 ms", phases)
+	}
+	if rows, err := os.ReadFile(filepath.Join(runner.directory, "traces.csv")); !strings.Contains(string(rows), "payments-") {
+		t.Errorf("traces.csv = %q, %v, expected rows of the payments", rows, err)
+	}
 }
 
 func TestBenchVerifiesUnaryCallsAcrossALeaderChange(t *testing.T) {
@@ -119,20 +140,70 @@ until grep -q create_tenant logs/*; do sleep 0.1; done; sleep 1; exit 7`)
 	}
 }
 
+// benchGenerator is one of two shards of shared.yaml, which reads its start time from input.
+type benchGenerator struct {
+	*commandRunner
+	process *exec.Cmd
+	input   io.Writer
+	output  *bufio.Reader
+}
+
+func startBenchGenerator(r *commandRunner, index int) *benchGenerator {
+	process := r.newProcess(fmt.Sprintf("bench shared.yaml --cluster-file cluster --shard-index %d --shard-count 2 --start-at - --json %[1]d.json", index))
+	input, err := process.StdinPipe()
+	r.requireNoError(err)
+	output, err := process.StdoutPipe()
+	r.requireNoError(err)
+	process.Stderr = process.Stdout
+	r.requireNoError(process.Start())
+	return &benchGenerator{r, process, input, bufio.NewReader(output)}
+}
+
+func (g *benchGenerator) waitUntilReady() {
+	g.t.Helper()
+	for output := ""; !strings.HasSuffix(output, "ready\n"); {
+		line, err := g.output.ReadString('\n')
+		if output += line; err != nil {
+			g.t.Fatalf("the generator ended with %v before it was ready: %s", g.process.Wait(), output)
+		}
+	}
+}
+
+func (g *benchGenerator) checkResult(expectedText string) {
+	g.t.Helper()
+	output, _ := io.ReadAll(g.output)
+	if err := g.process.Wait(); err != nil || !strings.Contains(string(output), expectedText) {
+		g.t.Errorf("error %v and output %s, expected exit code 0 and %q", err, output, expectedText)
+	}
+}
+
+func TestBenchRefusesAStartTimeThatHasPassed(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, "TZ=UTC")
+	startDevCluster(runner, "--nodes 1 --groups 2")
+	runner.writeFile("short.yaml", "duration: 1s"+benchPopulations)
+	for _, startTime := range []string{"1000000000", "2001-09-09T01:46:40Z"} {
+		runner.checkCommand("bench short.yaml --cluster-file cluster --start-at "+startTime, "", exitFailure, "the start time 2001-09-09T01:46:40Z passed")
+	}
+}
+
 func TestBenchMergesShardsOfARunningCluster(t *testing.T) {
 	t.Parallel()
 	runner := newCommandRunner(t)
 	startDevCluster(runner, "--nodes 1 --groups 2")
 	runner.writeFile("shared.yaml", "duration: 1s"+benchPopulations+"expect: {min_goodput: {payments: 100000/s}}")
-	startTime := time.Now().Add(5 * time.Second).Unix()
-	var generators sync.WaitGroup
-	for index := range 2 {
-		generators.Go(func() {
-			runner.checkCommand(fmt.Sprintf("bench shared.yaml --cluster-file cluster --shard-index %d --shard-count 2 --start-at %d --json %[1]d.json",
-				index, startTime), "", 0, "NOT SCORED")
-		})
+	generators := []*benchGenerator{startBenchGenerator(runner, 0), startBenchGenerator(runner, 1)}
+	for _, generator := range generators {
+		generator.waitUntilReady()
 	}
-	generators.Wait()
+	startTime := time.Now().Add(2 * time.Second)
+	for _, generator := range generators {
+		_, err := fmt.Fprintln(generator.input, startTime.Format(time.RFC3339Nano))
+		runner.requireNoError(err)
+	}
+	for _, generator := range generators {
+		generator.checkResult("NOT SCORED")
+	}
 	runner.checkCommand("bench merge 0.json 1.json --json merged.json", "", exitFailure, "FAIL  min_goodput of payments")
 	getCount := func(name string) uint64 { return loadBenchReport(runner, name).Populations["payments"].Acknowledged }
 	if actual, expected := getCount("merged.json"), getCount("0.json")+getCount("1.json"); actual != expected || actual == 0 {
@@ -143,7 +214,24 @@ func TestBenchMergesShardsOfARunningCluster(t *testing.T) {
 	}
 }
 
+func TestBenchMergesItsOwnGeneratorsAndCountsLeaderChanges(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	runner.writeFile("generators.yaml", `duration: 4s
+generators: 2
+populations:
+  - {name: first, tenants: 2, rate: 50, record_bytes: 200, shards: [0], retry: {timeout: 1s, attempts: 5}}
+  - {name: second, tenants: 2, rate: 50, record_bytes: 200, shards: [1], retry: {timeout: 1s, attempts: 5}, tokens: per_tenant}
+faults: [{at: 500ms, duration: 2s, kind: kill, target: "leader_of:1"}]
+expect: {min_leader_changes: 1}`)
+	runner.checkCommand("bench generators.yaml --data-dir data --json report.json", "", 0, "PASSED")
+	if actual := loadBenchReport(runner, "report.json").Populations; actual["first"].Acknowledged == 0 || actual["second"].Acknowledged == 0 {
+		t.Errorf("the generators have %d and %d acknowledgments, expected some for each", actual["first"].Acknowledged, actual["second"].Acknowledged)
+	}
+}
+
 func TestBenchRejectsInvalidArguments(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t, "FAIRLOG_TOKEN=unused")
 	runner.writeFile("kill.yaml", "duration: 1s"+benchPopulations+`faults: [{at: 0s, kind: kill, target: "node:1"}]`)
 	runner.writeFile("unknown.yaml", "duration: 1s\nspeed: 3\n")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestCAFileWithADamagedCertificateIsRefused(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	runner.checkCommand("certs create tls", "", 0, "")
 	data, err := os.ReadFile(filepath.Join(runner.directory, "tls", "ca.crt"))

@@ -17,6 +17,7 @@ import (
 const smallCheck = "check --seed 1 --clients 6 --tenants 3 --recovery-timeout 45s "
 
 func TestCheckPassesUnderFaults(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	runner.checkCommand(smallCheck+"--groups 2 --duration 6s --data-dir . --faults kill,pause,isolate,wipe,move-tenant,transfer-leader", "", 0, "PASS")
 	runner.checkCommand("check file history.jsonl", "", 0, "PASS")
@@ -33,7 +34,6 @@ func TestCheckPassesUnderFaults(t *testing.T) {
 
 // startLocalCluster starts three nodes that run this test's executable.
 func startLocalCluster(t *testing.T) *localcluster.Cluster {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Directory: t.TempDir(), Temporary: true, GroupCount: 2, EnableFaultInjection: true})
 	if err != nil {
 		t.Fatal(err)
@@ -43,12 +43,14 @@ func startLocalCluster(t *testing.T) *localcluster.Cluster {
 }
 
 func TestCheckUsesRunningCluster(t *testing.T) {
+	t.Parallel()
 	cluster := startLocalCluster(t)
 	runner := newCommandRunner(t, "FAIRLOG_TOKEN="+cluster.GetAdminToken())
 	runner.checkCommand(smallCheck+"--duration 1s --endpoints "+cluster.GetEndpoints()[0], "", 0, "PASS")
 }
 
 func TestKillingAllNodesLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	const writerCount, appendsPerRound = 16, 500
 	cluster, runner := startLocalCluster(t), newCommandRunner(t)
 	ctx := runner.newContext()
@@ -114,4 +116,11 @@ func verifyAcknowledgedKeys(ctx context.Context, sdk *client.Client, keysByOffse
 		}
 	}
 	return nil
+}
+
+// With an SDK client for each of 72 clients, the process has more streams than the SDK serves without its poller.
+func TestCheckPassesWithPolledSDKStreams(t *testing.T) {
+	t.Parallel()
+	newCommandRunner(t).checkCommand("check --seed 1 --clients 104 --think-time 300ms --tenants 3 --recovery-timeout 45s --tls "+
+		"--groups 2 --duration 5s --data-dir . --faults kill,pause,transfer-leader", "", 0, "PASS")
 }

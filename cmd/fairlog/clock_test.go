@@ -28,6 +28,7 @@ func (r *commandRunner) waitForRetention(tenant string) {
 }
 
 func TestWrongClocksExpireNothingEarlyOrLateUnderLoad(t *testing.T) {
+	t.Parallel()
 	for _, startOffset := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
 		t.Run(startOffset.String(), func(t *testing.T) {
 			c := startProcessCluster(t, localcluster.Options{

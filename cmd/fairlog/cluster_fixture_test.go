@@ -20,13 +20,13 @@ type processCluster struct {
 }
 
 func startProcessCluster(t *testing.T, options localcluster.Options) *processCluster {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
 	c := &processCluster{commandRunner: newCommandRunner(t)}
 	var err error
 	c.Cluster, err = localcluster.Start(c.newContext(), options)
 	c.requireNoError(err)
 	t.Cleanup(func() { c.requireNoError(c.Stop()) })
 	t.Cleanup(c.printLogsAfterFailure)
+	t.Cleanup(c.checkLogsForDataRaces)
 	c.environment = append(c.environment, "FAIRLOG_CLUSTER_FILE="+c.GetDirectory())
 	c.connectSDK()
 	return c
@@ -54,6 +54,16 @@ func (c *processCluster) readNodeLog(nodeID uint32) string {
 	content, err := os.ReadFile(c.describeNode(nodeID).LogFile)
 	c.requireNoError(err)
 	return string(content)
+}
+
+// checkLogsForDataRaces fails the test if the race detector of a node, which writes to the node's log, has reported a race.
+func (c *processCluster) checkLogsForDataRaces() {
+	for _, node := range c.GetDescription().Nodes {
+		content, _ := os.ReadFile(node.LogFile) // A test may have deleted it.
+		if _, report, hasRace := strings.Cut(string(content), "WARNING: DATA RACE"); hasRace {
+			c.t.Errorf("node %d reports a data race: %.8000s", node.ID, report)
+		}
+	}
 }
 
 func (c *processCluster) printLogsAfterFailure() {

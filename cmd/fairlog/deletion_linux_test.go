@@ -43,6 +43,7 @@ func (r *commandRunner) confirmAfter(commandLine, name string, change func(), ex
 }
 
 func TestConfirmationCoversOnlyTheRecordsThatWereCounted(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	startDevCluster(runner, "--groups 1")
 	createTenant := func() {

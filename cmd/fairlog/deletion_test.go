@@ -21,6 +21,7 @@ func (r *commandRunner) waitForOutput(commandLine, expectedText string) string {
 }
 
 func TestDeletionNeedsConfirmationAndNoHold(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	startDevCluster(runner, "--groups 1")
 	for _, name := range []string{"held", "free"} {
@@ -56,6 +57,7 @@ func TestDeletionNeedsConfirmationAndNoHold(t *testing.T) {
 }
 
 func TestImplausibleRetentionBytesNeedsConfirmation(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	startDevCluster(runner, "--groups 1")
 	runner.checkCommand("tenant create empty --retention-bytes 1MB", "", 0, "")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestLeakedConnectionsLeaveANodeItsFileDescriptors(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{
 		NodeCount: 1, GroupCount: 1, NodeWrapper: `sh -c 'ulimit -n 256 && exec "$0" "$@"'`,
 	})

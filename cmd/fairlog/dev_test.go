@@ -36,6 +36,7 @@ func startDevCluster(r *commandRunner, arguments string) (*exec.Cmd, *localclust
 }
 
 func TestDevRestartsItsClusterFromTheDirectory(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	process, description := startDevCluster(runner, "--groups 2 --tls")
 	runner.checkCommand("tenant create payments", "", 0, "")
@@ -55,7 +56,7 @@ func TestDevRestartsItsClusterFromTheDirectory(t *testing.T) {
 }
 
 func TestLocalClusterAddsANodeAndRestoresAnOldCopy(t *testing.T) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	t.Parallel()
 	runner := newCommandRunner(t)
 	ctx := runner.newContext()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{GroupCount: 1})
@@ -88,6 +89,7 @@ func TestLocalClusterAddsANodeAndRestoresAnOldCopy(t *testing.T) {
 }
 
 func TestDevRestartsItsClusterWithoutARemovedNode(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	process, _ := startDevCluster(runner, "--nodes 4 --groups 1")
 	runner.checkCommand("node drain 1", "", 0, "")
@@ -101,7 +103,7 @@ func TestDevRestartsItsClusterWithoutARemovedNode(t *testing.T) {
 }
 
 func TestLocalClusterRestartsDuringARefill(t *testing.T) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	t.Parallel()
 	runner := newCommandRunner(t)
 	ctx, options := runner.newContext(), localcluster.Options{Directory: t.TempDir(), GroupCount: 1}
 	cluster, err := localcluster.Start(ctx, options)
@@ -126,7 +128,7 @@ func TestLocalClusterRestartsDuringARefill(t *testing.T) {
 }
 
 func TestLocalClusterRestartsAfterADataDirectoryWasDeleted(t *testing.T) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	t.Parallel()
 	runner := newCommandRunner(t)
 	ctx, options := runner.newContext(), localcluster.Options{Directory: t.TempDir(), GroupCount: 1}
 	clusterFlag := " --cluster-file " + options.Directory

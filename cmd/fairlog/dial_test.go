@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -44,6 +45,7 @@ func (c *processCluster) newClientWithResolver(ctx context.Context, resolve func
 }
 
 func TestClientConnectsDespiteSlowNameLookups(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it waits for three lookups")
 	}
@@ -63,6 +65,7 @@ func TestClientConnectsDespiteSlowNameLookups(t *testing.T) {
 }
 
 func TestConnectionToTheWrongNodeIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	var isNameUpdated atomic.Bool
 	staleClient, err := c.newClientWithResolver(c.newContext(), func(address string) string {
@@ -111,6 +114,7 @@ func startSwitchableProxy(t *testing.T, target *atomic.Value) (address string) {
 }
 
 func TestAppendStreamLeavesTheWrongNodeOrCluster(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	other := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
 	var target atomic.Value
@@ -121,17 +125,24 @@ func TestAppendStreamLeavesTheWrongNodeOrCluster(t *testing.T) {
 	for wrongAddress, expected := range map[string]string{
 		c.describeNode(2).GRPCAddress: "leads to node 2, expected node 1", other.describeNode(1).GRPCAddress: "leads to cluster",
 	} {
-		staleClient, err := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints()[2:], Token: c.GetAdminToken()})
-		c.requireNoError(err)
-		t.Cleanup(func() { _ = staleClient.Close() })
 		target.Store(wrongAddress)
 		request := client.AppendRequest{Tenant: "payments", Records: [][]byte{{1}}, Retry: &client.RetryPolicy{Attempts: 1, Timeout: 700 * time.Millisecond}}
-		if _, err := staleClient.Append(c.newContext(), request); client.GetFailure(err).GetReason() != fairlogv1.Reason_UNAVAILABLE || !strings.Contains(err.Error(), expected) {
-			t.Errorf("Append = %v, expected UNAVAILABLE with %q", err, expected)
-		}
+		// A client's first call must name the cause. On a busy machine, it can end before the wrong node has answered.
+		var staleClient *client.Client
+		c.waitUntil(c.newContext(), fmt.Sprintf("UNAVAILABLE with %q", expected), func() bool {
+			newClient, err := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints()[2:], Token: c.GetAdminToken()})
+			c.requireNoError(err)
+			t.Cleanup(func() { _ = newClient.Close() })
+			staleClient = newClient
+			_, err = staleClient.Append(c.newContext(), request)
+			if t.Logf("Append = %v", err); err == nil {
+				t.Fatal("the append through the wrong address succeeded")
+			}
+			return client.GetFailure(err).GetReason() == fairlogv1.Reason_UNAVAILABLE && strings.Contains(err.Error(), expected)
+		})
 		target.Store(c.describeNode(1).GRPCAddress)
 		request.Retry = nil
-		_, err = staleClient.Append(c.newContext(), request)
+		_, err := staleClient.Append(c.newContext(), request)
 		c.requireNoError(err)
 	}
 }

@@ -15,16 +15,16 @@ import (
 // applyFlagRules replaces the flag library's silent conversions for one flag.
 func applyFlagRules(flag *pflag.Flag) {
 	// The help recognizes a zero default by the value's type, or else by these texts.
-	switch flag.DefValue {
-	case "0s":
+	if flag.DefValue == "0s" {
 		flag.DefValue = "0"
-	case "[]":
-		flag.DefValue = ""
 	}
 	switch flag.Value.Type() {
 	case "stringArray": // Repeatable, and each value is free text.
 	case "stringSlice":
 		flag.Value = listValue{flag.Value}
+		if flag.DefValue == "[]" {
+			flag.DefValue = ""
+		}
 	default:
 		flag.Value = &singleValue{Value: flag.Value}
 	}

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
 func TestZeroPaddedNumbersAreDecimal(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	runner.writeFile("spec.yaml", "groups: 1\nnodes:\n"+
 		"- {id: 010, zone: a, peer_address: '127.0.0.1:1', grpc_address: '127.0.0.1:2', http_address: '127.0.0.1:3'}\n")
@@ -18,6 +20,7 @@ func TestZeroPaddedNumbersAreDecimal(t *testing.T) {
 }
 
 func TestFlagWithTwoValuesIsRefused(t *testing.T) {
+	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	for commandLine, name := range map[string]string{
 		"token create --tenant a --tenant b":      "--tenant",
@@ -35,6 +38,7 @@ func TestFlagWithTwoValuesIsRefused(t *testing.T) {
 }
 
 func TestListsLoseTheirSpacesOrAreRefused(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t)
 	const serve = "serve --node-id 1 --data-dir data --cluster-key-file cluster.key --config node.yaml"
 	for content, expectedText := range map[string]string{
@@ -54,6 +58,7 @@ func TestListsLoseTheirSpacesOrAreRefused(t *testing.T) {
 }
 
 func TestInitReadsVariablesAndRefusesFractions(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t, "FAIRLOG_NODE_ID=7\r", "FAIRLOG_DATA_DIR=data\r")
 	runner.checkCommand("key create cluster.key", "", 0, "")
 	const initialize = "init --spec spec.yaml --cluster-key-file cluster.key"
@@ -64,4 +69,16 @@ func TestInitReadsVariablesAndRefusesFractions(t *testing.T) {
 	}
 	runner.writeFile("spec.yaml", "groups: 2\npoint_capacity: 62.5MB"+nodes)
 	runner.checkCommand(initialize, "", 0, "Initialized node 7 of 1 in data.")
+}
+
+func TestHelpOmitsTheDefaultsOfEmptyLists(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t)
+	for _, command := range []string{"dev", "node recover"} {
+		usage, err := runner.newProcess(command + " --help").Output()
+		runner.requireNoError(err)
+		if text := string(usage); strings.Contains(text, "(default )") || strings.Contains(text, "(default [])") {
+			t.Errorf("the help of %q has an empty default, expected none:\n%s", command, text)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestDirectoryOfEarlierClusterIsRefusedByName(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 2})
 	c.checkCommand("tenant create earlier", "", 0, "")
 	c.checkCommand("append earlier", "one\ntwo\n", 0, "")
@@ -32,6 +33,7 @@ func TestDirectoryOfEarlierClusterIsRefusedByName(t *testing.T) {
 }
 
 func TestSecondProcessWithNodeIDExits(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 2})
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.applyToNodes(c.Terminate, 2)

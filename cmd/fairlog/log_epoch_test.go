@@ -15,6 +15,7 @@ import (
 )
 
 func TestOffsetAboveARecoveredLogNeedsItsEpoch(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.checkCommand("append payments", "a\n", 0, "")

@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,13 +17,21 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
+// maxParallelTestCount bounds the default of -parallel, which is two for each core because the tests mostly wait.
+// A test runs several nodes, and all nodes sync to one disk.
+const maxParallelTestCount = 6
+
 // TestMain lets a test run its own executable as the fairlog command.
 func TestMain(m *testing.M) {
 	if os.Getenv("FAIRLOG_TEST_RUN_MAIN") == "1" {
 		main()
 	}
 	// A child that did not inherit the variable would run all tests again, and so would its children.
-	if err := os.Setenv("FAIRLOG_TEST_RUN_MAIN", "1"); err != nil {
+	if err := errors.Join(
+		os.Setenv("FAIRLOG_TEST_RUN_MAIN", "1"),
+		os.Setenv("GORACE", "atexit_sleep_ms=0"),
+		flag.Set("test.parallel", strconv.Itoa(min(2*runtime.GOMAXPROCS(0), maxParallelTestCount))),
+	); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())
@@ -91,6 +103,7 @@ func (r *commandRunner) checkStdout(commandLine, expected string) {
 }
 
 func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{})
 	for commandLine, expectedText := range map[string]string{
 		"unknown":                                   `unknown command "unknown"`,
@@ -123,6 +136,7 @@ func TestInvalidCommandLinesExitWithUsageCode(t *testing.T) {
 }
 
 func TestPlaintextConnectionToATLSPortNamesTheCAFile(t *testing.T) {
+	t.Parallel()
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
 	commandLine := "status --token t --timeout 500ms --endpoints " + server.Listener.Addr().String()
@@ -130,6 +144,7 @@ func TestPlaintextConnectionToATLSPortNamesTheCAFile(t *testing.T) {
 }
 
 func TestConnectionSettingsFollowTheirPrecedence(t *testing.T) {
+	t.Parallel()
 	node, configured := startMockCluster(t, mocknode.Options{})
 	configured.checkCommand("read payments", "", 0, "")
 	configured.checkCommand("read payments --token other", "", exitFailure, "UNAUTHENTICATED")

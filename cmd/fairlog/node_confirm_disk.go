@@ -16,6 +16,7 @@ func newNodeConfirmDiskCommand() *cobra.Command {
 		Short: "State that a running node's disk was not restored from a copy",
 		Long: `State that a running node's disk was not restored from a backup or snapshot, that 'fairlog node recover' has
 not given it up, and, if it was moved from another machine, that the runtime directory there has been emptied.
+A node that has noticed such a move, as in a rescheduled pod, needs --no-earlier-mark too.
 
 After a reboot, a node votes only once every other voter of its groups has answered. After this
 command a majority suffices. It needs no quorum. If the statement is false, acknowledged writes can be lost.
@@ -27,6 +28,8 @@ the disks of those nodes are given up. Power them off first. The other flags the
 	}
 	request := &fairlogv1.ConfirmDiskRequest{}
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "rebuild the groups that have no quorum without this disk, which may be an old copy")
+	command.Flags().BoolVar(&request.NoEarlierMark, "no-earlier-mark", false,
+		"state that the node's previous machine has rebooted, is destroyed, or has run 'fairlog runtime-dir empty'")
 	flags := addRecoveryFlags(command)
 	return setNodeAction(command, func(connection *client.Client, nodeID uint32) (err error) {
 		request.NodeId, request.LostZones, request.AllowSingleVoter = nodeID, flags.lostZones, flags.allowsSingleVoter

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRecoverServesAndReportsATenantThatOnlyTheArchiveHas(t *testing.T) {
+	t.Parallel()
 	address := "file://" + t.TempDir()
 	c := startArchivingCluster(t, 3, address, "100ms")
 	c.checkCommand("tenant create payments", "", 0, "")

@@ -13,7 +13,8 @@ import (
 
 // Nodes 1, 3 and 5 hold the metadata group and group 1.
 func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
-	c := startProcessCluster(t, localcluster.Options{NodeCount: 6, GroupCount: 2})
+	t.Parallel()
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 6, GroupCount: 2, EnableFaultInjection: true})
 	c.checkCommand("tenant create payments --group 1", "", 0, "")
 	c.checkCommand("tenant create unaffected --group 2", "", 0, "")
 	stopUnaffectedAppends := c.startAppends("unaffected")
@@ -33,9 +34,12 @@ func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
 	c.checkCommand("node recover 3", "", exitFailure, "node 3 does not run on a registered data directory")
 	c.checkCommand("node recover 2 --accept-data-loss", "", 0, "Group 1 has no quorum, and needs 'fairlog node recover 5'")
 	c.checkCommand("node recover 5", "", 0, "Would rebuild groups [0 1] on node 5, and give up the disks of nodes [1 3]")
+	// The stall keeps node 3 from becoming the second voter before the status is read.
+	c.requireNoError(c.SetFaults(c.newContext(), 3, &fairlogv1.SetFaultsRequest{FsyncStall: true}))
 	c.checkCommand("node recover 5 --accept-data-loss --allow-single-voter", "", 0, "payments  1      1\n")
 	c.checkCommand("node recover 5", "", 0, "payments  1      1\n")
 	c.checkCommand("status", "", 0, "Writes commit on one disk only in groups [0 1]")
+	c.requireNoError(c.SetFaults(c.newContext(), 3, nil))
 	c.checkCommand("tenant create later", "", 0, "")
 	c.checkCommand("append payments", "second\nthird\n", 0, "")
 	tenant, err := c.sdk.Cluster().GetTenant(c.newContext(), &fairlogv1.GetTenantRequest{Name: "payments"})
@@ -55,6 +59,7 @@ func TestRecoverRebuildsGroupsAfterTwoLostDisks(t *testing.T) {
 
 // Nodes 2, 4 and 6 hold group 2. Nodes 5 and 6 are one zone.
 func TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 6, GroupCount: 2})
 	c.checkCommand("tenant create payments --group 2", "", 0, "")
 	c.checkCommand("append payments", "lost\n", 0, "")
@@ -75,6 +80,7 @@ func TestMetadataRecoveryNeedsTheNodesOfOtherGroupsOrTheirDeclaredLoss(t *testin
 }
 
 func TestRecoverRevivesNoTokenWhoseRevocationItLoses(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
 	c.checkCommand("tenant create payments", "", 0, "")
 	createToken := func() *fairlogv1.CreateTokenResponse {
@@ -107,6 +113,7 @@ func TestRecoverRevivesNoTokenWhoseRevocationItLoses(t *testing.T) {
 }
 
 func TestRecoverFailsUnlessItsReportIsComplete(t *testing.T) {
+	t.Parallel()
 	request := &fairlogv1.RecoverNodeRequest{AcceptDataLoss: true}
 	for _, response := range []*fairlogv1.RecoverNodeResponse{{Unfinished: true}, {RemainingGroups: []*fairlogv1.RecoverNodeResponse_Group{{Id: 1}}}} {
 		if checkRecoveryResult(request, response) == nil {
@@ -116,6 +123,7 @@ func TestRecoverFailsUnlessItsReportIsComplete(t *testing.T) {
 }
 
 func TestConfirmDiskFailsWhileItsRecoveryIsUnfinished(t *testing.T) {
+	t.Parallel()
 	for _, isUnfinished := range []bool{false, true} {
 		command := newNodeConfirmDiskCommand()
 		command.SetOut(io.Discard)
@@ -129,6 +137,7 @@ func TestConfirmDiskFailsWhileItsRecoveryIsUnfinished(t *testing.T) {
 }
 
 func TestRecoverDoesNotAskToStartARunningNode(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
 	c.checkCommand(fmt.Sprintf("node update 3 --grpc-address %s", c.findFreeAddresses(1)...), "", 0, "")
 	command := fmt.Sprintf("node recover 3 --timeout 3s --endpoints %s --token %s", c.GetEndpoints()[0], c.GetAdminToken())

@@ -10,6 +10,7 @@ import (
 )
 
 func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	c.checkCommand("tenant create payments", "", 0, "")
 	stopAppends := c.startAppends("payments")
@@ -32,6 +33,7 @@ func TestNodeAtNewAddressesIsNamedAndUpdated(t *testing.T) {
 }
 
 func TestStatusReportsAKilledNodeAsDown(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	c.waitForOutput("status", " 0 problems")
 	c.applyToNodes(c.Kill, 3)

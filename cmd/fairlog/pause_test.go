@@ -9,6 +9,7 @@ import (
 )
 
 func TestPauseReturnsOnceNoThreadOfTheNodeRuns(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
 	for range 50 {
 		c.applyToNodes(c.Pause, 1)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestPositionResumesOnlyInItsOwnLog(t *testing.T) {
+	t.Parallel()
 	cluster := startLocalCluster(t)
 	runner := newClusterRunner(t, cluster)
 	runner.checkCommand("tenant create payments", "", 0, "")
@@ -52,6 +53,7 @@ func (r *commandRunner) readLogEpoch(commandLine string) string {
 }
 
 func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
+	t.Parallel()
 	cluster := startLocalCluster(t)
 	runner := newClusterRunner(t, cluster)
 	runner.checkCommand("tenant create payments", "", 0, "")
@@ -86,6 +88,7 @@ func TestBareOffsetDoesNotFollowARecreatedTenant(t *testing.T) {
 }
 
 func TestFirstLogEpochOfADeletedTenantDoesNotMatchItsSuccessor(t *testing.T) {
+	t.Parallel()
 	runner := newClusterRunner(t, startLocalCluster(t))
 	runner.checkCommand("tenant create payments", "", 0, "")
 	runner.checkCommand("append payments", "a\nb\n", 0, "")

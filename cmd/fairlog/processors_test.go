@@ -6,6 +6,7 @@ import (
 )
 
 func TestProcessorCountRisesOnlyOnFewCoresWithoutAQuota(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		defaultCount, coreCount int
 		quotaCoreCount          float64

@@ -37,7 +37,7 @@ func (r *commandRunner) flipBitInWAL(dataDirectory string, record []byte) {
 }
 
 func TestTwoNodesWithDamagedRecordsRepairEachOtherAndRebuildTheThird(t *testing.T) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	t.Parallel()
 	runner := newCommandRunner(t)
 	ctx := runner.newContext()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{GroupCount: 1, ExtraArguments: []string{"--scrub-period=5s"}})

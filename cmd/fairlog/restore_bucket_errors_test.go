@@ -10,6 +10,7 @@ import (
 
 // Each attempt downloads every page of keys, so without retries each has a failed download.
 func TestRestoreEndsWhileSomeDownloadsFail(t *testing.T) {
+	t.Parallel()
 	const keyPageCount = 4
 	source, address := startSourceWithOneRecord(t)
 	for index := range keyPageCount {

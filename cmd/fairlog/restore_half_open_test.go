@@ -37,6 +37,7 @@ func (c halfOpenConnection) Write(data []byte) (int, error) {
 }
 
 func TestRestoreReplacesAHalfOpenConnection(t *testing.T) {
+	t.Parallel()
 	_, address := startSourceWithOneRecord(t)
 	target := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	target.checkCommand("tenant create other", "", 0, "")

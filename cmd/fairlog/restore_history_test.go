@@ -13,6 +13,7 @@ import (
 
 // The histories have appends of equal sizes, so no offset or byte position shows where they diverge.
 func TestInterruptedRestoreIsNotContinuedWithAnotherHistory(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	address := "file://" + directory
 	c := startArchivingCluster(t, 3, address, segmentInterval)

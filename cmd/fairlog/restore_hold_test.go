@@ -9,6 +9,7 @@ import (
 )
 
 func TestRestoreUnderAnotherKeyKeepsTheRecordsOfAnUnarchivedHold(t *testing.T) {
+	t.Parallel()
 	address, backupAddress := "file://"+t.TempDir(), "file://"+t.TempDir()
 	source, target := startArchivingCluster(t, 1, address, packInterval), startRestoreTarget(t)
 	source.checkCommand("tenant create payments --retention-bytes 1000 --yes", "", 0, "")

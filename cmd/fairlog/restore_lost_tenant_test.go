@@ -4,6 +4,7 @@ import "testing"
 
 // The target cannot know which tenants the source created after its last catalog.
 func TestTenantThatIsCreatedAfterARestoreRefusesTheOffsetsOfALostNamesake(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	source.checkCommand("append payments", "second\n", 0, "")
 	source.waitForUploads()

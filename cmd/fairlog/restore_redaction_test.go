@@ -41,6 +41,7 @@ func (c *processCluster) redactTrimmedAppends(address string, startOffset uint64
 }
 
 func TestRestoreSelectsALaterStateAfterARedaction(t *testing.T) {
+	t.Parallel()
 	address := "file://" + t.TempDir()
 	source, target := startArchivingCluster(t, 1, address, segmentInterval), startRestoreTarget(t)
 	source.checkCommand("tenant create payments", "", 0, "")

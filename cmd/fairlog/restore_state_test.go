@@ -76,6 +76,7 @@ func startSourceWithOneRecord(t *testing.T) (source *processCluster, address str
 }
 
 func TestRestoreAfterARehearsalReportsTheOlderCopy(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	standby := startRestoreTarget(t)
 	standby.checkCommand("restore --archive-url "+address, "", 0, "")
@@ -88,6 +89,7 @@ func TestRestoreAfterARehearsalReportsTheOlderCopy(t *testing.T) {
 }
 
 func TestRestoreOfARunningSourceReadsTheSettingsAfterTheRecords(t *testing.T) {
+	t.Parallel()
 	for commandLine, expectedError := range map[string]string{"update payments --hold": "", "delete payments --yes": "has been deleted"} {
 		source, address := startSourceWithOneRecord(t)
 		target := startRestoreTarget(t)
@@ -110,6 +112,7 @@ func TestRestoreOfARunningSourceReadsTheSettingsAfterTheRecords(t *testing.T) {
 }
 
 func TestRestoreRepeatsTheRequestForAManifest(t *testing.T) {
+	t.Parallel()
 	_, address := startSourceWithOneRecord(t)
 	var failedNames sync.Map
 	result := startRestoreTarget(t).restoreIntercepted(address, 0, func(name string, isManifest bool) error {
@@ -137,6 +140,7 @@ func (b *racingBucket) List(directory, after string, limit int) ([]string, error
 }
 
 func TestRestoreFindsAPackThatOneListingMisses(t *testing.T) {
+	t.Parallel()
 	_, address := startSourceWithOneRecord(t)
 	target := startRestoreTarget(t)
 	bucket, err := objectstore.Open(address)
@@ -147,6 +151,7 @@ func TestRestoreFindsAPackThatOneListingMisses(t *testing.T) {
 }
 
 func TestRestoreContinuesAtTheSuccessorOfAPausedLeader(t *testing.T) {
+	t.Parallel()
 	_, address := startSourceWithOneRecord(t)
 	target := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	pauseLeader := sync.OnceFunc(func() {
@@ -167,6 +172,7 @@ func TestRestoreContinuesAtTheSuccessorOfAPausedLeader(t *testing.T) {
 }
 
 func TestDamagedPackStopsOnlyTheRestoresThatMayNeedIt(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	source.checkCommand("tenant create refunds --group 2", "", 0, "")
 	source.waitForUploads()
@@ -179,6 +185,7 @@ func TestDamagedPackStopsOnlyTheRestoresThatMayNeedIt(t *testing.T) {
 }
 
 func TestRestoreRefusesABucketWithoutThePackOfAFence(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	pattern := strings.TrimPrefix(address, "file://") + "/*/packs/1/*"
 	recordPacks, _ := filepath.Glob(pattern)
@@ -197,6 +204,7 @@ func TestRestoreRefusesABucketWithoutThePackOfAFence(t *testing.T) {
 }
 
 func TestRestoreKeepsRevocationsAndTheOffsetsOfDeletedTenants(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	source.checkCommand("tenant create deleted", "", 0, "")
 	source.checkCommand("append deleted", "old\n", 0, "")
@@ -220,6 +228,7 @@ func TestRestoreKeepsRevocationsAndTheOffsetsOfDeletedTenants(t *testing.T) {
 }
 
 func TestBeforeRecoveryFindsALostTenantAndAnEarlierRecovery(t *testing.T) {
+	t.Parallel()
 	address := "file://" + t.TempDir()
 	c := startArchivingCluster(t, 3, address, "100ms")
 	c.checkCommand("tenant create payments", "", 0, "")
@@ -252,6 +261,7 @@ func TestBeforeRecoveryFindsALostTenantAndAnEarlierRecovery(t *testing.T) {
 }
 
 func TestErasureRemovesAnInterruptedUpload(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	path := strings.TrimPrefix(address, "file://") + "/.uploads/.interrupted"
 	source.requireNoError(os.WriteFile(path, []byte("first"), 0o600))
@@ -263,6 +273,7 @@ func TestErasureRemovesAnInterruptedUpload(t *testing.T) {
 }
 
 func TestArchiveThatOneNodeCreatedAtAWrongURLIsReplaced(t *testing.T) {
+	t.Parallel()
 	links, shared := t.TempDir(), t.TempDir()
 	linkNodes := func(getDirectory func() string) {
 		for index := range 3 {
@@ -288,6 +299,7 @@ func TestArchiveThatOneNodeCreatedAtAWrongURLIsReplaced(t *testing.T) {
 }
 
 func TestNodesLeaveABucketOnceOneUsesACopyOfIt(t *testing.T) {
+	t.Parallel()
 	original, copied, directory := t.TempDir(), t.TempDir(), t.TempDir()
 	wrapper := filepath.Join(directory, "wrapper")
 	script := `url=$(cat "` + directory + `/$1"); shift; FAIRLOG_ARCHIVE_URL=$url exec "$@"`
@@ -324,11 +336,13 @@ func TestNodesLeaveABucketOnceOneUsesACopyOfIt(t *testing.T) {
 }
 
 func TestUnfinishedRestoreIsDeletedWithoutACount(t *testing.T) {
+	t.Parallel()
 	c, _ := startRestoreOfOneTenant(t)
 	c.checkCommand("tenant delete payments --yes", "", 0, "deletes the unfinished restore")
 }
 
 func TestRestoreUnderTheSameKeySuspendsTheEarlierTokens(t *testing.T) {
+	t.Parallel()
 	c, address := startSourceWithOneRecord(t)
 	token, err := c.sdk.Cluster().CreateToken(c.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
 	c.requireNoError(err)
@@ -351,6 +365,7 @@ func TestRestoreUnderTheSameKeySuspendsTheEarlierTokens(t *testing.T) {
 }
 
 func TestInterruptedRestoreHasReportedTheSuspension(t *testing.T) {
+	t.Parallel()
 	c, address := startSourceWithOneRecord(t)
 	c.applyToNodes(c.Reinitialize, 1) // A new cluster with the same key.
 	c.applyToNodes(c.Restart, 1)
@@ -382,6 +397,7 @@ func TestInterruptedRestoreHasReportedTheSuspension(t *testing.T) {
 }
 
 func TestRestoreUnderAnotherKeySuspendsNoToken(t *testing.T) {
+	t.Parallel()
 	_, address := startSourceWithOneRecord(t)
 	target := startRestoreTarget(t)
 	token, err := target.sdk.Cluster().CreateToken(target.newContext(), &fairlogv1.CreateTokenRequest{Scopes: []string{"read"}})
@@ -392,6 +408,7 @@ func TestRestoreUnderAnotherKeySuspendsNoToken(t *testing.T) {
 }
 
 func TestTenantThatIsRestoredUnderANewIDRefusesTheEpochOfADeletedNamesake(t *testing.T) {
+	t.Parallel()
 	_, otherAddress := startSourceWithOneRecord(t)
 	source, address := startSourceWithOneRecord(t)
 	source.checkCommand("append payments", "second\n", 0, "")
@@ -405,6 +422,7 @@ func TestTenantThatIsRestoredUnderANewIDRefusesTheEpochOfADeletedNamesake(t *tes
 }
 
 func TestTenantThatIsRestoredUnderItsIDRefusesTheEpochOfADeletedNamesake(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	source.checkCommand("append payments", "second\n", 0, "")
 	source.waitForUploads()

@@ -51,6 +51,7 @@ func encodeRestoredAppend(offset uint64, recordCount uint32) []byte {
 }
 
 func TestRestoreLogAcceptsGapsBetweenAppends(t *testing.T) {
+	t.Parallel()
 	c, sendRequests := startRestoreOfOneTenant(t)
 	log := groupstate.Log{Start: logstore.Boundary{Offset: 9, Byte: 9000}, EndOffset: 10, LastTime: 1}
 	appends := slices.Concat(encodeRestoredAppend(0, 1), encodeRestoredAppend(5, 1), encodeRestoredAppend(9, 1))
@@ -59,6 +60,7 @@ func TestRestoreLogAcceptsGapsBetweenAppends(t *testing.T) {
 }
 
 func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {
+	t.Parallel()
 	type request = fairlogv1.RestoreLogRequest
 	c, sendRequests := startRestoreOfOneTenant(t)
 	valid, log := encodeRestoredAppend(0, 1), (&groupstate.Log{EndOffset: 1, LastTime: 1}).EncodeWithoutAges(groupstate.DescriptorFormatVersion)

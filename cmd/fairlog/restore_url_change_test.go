@@ -14,6 +14,7 @@ import (
 )
 
 func TestRestoreRefusesABucketThatTheClusterHasLeft(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	bucket, err := objectstore.Open(address)
 	source.requireNoError(err)
@@ -34,6 +35,7 @@ func TestRestoreRefusesABucketThatTheClusterHasLeft(t *testing.T) {
 }
 
 func TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord(t *testing.T) {
+	t.Parallel()
 	original, copied, urlPath := t.TempDir(), t.TempDir(), t.TempDir()+"/url"
 	wrapper := urlPath + ".sh"
 	if err := errors.Join(os.WriteFile(wrapper, []byte(`FAIRLOG_ARCHIVE_URL=$(cat "`+urlPath+`") exec "$@"`), 0o600),
@@ -68,6 +70,7 @@ func TestChangeOfTheURLToAnOutdatedCopyLosesNoRecord(t *testing.T) {
 }
 
 func TestRestoreRefusesANewBucketBeforeTheSecondCopy(t *testing.T) {
+	t.Parallel()
 	source, address := startSourceWithOneRecord(t)
 	copyDirectory := t.TempDir()
 	original, err := objectstore.Open(address)
@@ -92,6 +95,7 @@ func TestRestoreRefusesANewBucketBeforeTheSecondCopy(t *testing.T) {
 }
 
 func TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants(t *testing.T) {
+	t.Parallel()
 	createBucket := func() (string, objectstore.Bucket) {
 		address := "file://" + t.TempDir()
 		bucket, err := objectstore.Open(address)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestNodeThatRestartsAloneStillRefusesARevokedToken(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{})
 	admin, err := c.GetClusterService(1)
 	c.requireNoError(err)

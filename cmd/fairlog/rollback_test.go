@@ -125,6 +125,7 @@ func (r *rollbackTest) waitForProblem(nodeID int, text string) {
 }
 
 func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	for _, isReboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("reboot=", isReboot), func(t *testing.T) {
 			r := startRollbackTest(t)
@@ -149,6 +150,7 @@ func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
 }
 
 func TestTwoZonesResumeAfterRebootsOnceTheirDisksAreConfirmed(t *testing.T) {
+	t.Parallel()
 	r := startRollbackTest(t)
 	verifyLoad, expected := r.startLoad(), r.appendPayments("first-", 100)
 	r.checkCommand("node confirm-disk 2", "", 0, "node 2 is not waiting")
@@ -167,6 +169,7 @@ func TestTwoZonesResumeAfterRebootsOnceTheirDisksAreConfirmed(t *testing.T) {
 }
 
 func TestFalseConfirmationStopsOnlyTheDivergedReplica(t *testing.T) {
+	t.Parallel()
 	r := startRollbackTest(t)
 	expected := r.appendPayments("first-", 3)
 	r.losePayments(true, 8)
@@ -189,6 +192,7 @@ func TestFalseConfirmationStopsOnlyTheDivergedReplica(t *testing.T) {
 }
 
 func TestAcceptedDataLossStartsNewEpochsAndTenantIDs(t *testing.T) {
+	t.Parallel()
 	for _, isReboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("reboot=", isReboot), func(t *testing.T) {
 			r := startRollbackTest(t)
@@ -213,7 +217,7 @@ func TestAcceptedDataLossStartsNewEpochsAndTenantIDs(t *testing.T) {
 }
 
 func TestAcceptedDataLossNamesTheWaitingMetadataGroup(t *testing.T) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
+	t.Parallel()
 	runner := newCommandRunner(t)
 	ctx := runner.newContext()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{NodeCount: 6, GroupCount: 2})

@@ -90,7 +90,6 @@ func verifyReplica(ctx context.Context, sdk *client.Client, tenants []*scaleTena
 }
 
 func TestEveryReplicaHasTheImportsAndPaymentsOfAFullScaleCluster(t *testing.T) {
-	t.Setenv("FAIRLOG_TEST_RUN_MAIN", "1")
 	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Minute)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{Directory: t.TempDir(), NodeCount: scaleNodeCount, GroupCount: scaleGroupCount})

@@ -6,12 +6,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hollowmere/fairlog/internal/daemon"
 	"github.com/hollowmere/fairlog/internal/engine/admission"
+	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 	"github.com/hollowmere/fairlog/internal/platform/gctuner"
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
@@ -21,6 +23,12 @@ import (
 
 // The bounds of what a node allocates between two collections. See journal/batching.md.
 const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 256 << 20
+
+// A node with busy cores may allocate more, within a part of its memory limit. See journal/peak-tail.md.
+const busyGarbageBytesPerCore, busyGarbageDivisor = 128 << 20, 16
+
+// The kernel can fill huge pages that the runtime counts as released, so they stay within what its limit leaves of the node's.
+const hugePageDivisor, maxHugePageBytes = 16, 2 << 30
 
 func init() { rootCommand.AddCommand(newServeCommand()) }
 
@@ -57,12 +65,18 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 				}
 				config.MemoryLimitBytes = uint64(availableBytes)
 			}
+			if config.ShardCount == 0 {
+				config.ShardCount = placement.ComputeShardCount(runtime.GOMAXPROCS(0), config.MemoryLimitBytes)
+			}
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
 			}
 			raiseProcessorCount()
+			gctuner.ReserveHugePages(int(min(config.MemoryLimitBytes/hugePageDivisor, maxHugePageBytes)))
 			config.PlanMemory().LimitRuntime()
-			gctuner.Start(minNodeGarbageBytes, maxNodeGarbageBytes)
+			coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+			busyGarbageBytes := min(uint64(coreCount)*busyGarbageBytesPerCore, config.MemoryLimitBytes/busyGarbageDivisor)
+			gctuner.StartWithBusyBudget(minNodeGarbageBytes, maxNodeGarbageBytes, busyGarbageBytes, coreCount)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {
 				return fmt.Errorf("%w; the restart failed: %w", err, reexecuteProcess())
@@ -91,7 +105,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.StringVar(&config.ArchiveURL, "archive-url", "", "s3://BUCKET/PREFIX or file:///DIRECTORY of the archive, the same on every node")
 	flags.DurationVar(&config.ArchiveInterval, "archive-interval", archiver.DefaultInterval, "age at which a change is uploaded to the archive")
 	flags.Var((*longDurationValue)(&config.ArchiveLocalAge), "archive-local-age", "age up to which archived records also stay on the disks")
-	flags.IntVar(&config.ShardCount, "shards", 1, "number of event loops among which the node divides its groups")
+	flags.IntVar(&config.ShardCount, "shards", 0, "number of event loops among which the node divides its groups (default: about one for every two cores)")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit of gRPC and HTTP connections")
 	flags.IntVar(&config.MaxCalls, "max-calls", server.DefaultMaxCalls, "limit of open streams and running requests")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "limit of a graceful shutdown")

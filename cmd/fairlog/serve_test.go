@@ -44,6 +44,7 @@ func (r *commandRunner) startNode(commandLine string) *exec.Cmd {
 }
 
 func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
+	t.Parallel()
 	// The variable overrides the file's data_dir, and the flag overrides the variable's node ID.
 	runner := newCommandRunner(t, "FAIRLOG_CONFIG=node.yaml", "FAIRLOG_DATA_DIR=data", "FAIRLOG_NODE_ID=2")
 	addresses := runner.findFreeAddresses(3)
@@ -81,6 +82,7 @@ func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
 }
 
 func TestServeNamesInvalidSettings(t *testing.T) {
+	t.Parallel()
 	runner := newCommandRunner(t, "FAIRLOG_NODE_ID=1", "FAIRLOG_DATA_DIR=data", "FAIRLOG_CLUSTER_KEY_FILE=missing.key")
 	runner.writeFile("unknown.yaml", "insecure: false\ndata_directory: data\n")
 	runner.writeFile("value.yaml", "max_calls: many\n")

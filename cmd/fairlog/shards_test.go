@@ -12,10 +12,21 @@ import (
 // The simulator interleaves whole batches of the loops, so it finds no data race. With -race, the nodes of this test
 // have the race detector, which writes to their logs.
 func TestShardsPassTheCheckUnderLoadWithoutADataRace(t *testing.T) {
+	t.Parallel()
+	// The first of five shards has no data groups.
+	for _, setting := range []string{"shards=3", "shards=5"} {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			checkShardsUnderLoad(t, setting)
+		})
+	}
+}
+
+func checkShardsUnderLoad(t *testing.T, setting string) {
 	runner := newCommandRunner(t)
 	runner.checkCommand("check --seed 1 --clients 12 --tenants 6 --think-time 2ms --recovery-timeout 60s --groups 5 --duration 8s "+
 		"--archive-url file://"+t.TempDir()+" "+
-		"--data-dir . --log-dir logs --node-argument=--shards=3 --faults kill,fsync-delay,wipe,move-tenant,transfer-leader,recreate-tenant", "", 0, "PASS")
+		"--data-dir . --log-dir logs --node-argument=--"+setting+" --faults kill,fsync-delay,wipe,move-tenant,transfer-leader,recreate-tenant", "", 0, "PASS")
 	paths, err := filepath.Glob(filepath.Join(runner.directory, "logs", "node-*.log"))
 	if runner.requireNoError(err); len(paths) != 3 {
 		t.Fatalf("log files = %q, expected 3", paths)
@@ -23,8 +34,8 @@ func TestShardsPassTheCheckUnderLoadWithoutADataRace(t *testing.T) {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		runner.requireNoError(err)
-		if _, report, hasRace := strings.Cut(string(content), "DATA RACE"); hasRace || !strings.Contains(string(content), "shards=3") {
-			t.Errorf("%s lacks shards=3, or reports a data race: %.5000s", path, report)
+		if _, report, hasRace := strings.Cut(string(content), "DATA RACE"); hasRace || !strings.Contains(string(content), setting) {
+			t.Errorf("%s lacks %s, or reports a data race: %.5000s", path, setting, report)
 		}
 	}
 }
@@ -40,6 +51,7 @@ func (c *processCluster) waitForCheckpoint(nodeID uint32) {
 }
 
 func TestNodeChangesItsShardCountUnderLoad(t *testing.T) {
+	t.Parallel()
 	wrapper := filepath.Join(t.TempDir(), "add-shards")
 	setShardCount := func(count string) {
 		if err := os.WriteFile(wrapper, []byte(`exec "$@" --shards=`+count), 0o600); err != nil {
@@ -63,6 +75,7 @@ func TestNodeChangesItsShardCountUnderLoad(t *testing.T) {
 }
 
 func TestServeRefusesAnInvalidShardCount(t *testing.T) {
+	t.Parallel()
 	for _, count := range []string{"-1", "17"} {
 		newCommandRunner(t).checkCommand("serve --node-id 1 --data-dir data --cluster-key-file key --shards "+count, "", exitUsage, "--shards is "+count)
 	}

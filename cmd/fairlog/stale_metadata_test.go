@@ -12,6 +12,7 @@ import (
 )
 
 func TestStaleHoldDoesNotSkipTheConfirmation(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{HandleCluster: func(_ string, request any) (any, error) {
 		switch request := request.(type) {
 		case *fairlogv1.GetTenantRequest:
@@ -34,6 +35,7 @@ func TestStaleHoldDoesNotSkipTheConfirmation(t *testing.T) {
 
 // Nodes 2, 4 and 6 have no replica of the metadata group, and take its dead leader for alive for another second.
 func TestChangeDirectlyAfterTheMetadataLeaderDiesHasAKnownOutcome(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 6, GroupCount: 2})
 	createTenants := func(prefix string) {
 		var commands sync.WaitGroup

@@ -19,6 +19,7 @@ import (
 )
 
 func TestStreamsThroughTheCommandLine(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 2})
 	c.checkCommand("tenant create ledger", "", 0, "")
 	c.checkStdout("read-stream ledger a=b --current-version", "0\n")
@@ -52,6 +53,7 @@ func (c *processCluster) getStream(nodeID uint32, token string) int {
 }
 
 func TestReadStreamNeedsTheReadScopeOfItsTenant(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
 	c.checkCommand("tenant create ledger", "", 0, "")
 	c.checkCommand("tenant create other", "", 0, "")
@@ -68,6 +70,7 @@ func TestReadStreamNeedsTheReadScopeOfItsTenant(t *testing.T) {
 }
 
 func TestLargestAppendWithStreamsIsStoredRestoredAndErased(t *testing.T) {
+	t.Parallel()
 	archiveURL := "file://" + t.TempDir()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1, ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=20ms"}})
 	c.checkCommand("tenant create ledger", "", 0, "")
@@ -114,6 +117,7 @@ func TestLargestAppendWithStreamsIsStoredRestoredAndErased(t *testing.T) {
 }
 
 func TestReadOfAnArchivedStreamDownloadsOnlyItsBlocks(t *testing.T) {
+	t.Parallel()
 	const appendCount, streamCount, recordBytes = 1024, 256, 64 << 10
 	c := startArchivingCluster(t, 1, "file://"+t.TempDir(), segmentInterval)
 	c.checkCommand("tenant create ledger", "", 0, "")
@@ -154,6 +158,7 @@ populations:
 }
 
 func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
+	t.Parallel()
 	c := startRelease(t, metadata.MinFormatVersion, 3)
 	c.checkCommand("tenant create ledger", "", 0, "")
 	tenant, err := c.sdk.Cluster().GetTenant(c.newContext(), &fairlogv1.GetTenantRequest{Name: "ledger"})
@@ -180,6 +185,7 @@ func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 }
 
 func TestRestoreOfStreamsNeedsAnUpgrade(t *testing.T) {
+	t.Parallel()
 	earlier, archiveURL := startRelease(t, metadata.MinFormatVersion, 1), "file://"+t.TempDir()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=20ms"}})
 	c.checkCommand("tenant create ledger", "", 0, "")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTailOfNewRecordsReadsNoOldRecord(t *testing.T) {
+	t.Parallel()
 	hasStarted := make(chan struct{}, 1)
 	_, runner := startMockCluster(t, mocknode.Options{CheckRead: func(request *fairlogv1.ReadRequest) *fairlogv1.Failure {
 		switch {
@@ -50,6 +51,7 @@ func TestTailOfNewRecordsReadsNoOldRecord(t *testing.T) {
 }
 
 func TestReadThatTimesOutHasNoUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	_, runner := startMockCluster(t, mocknode.Options{CheckRead: func(*fairlogv1.ReadRequest) *fairlogv1.Failure {
 		<-t.Context().Done()
 		return nil

@@ -10,19 +10,21 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/clock"
+	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
 // waitForUsage returns the summary of the only tenant, once isExpected accepts it.
 func (r *commandRunner) waitForUsage(isExpected func(*fairlogv1.UsageRow) bool) *fairlogv1.UsageRow {
-	var usage fairlogv1.GetUsageHistoryResponse
+	var history fairlogv1.GetUsageHistoryResponse
 	for ctx := r.newContext(); ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
-		r.requireNoError(protojson.Unmarshal([]byte(r.checkCommand("tenant usage --summary --json", "", 0, "")), &usage))
-		if len(usage.Rows) == 1 && isExpected(usage.Rows[0]) {
-			return usage.Rows[0]
+		r.requireNoError(protojson.Unmarshal([]byte(r.checkCommand("tenant usage --summary --json", "", 0, "")), &history))
+		if len(history.Rows) == 1 && isExpected(history.Rows[0]) {
+			return history.Rows[0]
 		}
 	}
-	r.requireNoError(fmt.Errorf("timeout with the rows %v", usage.Rows))
+	r.requireNoError(fmt.Errorf("timeout with the rows %v", history.Rows))
 	return nil
 }
 
@@ -50,13 +52,17 @@ func TestUsageIsExactUntilItsLeaderCrashes(t *testing.T) {
 	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
 	runner.checkCommand("tenant create payments", "", 0, "")
 	runner.checkCommand("append payments", "counted\n", 0, "")
+	runner.checkCommand("group transfer-leader 1 1", "", 0, "")
+	runner.checkCommand("group transfer-leader 1 2", "", 0, "")
+	time.Sleep(usage.PeriodDuration + 2*clock.Tolerance) // A query judges the transfers only after this time.
 	before := runner.waitForUsage(func(*fairlogv1.UsageRow) bool { return true })
 	if before.Incomplete != (before.UnavailableMs > 0) { // A starved process can interrupt the leader.
 		t.Errorf("row = %v, expected incomplete only with an outage", before)
 	}
+	runner.checkCommand("group transfer-leader 1 2", "", 0, "") // The balancer can have moved it.
 	runner.checkCommand("append payments", "uncounted\n", 0, "")
-	runner.requireNoError(cluster.Kill(before.NodeIds[0]))
-	runner.requireNoError(cluster.Restart(before.NodeIds[0]))
+	runner.requireNoError(cluster.Kill(2))
+	runner.requireNoError(cluster.Restart(2))
 	runner.waitForUsage(func(row *fairlogv1.UsageRow) bool { return row.Incomplete })
 	runner.checkCommand("tenant usage payments --summary", "", 0, "+ ")
 }
@@ -104,6 +110,7 @@ func TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost(t *testing.T) {
 }
 
 func TestIncompleteIntervalsOfPagesAreMerged(t *testing.T) {
+	t.Parallel()
 	var intervals []*fairlogv1.UsageInterval
 	for _, bounds := range [][2]int64{{3, 4}, {6, 7}, {3, 4}, {0, 1}, {7, 9}, {2, 3}, {11, 12}} {
 		added := &fairlogv1.UsageInterval{StartTime: timestamppb.New(time.Unix(bounds[0], 0)), EndTime: timestamppb.New(time.Unix(bounds[1], 0))}

@@ -83,6 +83,7 @@ func TestUsageOutlivesAMoveARestartAndALostDisk(t *testing.T) {
 }
 
 func TestParseTimeAcceptsEachDocumentedForm(t *testing.T) {
+	t.Parallel()
 	now := time.Date(2027, 1, 8, 15, 32, 0, 0, time.FixedZone("", 3600))
 	expected := time.Date(2027, 1, 8, 13, 2, 0, 0, time.UTC)
 	for _, text := range []string{"2027-01-08T13:02:00Z", "2027-01-08T14:02+01:00", "2027-01-08T14:02", "14:02", "13:02Z", "90m"} {

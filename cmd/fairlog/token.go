@@ -12,7 +12,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/server/auth"
-	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 func init() {
@@ -32,11 +31,12 @@ func newTokenCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	tenant := flags.String("tenant", "", "the only tenant that the token covers")
 	allTenants := flags.Bool("all-tenants", false, "cover every tenant; with the admin scope, also cluster management")
-	scopeNames := flags.StringSlice("scopes", []string{"append", "read"}, "any of append, read, trim and admin")
+	scopeNames := flags.StringSlice("scopes", []string{"append", "read"}, "any of append, read, consume, trim and admin")
 	subject := flags.String("subject", "", "who holds the token, for the audit log and 'token list'")
 	lifetime := longDurationValue(auth.DefaultLifetime)
 	flags.Var(&lifetime, "lifetime", "time until the token expires")
-	keyFile := flags.String("cluster-key-file", "", "sign a token for all tenants with this key, without contacting the cluster")
+	keyFile := flags.String("cluster-key-file", "", "sign a token for all tenants with the newest key of this file, without contacting the cluster")
+	keyID := flags.String("key-id", "", "with --cluster-key-file, sign with this key instead of the newest")
 	command.MarkFlagsMutuallyExclusive("tenant", "all-tenants")
 	command.MarkFlagsMutuallyExclusive("tenant", "cluster-key-file")
 
@@ -61,10 +61,12 @@ func newTokenCreateCommand() *cobra.Command {
 		if err != nil {
 			return newUsageError("--scopes: %w", err)
 		}
-		if *keyFile == "" {
+		if *keyFile == "" && *keyID != "" {
+			return newUsageError("--key-id needs --cluster-key-file")
+		} else if *keyFile == "" {
 			return createOnline(command, arguments)
 		}
-		key, err := clusterkey.Load(*keyFile)
+		key, err := loadKey(*keyFile, *keyID)
 		if err != nil {
 			return err
 		}

@@ -44,11 +44,11 @@ func newTokenListCommand() *cobra.Command {
 			fmt.Fprintln(command.ErrOrStderr(), unlistedTokensNote)
 		}
 		return printTable(command, all, func(table io.Writer) {
-			fmt.Fprintln(table, "ID\tTENANT\tSCOPES\tISSUED\tEXPIRES\tREVOKED\tSUBJECT")
+			fmt.Fprintln(table, "ID\tTENANT\tSCOPES\tISSUED\tEXPIRES\tKEY\tREVOKED\tSUBJECT")
 			for _, token := range all.Tokens {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n", escapeText(token.TokenId), cmp.Or(escapeText(token.Tenant), "(all)"),
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%t\t%s\n", escapeText(token.TokenId), cmp.Or(escapeText(token.Tenant), "(all)"),
 					escapeText(strings.Join(token.Scopes, ",")), token.IssueTime.AsTime().Format(time.RFC3339),
-					token.ExpireTime.AsTime().Format(time.RFC3339), token.Revoked, cmp.Or(escapeText(token.Subject), "-"))
+					token.ExpireTime.AsTime().Format(time.RFC3339), escapeText(token.KeyId), token.Revoked, cmp.Or(escapeText(token.Subject), "-"))
 			}
 		})
 	})

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTokenRotationCostsConditionalAppendsNoAttempt(t *testing.T) {
+	t.Parallel()
 	cluster, runner := startLocalCluster(t), newCommandRunner(t)
 	ctx := runner.newContext()
 	admin, err := cluster.GetClusterService(1)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestRevokeRefusesAnIDThatTheClusterDidNotIssue(t *testing.T) {
+	t.Parallel()
 	runner := newClusterRunner(t, startLocalCluster(t))
 	var created struct{ Token, TokenID string }
 	runner.requireNoError(json.Unmarshal([]byte(runner.checkCommand("token create --all-tenants --json", "", 0, "")), &created))

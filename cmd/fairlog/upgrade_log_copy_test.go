@@ -27,6 +27,7 @@ func (c *processCluster) transferLeadership(groupID, nodeID uint32) {
 
 // Node 1 runs this release and leads group 1. Node 2 runs the previous release and leads group 2.
 func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
+	t.Parallel()
 	archiveURL := "file://" + t.TempDir()
 	c := startProcessCluster(t, localcluster.Options{
 		Binary: getReleaseBinary(t, metadata.FormatVersion3), NodeCount: 3, GroupCount: 2,
@@ -101,6 +102,7 @@ func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
 }
 
 func TestUpgradeRestoresTheArchiveOfEachRelease(t *testing.T) {
+	t.Parallel()
 	for _, formatVersion := range []uint32{metadata.FormatVersion2, metadata.FormatVersion3} { // The first release has no archive.
 		t.Run(fmt.Sprint("formatVersion=", formatVersion), func(t *testing.T) {
 			archiveURL := "file://" + t.TempDir()

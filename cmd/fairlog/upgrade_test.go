@@ -76,6 +76,7 @@ func (c *processCluster) waitForUpgrade() {
 
 // The previous release's 'fairlog check' is the load, so its SDK and its HTTP requests meet old, mixed and new nodes.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
 	const stepTime = 3 * time.Second
 	c := startRelease(t, metadata.MinFormatVersion, 6)
 	c.checkCommand("tenant create payments", "", 0, "")
@@ -122,6 +123,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 // A kill leaves commands in each WAL, which the new program replays by the old rules.
 func TestUpgradeWithAllNodesStopped(t *testing.T) {
+	t.Parallel()
 	runForOlderReleases(t, func(t *testing.T, formatVersion uint32) {
 		c := startRelease(t, formatVersion, 3)
 		for _, name := range []string{"payments", "deleted"} {
@@ -148,6 +150,7 @@ func TestUpgradeWithAllNodesStopped(t *testing.T) {
 }
 
 func TestUpgradeWithAllNodesStoppedAndOneDead(t *testing.T) {
+	t.Parallel()
 	runForOlderReleases(t, func(t *testing.T, formatVersion uint32) {
 		c := startRelease(t, formatVersion, 4)
 		c.checkCommand("tenant create payments", "", 0, "")
@@ -172,6 +175,7 @@ func TestUpgradeWithAllNodesStoppedAndOneDead(t *testing.T) {
 }
 
 func TestRollingUpgradeFromAnOlderReleaseIsRefused(t *testing.T) {
+	t.Parallel()
 	runForOlderReleases(t, func(t *testing.T, formatVersion uint32) {
 		c := startRelease(t, formatVersion, 3)
 		c.checkCommand("tenant create payments", "", 0, "")
@@ -192,6 +196,7 @@ func TestRollingUpgradeFromAnOlderReleaseIsRefused(t *testing.T) {
 
 // Node 6 is down, so c141ecf keeps format version 2. Node 4 has no replica of the metadata group.
 func TestRollingUpgradeBelowTheMinimumFormatVersionIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startRelease(t, metadata.FormatVersion2, 6)
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.checkCommand("append payments", "a\n", 0, "")
@@ -212,6 +217,7 @@ func TestRollingUpgradeBelowTheMinimumFormatVersionIsRefused(t *testing.T) {
 
 // Node 3 is down, which delays the raise of the format version.
 func TestMoveOfTheArchiveDuringAnUpgradeWaitsForTheFormatVersion(t *testing.T) {
+	t.Parallel()
 	original, copied, wrapper := t.TempDir(), t.TempDir(), t.TempDir()+"/wrapper.sh"
 	selectBucket := func(directory string) error {
 		return os.WriteFile(wrapper, []byte(`FAIRLOG_ARCHIVE_URL="file://`+directory+`" exec "$@"`), 0o600)
@@ -242,6 +248,7 @@ func TestMoveOfTheArchiveDuringAnUpgradeWaitsForTheFormatVersion(t *testing.T) {
 
 // The metadata leader is upgraded, and the responses of its peers to PING have no version.
 func TestErasureEndsDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{
 		Binary: getReleaseBinary(t, metadata.FormatVersion3), NodeCount: 3, GroupCount: 1,
 		ArchiveURL: "file://" + t.TempDir(), ExtraArguments: []string{"--archive-interval=100ms"},
@@ -259,6 +266,7 @@ func TestErasureEndsDuringAnUpgrade(t *testing.T) {
 
 // c141ecf would ignore the flags, and acknowledge writes on one disk although the command says otherwise.
 func TestRecoveryNeedsAnUpgradeOfTheSurvivor(t *testing.T) {
+	t.Parallel()
 	c := startRelease(t, metadata.FormatVersion3, 3)
 	c.checkCommand("tenant create payments", "", 0, "")
 	c.applyToNodes(c.Kill, 1)
@@ -277,6 +285,7 @@ func TestRecoveryNeedsAnUpgradeOfTheSurvivor(t *testing.T) {
 
 // An API client does not make the CLI's check.
 func TestUpgradedNodeForwardsNoRecoveryToAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	c := startRelease(t, metadata.FormatVersion3, 6)
 	c.applyToNodes(c.Kill, 4)
 	c.startNodesWithRelease(metadata.MaxFormatVersion, 4)
@@ -295,6 +304,7 @@ func TestUpgradedNodeForwardsNoRecoveryToAnEarlierRelease(t *testing.T) {
 
 // Nodes 2 and 4 are intact and upgraded, but cannot object while they are down.
 func TestSurvivorRefusesARecoveryBesideDownNodesBeforeItsUpgrade(t *testing.T) {
+	t.Parallel()
 	c := startRelease(t, metadata.FormatVersion3, 6)
 	c.applyToNodes(c.Kill, 2, 4, 6)
 	c.startNodesWithRelease(metadata.MaxFormatVersion, 2, 4, 6)

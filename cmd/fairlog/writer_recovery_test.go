@@ -10,6 +10,7 @@ import (
 
 // After the recovery, the stream reaches the version of a discarded read again.
 func TestWriterWithExpectedVersionsChecksBothPositionsAfterARecovery(t *testing.T) {
+	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
 	c.checkCommand("tenant create ledger", "", 0, "")
 	newWriter := func(key string) *client.Writer {

@@ -15,6 +15,7 @@ import (
 
 // Two Writers deliver the same events, and repeat earlier ones, to a tenant whose limit_rate refuses some attempts.
 func TestWritersKeepOrderAcrossDuplicatesAndRefusals(t *testing.T) {
+	t.Parallel()
 	cluster, runner := startLocalCluster(t), newCommandRunner(t)
 	ctx := runner.newContext()
 	sdk, err := client.New(ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken()})
@@ -81,6 +82,7 @@ func TestWritersKeepOrderAcrossDuplicatesAndRefusals(t *testing.T) {
 }
 
 func TestWriterAndTailSurviveTokenRotationOnARecreatedTenant(t *testing.T) {
+	t.Parallel()
 	cluster, runner := startLocalCluster(t), newCommandRunner(t)
 	ctx := runner.newContext()
 	var token atomic.Value

@@ -1,7 +1,7 @@
-// Command projector tails the transfers of the ledger example and keeps account balances.
+// Command projector consumes the entries of the ledger example, in all tenants with a prefix, and keeps account balances.
 //
-// It saves the balances and the positions in one atomically replaced file, so after a restart each
-// transfer has been applied exactly once. It stops with an error if a tenant's log is no longer the one that it read.
+// The cluster stores its positions, so a batch can arrive twice after a crash. Each account remembers the version of its
+// last entry, which makes the repeat harmless. 'fairlog consumer lag projector' shows how far behind it is.
 package main
 
 import (
@@ -15,47 +15,54 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/examples/internal/connection"
 )
 
-type transfer struct {
+// entry is a record in the stream of the payer or the payee.
+type entry struct {
 	From        string `json:"from"`
-	To          string `json:"to"`
 	AmountCents int64  `json:"amountCents"`
 }
 
+type account struct {
+	TenantID     uint64 `json:"tenantId"`
+	Version      uint64 `json:"version"` // Of the last applied entry.
+	BalanceCents int64  `json:"balanceCents"`
+}
+
 type projection struct {
-	NextPositions map[string]client.Position `json:"nextPositions"` // By tenant.
-	BalanceCents  map[string]int64           `json:"balanceCents"`  // By TENANT/ACCOUNT.
-	TransferCount int                        `json:"transferCount"`
+	Accounts      map[string]account `json:"accounts"` // By TENANT/ACCOUNT.
+	TransferCount int                `json:"transferCount"`
 }
 
 var errLimitReached = errors.New("transfer limit reached")
 
 func main() {
-	statePath := flag.String("state", "projection.json", "file of the balances and positions")
+	var request client.ConsumeRequest
+	flag.StringVar(&request.Consumer, "consumer", "projector", "name under which the cluster stores the positions")
+	flag.StringVar(&request.TenantPrefix, "tenant-prefix", "", "follow the tenants whose names start with this text, including new ones")
+	statePath := flag.String("state", "projection.json", "file of the balances")
 	transferLimit := flag.Int("transfers", 0, "exit once this many transfers are applied; 0 to run until interrupted")
 	flag.Parse()
-	if flag.NArg() == 0 {
-		log.Fatal("usage: projector [-state FILE] [-transfers N] TENANT...")
-	}
+	request.Tenants = flag.Args()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runProjector(ctx, flag.Args(), *statePath, *transferLimit)
+	err := runProjector(ctx, request, *statePath, *transferLimit)
 	stop()
 	if err != nil && !errors.Is(err, errLimitReached) && !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
 
-func runProjector(ctx context.Context, tenants []string, statePath string, transferLimit int) error {
+func runProjector(ctx context.Context, request client.ConsumeRequest, statePath string, transferLimit int) error {
 	state, err := loadProjection(statePath)
 	if err != nil {
 		return fmt.Errorf("load %q: %w", statePath, err)
 	}
 	isLimitReached := func() bool { return transferLimit > 0 && state.TransferCount >= transferLimit }
-	defer func() { fmt.Printf("%d transfers applied, balances %v\n", state.TransferCount, state.BalanceCents) }()
+	defer func() { fmt.Printf("%d transfers applied to %d accounts\n", state.TransferCount, len(state.Accounts)) }()
 	if isLimitReached() {
 		return errLimitReached
 	}
@@ -65,47 +72,46 @@ func runProjector(ctx context.Context, tenants []string, statePath string, trans
 	}
 	defer func() { _ = fairlog.Close() }()
 
-	request := client.TailRequest{Positions: map[string]client.Position{}}
-	for _, tenant := range tenants {
-		request.Positions[tenant] = state.NextPositions[tenant]
-	}
-	return fairlog.Tail(ctx, request, func(batch client.TailBatch) error {
+	return fairlog.Consume(ctx, request, func(batch client.TailBatch) error {
 		if err := state.applyBatch(batch); err != nil {
 			return fmt.Errorf("tenant %q: %w", batch.Tenant, err)
 		}
-		if err := state.saveFile(statePath); err != nil {
+		// The state must be durable before this function returns, because the position is committed afterwards.
+		if err := state.saveFile(statePath); err != nil || !isLimitReached() {
 			return err
 		}
-		if isLimitReached() {
-			return errLimitReached
-		}
-		return nil
+		return &client.PartialBatchError{HandledCount: len(batch.Records), Err: errLimitReached}
 	})
 }
 
-// applyBatch applies whole appends, so the saved state never has half of one.
 func (p *projection) applyBatch(batch client.TailBatch) error {
-	if batch.Err != nil {
-		return batch.Err
-	}
 	for _, record := range batch.Records {
-		if record.Offset != record.AppendFirstOffset {
-			continue // The copy of the transfer in the payee's stream.
+		name := batch.Tenant + "/" + record.Stream
+		current, exists := p.Accounts[name]
+		var decoded entry
+		switch err := json.Unmarshal(record.Data, &decoded); {
+		case err != nil || record.Stream == "":
+			return errors.Join(fmt.Errorf("offset %d is not an entry of an account", record.Offset), err)
+		case exists && current.TenantID != batch.NextPosition.TenantID:
+			return fmt.Errorf("account %s is that of a deleted tenant of the same name: %w", name, client.ErrTenantNotFound)
+		case record.StreamVersion <= current.Version:
+			continue
+		case record.StreamVersion > current.Version+1:
+			return fmt.Errorf("the state lacks version %d of account %s: to rebuild it, use a new file and a new consumer", current.Version+1, name)
+		case record.Stream == decoded.From:
+			current.BalanceCents -= decoded.AmountCents
+			p.TransferCount++
+		default:
+			current.BalanceCents += decoded.AmountCents
 		}
-		var decoded transfer
-		if err := json.Unmarshal(record.Data, &decoded); err != nil {
-			return fmt.Errorf("decode offset %d: %w", record.Offset, err)
-		}
-		p.BalanceCents[batch.Tenant+"/"+decoded.From] -= decoded.AmountCents
-		p.BalanceCents[batch.Tenant+"/"+decoded.To] += decoded.AmountCents
-		p.TransferCount++
+		current.TenantID, current.Version = batch.NextPosition.TenantID, record.StreamVersion
+		p.Accounts[name] = current
 	}
-	p.NextPositions[batch.Tenant] = batch.NextPosition
 	return nil
 }
 
 func loadProjection(path string) (*projection, error) {
-	state := &projection{NextPositions: map[string]client.Position{}, BalanceCents: map[string]int64{}}
+	state := &projection{Accounts: map[string]account{}}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil
@@ -117,14 +123,22 @@ func loadProjection(path string) (*projection, error) {
 	return state, decoder.Decode(state)
 }
 
-// saveFile does not fsync: after a power loss, delete the file and the projection is rebuilt from the log.
+// saveFile replaces the file atomically and durably.
 func (p *projection) saveFile(path string) error {
 	data, err := json.Marshal(p)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+	if err := errors.Join(os.WriteFile(path+".new", data, 0o600), syncPath(path+".new")); err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	return errors.Join(os.Rename(path+".new", path), syncPath(filepath.Dir(path)))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

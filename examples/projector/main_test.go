@@ -46,17 +46,18 @@ func TestProjectorDoesNotResumeInARecreatedTenant(t *testing.T) {
 	fairlog, err := connection.NewClient(ctx)
 	requireNoError(t, err)
 	defer func() { _ = fairlog.Close() }()
+	data := []byte(`{"from": "external", "to": "checking", "amountCents": 1}`)
 	createTenant := func(transferCount int) {
 		_, err := fairlog.Cluster().CreateTenant(ctx, &fairlogv1.CreateTenantRequest{Name: "west"})
 		requireNoError(t, err)
 		for range transferCount {
-			_, err := fairlog.AppendRecord(ctx, "west", []byte(`{"from": "external", "to": "checking", "amountCents": 1}`))
+			_, err := fairlog.Append(ctx, client.AppendRequest{Tenant: "west", Records: [][]byte{data, data}, Streams: []string{"external", "checking"}})
 			requireNoError(t, err)
 		}
 	}
 	statePath := filepath.Join(t.TempDir(), "projection.json")
-	checkProjection := func(transferLimit int, expectedErr error) {
-		actualErr := runProjector(ctx, []string{"west"}, statePath, transferLimit)
+	checkProjection := func(ctx context.Context, transferLimit int, expectedErr error) {
+		actualErr := runProjector(ctx, client.ConsumeRequest{Consumer: "projector"}, statePath, transferLimit)
 		state, err := loadProjection(statePath)
 		requireNoError(t, err)
 		if !errors.Is(actualErr, expectedErr) || state.TransferCount != 3 {
@@ -65,9 +66,22 @@ func TestProjectorDoesNotResumeInARecreatedTenant(t *testing.T) {
 	}
 
 	createTenant(3)
-	checkProjection(3, errLimitReached)
+	checkProjection(ctx, 3, errLimitReached)
+	// As after a crash before the commit, the records arrive again.
+	requireNoError(t, fairlog.DeleteConsumer(ctx, client.DeleteConsumerRequest{Tenant: "west", Name: "projector"}))
+	repeatContext, stopRepeat := context.WithCancel(ctx)
+	go func() {
+		defer stopRepeat()
+		for ctx.Err() == nil {
+			if consumer, err := fairlog.GetConsumer(ctx, "west", "projector"); err == nil && consumer.Lag == 0 {
+				return
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	checkProjection(repeatContext, 4, context.Canceled)
 	_, err = fairlog.Cluster().DeleteTenant(ctx, &fairlogv1.DeleteTenantRequest{Name: "west"})
 	requireNoError(t, err)
 	createTenant(5)
-	checkProjection(5, client.ErrTenantNotFound)
+	checkProjection(ctx, 5, client.ErrTenantNotFound)
 }

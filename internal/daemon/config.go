@@ -37,7 +37,7 @@ type Config struct {
 	TLSDirectory string
 	Insecure     bool
 
-	// ShardCount is the number of event loops. See journal/shards.md for what more than 1 gains and costs.
+	// ShardCount is the number of event loops. See placement.ComputeShardCount.
 	ShardCount       int
 	MemoryLimitBytes uint64
 	DiskLimits       ioscheduler.Limits
@@ -74,8 +74,8 @@ const (
 // PlanMemory divides MemoryLimitBytes among the node's components.
 func (c *Config) PlanMemory() memorylimit.Plan {
 	plan := memorylimit.NewPlan(int(c.MemoryLimitBytes))
-	fixedBytes := keyindex.ComputeFixedBytes(plan.KeyIndexBytes, max(c.ShardCount, 1))
-	plan.LendableBytes = min(plan.LendableBytes, plan.KeyIndexBytes-fixedBytes)
+	memtableBytes, streamCacheBytes := keyindex.ComputeFixedBytes(plan.KeyIndexBytes, max(c.ShardCount, 1))
+	plan.LendableBytes = min(plan.LendableBytes, plan.KeyIndexBytes-memtableBytes-streamCacheBytes)
 	if c.ArchiveURL != "" {
 		return plan.WithArchive()
 	}

@@ -49,7 +49,8 @@ var ErrQuarantined = errors.New("the data directory is quarantined")
 
 type daemon struct {
 	config       Config
-	key          clusterkey.Key
+	key          clusterkey.Key // Only for the values that all keys of the cluster share.
+	keys         *clusterkey.Store
 	certificates *certs.Store // Nil without TLS.
 	faulty       *vfs.Faulty  // Nil without fault injection.
 	bucketFaults bucketFaults
@@ -95,7 +96,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	// The loop and the certificate reload outlive ctx, because the shutdown needs them.
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackground()
-	if d.key, err = clusterkey.Load(d.config.ClusterKeyFile); err != nil {
+	if err := d.loadKeys(); err != nil {
 		return err
 	}
 	if d.config.TLSDirectory != "" {
@@ -122,6 +123,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if d.engine, err = d.newEngine(); err != nil {
 		return err
 	}
+	if err := d.checkKeys(); err != nil {
+		return err
+	}
 	// The client ports open after the replay, so that clients fail over instead of waiting for it.
 	if err := d.startServer(); err != nil {
 		return err
@@ -131,6 +135,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		go runner.Run(background)
 	}
 	go d.server.LogProblems(ctx)
+	go d.watchKeyFile(background)
 	d.config.Logger.Info("node started", "grpc_address", d.config.GRPCAddress, "http_address", d.config.HTTPAddress,
 		"peer_address", d.config.PeerAddress, "shards", len(d.runners), "tls", d.certificates != nil, "fault_injection", d.faulty != nil, "startup_time", time.Since(startTime))
 	select {
@@ -177,7 +182,7 @@ func (d *daemon) openStore(ctx context.Context) (err error) {
 		Keys: keyindex.Options{MemoryBudgetBytes: uint64(d.config.PlanMemory().KeyIndexBytes)},
 	}
 	options.ShardLoops = d.listLoops()
-	options.DiskLimits = d.config.DiskLimits
+	options.DiskLimits, options.IsCalibrated = d.config.DiskLimits, true
 	options.IndexBacklogBytes = d.config.PlanMemory().ReplicationBytes
 	options.Logs.CacheBytes = d.config.PlanMemory().CacheBytes
 	if err := retryWhileLocked(func() (err error) { d.store, err = storage.Open(options); return err }); err != nil {
@@ -206,7 +211,7 @@ func (d *daemon) openTransport() error {
 		return fmt.Errorf("--peer-address: %w", err)
 	}
 	options := transport.Options{
-		Loops: d.listLoops(), NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Secret: d.key.GetPeerSecret(),
+		Loops: d.listLoops(), NodeID: d.config.NodeID, ClusterID: d.key.GetClusterID(), Keys: d.keys,
 		Listener: listener, Seeds: d.config.Join, Logger: d.config.Logger, OnDuplicate: d.reportFatal,
 		MaxQueueBytes: d.config.PlanMemory().ReplicationBytes,
 	}
@@ -237,10 +242,10 @@ func (d *daemon) startServer() error {
 		return fmt.Errorf("--http-address: %w", err)
 	}
 	options := server.Options{
-		NodeID: d.config.NodeID, Engine: d.engine, Shards: d.engine.ListShards(), Metadata: d.metadata, Key: d.key, Logger: d.config.Logger,
+		NodeID: d.config.NodeID, Engine: d.engine, Shards: d.engine.ListShards(), Metadata: d.metadata, Keys: d.keys, Logger: d.config.Logger,
 		GetClusterTime: d.engine.GetClusterTime, HasClusterTime: d.engine.HasClusterTime,
-		HasUnsavedRevocation: d.engine.HasUnsavedRevocation,
-		Memory:               d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
+		HasUnsavedRevocation: d.engine.HasUnsavedRevocation, ConfirmMovedDisk: d.engine.ConfirmMovedDisk,
+		Memory: d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
 		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage, BorrowKeyMemory: d.store.LendKeyMemory,
 	}
 	if d.certificates != nil {

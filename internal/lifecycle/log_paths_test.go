@@ -318,6 +318,7 @@ func getDataFields(source *groupstate.Log) fieldValues {
 		"Phase": groupstate.Active, "Start": source.Start, "EndOffset": source.EndOffset, "EndByte": source.EndByte,
 		"FirstTime": source.FirstTime, "LastTime": source.LastTime, "KeyHorizon": source.KeyHorizon,
 		"KeyHorizonDate": source.KeyHorizonDate, "Timeline": source.Timeline, "ExpiryLimit": source.ExpiryLimit,
+		"Consumers": source.Consumers,
 	}
 }
 
@@ -344,4 +345,32 @@ func TestRecoveryFromTheArchiveFollowsTheRuleOfEveryField(t *testing.T) {
 		}
 		checkRules(t, groupstate.Recovery, source, actual, derived)
 	})
+}
+
+// The target of a move, and a follower that a later leader refills, can have metadata from before the raise.
+func TestNodeWithStaleMetadataKeepsConsumers(t *testing.T) {
+	const staleVersion = metadata.FormatVersion3
+	source := newTrimmedLog(metadata.MaxFormatVersion)
+	state := newState(source, 77)
+	checkAllKept(t, "snapshot", source, &must(groupstate.Decode(state.EncodeForPeer(staleVersion))).DetachLog(logID).Log)
+	checkAllKept(t, "response", source, must(groupstate.DecodeLog(source.Encode(staleVersion))))
+	actual, derived := importLog(t, groupstate.Move, source, staleVersion)
+	checkRules(t, groupstate.Move, source, actual, derived)
+}
+
+func TestRecoveryKeepsTheLaterConsumers(t *testing.T) {
+	for _, isArchiveLater := range []bool{false, true} {
+		survivor, archived := newTrimmedLog(metadata.MaxFormatVersion), newTrimmedLog(metadata.MaxFormatVersion)
+		later := survivor
+		if survivor.Archive = nil; isArchiveLater {
+			later = archived
+		}
+		// The other copy has the later append or fence, which does not date its consumers.
+		later.Consumers, later.LastTime = later.Consumers.ApplyChange(groupstate.Consumer{Name: "new", Generation: 1}, later.Consumers.CommitTime+1), later.LastTime-1
+		tenant := &metadatapb.Tenant{Id: survivor.TenantID, LogId: logID}
+		actual := salvageLog(t, newState(survivor, 77), tenant, chainReader{stored: archiveLog(t, tenant, archived, metadata.MaxFormatVersion)})
+		if !reflect.DeepEqual(actual.Consumers, later.Consumers) {
+			t.Errorf("with isArchiveLater=%t, consumers = %+v, expected %+v", isArchiveLater, actual.Consumers, later.Consumers)
+		}
+	}
 }

@@ -17,6 +17,8 @@ type activeEntry struct {
 	ctx      context.Context
 	deadline time.Duration // At most call.getDeadline().
 	sendTime time.Duration // never unless its last dispatch reached a node.
+	// appendNode is call.node of a point append, and otherwise nil.
+	appendNode *node
 }
 
 func (t *activeTable) getCount() int { return len(t.entries) - len(t.freeIndexes) }

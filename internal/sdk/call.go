@@ -74,10 +74,11 @@ type call struct {
 	isInWindow     bool
 	isHoldProbe    bool // It is exempt from its tenant's hold until its next failure.
 
-	done           func(AppendResult, error)
-	finishedSignal chan struct{} // Closed when a blocking call finishes.
-	result         AppendResult
-	err            error
+	deliveringClient *Client // Set in the first call of a delivery.
+	done             func(AppendResult, error)
+	finishedSignal   chan struct{} // Closed when a blocking call finishes.
+	result           AppendResult
+	err              error
 
 	state       callState
 	activeIndex int
@@ -98,6 +99,7 @@ type call struct {
 
 	issueTime          time.Duration
 	dispatchTime       time.Duration
+	sendTime           time.Duration // Of a point append's last send.
 	redirectTime       time.Duration // Of the first redirect.
 	attemptDeadline    time.Duration // never while no attempt is running.
 	totalDeadline      time.Duration

@@ -131,7 +131,10 @@ func (c *Client) lockAt(now time.Duration) {
 }
 
 // unlockAndDeliver releases the mutex, and then runs the callbacks of the calls that finished under it.
-func (c *Client) unlockAndDeliver() {
+func (c *Client) unlockAndDeliver() { c.deliverCalls(c.unlockAndTakeFinished()) }
+
+// unlockAndTakeFinished releases the mutex, and returns the argument of deliverCalls.
+func (c *Client) unlockAndTakeFinished() *call {
 	c.fillWindows()
 	next, stream := c.finishedCalls.GetFirst(), c.streamToWake
 	c.finishedCalls, c.streamToWake = callList{}, nil
@@ -145,6 +148,11 @@ func (c *Client) unlockAndDeliver() {
 			finished.releaseBuffer()
 		}
 	}
+	return next
+}
+
+// deliverCalls takes the first of a list of finished calls, or nil.
+func (c *Client) deliverCalls(next *call) {
 	for next != nil {
 		finished := next
 		next = finished.link.GetNext()

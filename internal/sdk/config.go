@@ -17,7 +17,7 @@ type Config struct {
 	Endpoints []string
 	// Token is sent as a bearer token.
 	Token string
-	// GetToken, if set, replaces Token. It is called for each RPC, concurrently, and must not block.
+	// GetToken, if set, replaces Token. It is called for each RPC and every 5 s for each stream, concurrently, and must not block.
 	GetToken func() string
 	// TLS enables TLS. The default is plaintext.
 	TLS *tls.Config

@@ -40,6 +40,7 @@ func (c *Client) prepareCall(call *call) *fairlogv1.Failure {
 // has finished: with failure if that is not nil, or because its context has ended or the client is closed.
 func (c *Client) activateCall(call *call, failure *fairlogv1.Failure) bool {
 	call.issueTime = c.now
+	c.postponeIdleSweep()
 	c.activeCalls.addCall(call)
 	if !c.isClosed && !call.isCounted {
 		call.isCounted = true
@@ -128,6 +129,7 @@ func (c *Client) dispatchCall(call *call) {
 	}
 	switch call.class {
 	case classPoint:
+		c.activeCalls.entries[call.activeIndex].appendNode = node
 		c.enqueueAppend(node, call)
 		c.unblockCall(call.findDependent())
 	case classLocate:

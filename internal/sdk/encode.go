@@ -40,6 +40,7 @@ func (e *batchEncoder) encodeBatch(calls []*call, now time.Duration) framed.Buff
 		request := message.setRequest(&call.request, call.tenantID, call.sendDeadline-now)
 		request.RequestId, request.AfterRequestId = call.requestID, call.afterRequestID
 		request.ForwardedTokenId, request.LogEpoch = call.forwardedTokenID, call.omitAmbiguousEpoch(request.LogEpoch)
+		request.Trace = call.request.Trace != nil
 		message.sizeBytes = request.SizeVT()
 		batchBytes += message.getFieldBytes()
 	}

@@ -26,10 +26,11 @@ var (
 
 // Causes that an error can match in addition to its outcome. GetFailure returns the others.
 var (
-	ErrClosed         = errors.New("client or writer is closed")
-	ErrTenantNotFound = errors.New("tenant not found")
-	ErrKeyFenced      = errors.New("idempotency key is fenced")
-	ErrKeyExpired     = errors.New("idempotency key has expired")
+	ErrClosed           = errors.New("client or writer is closed")
+	ErrTenantNotFound   = errors.New("tenant not found")
+	ErrConsumerNotFound = errors.New("consumer not found")
+	ErrKeyFenced        = errors.New("idempotency key is fenced")
+	ErrKeyExpired       = errors.New("idempotency key has expired")
 )
 
 // Error is a failed call. Every error of a call is an *Error or wraps one.
@@ -37,7 +38,7 @@ type Error struct {
 	// Failure has the outcome of the whole call, and the reason of its last attempt. It must not be modified.
 	Failure *fairlogv1.Failure
 
-	cause      error // A context's error, ErrClosed or nil.
+	cause      error // A context's error, ErrClosed, ErrConsumerNotFound or nil.
 	isReadOnly bool
 }
 
@@ -110,6 +111,13 @@ type VersionMismatchError struct {
 	CurrentVersions map[string]uint64 // Of each stream in ExpectedVersions.
 }
 
+// GenerationMismatchError means that a consumer's generation differs from ExpectedGeneration. It matches ErrOutcomeUnknown
+// if an earlier attempt of the call may have been stored before another writer's change, and otherwise ErrNotStored.
+type GenerationMismatchError struct {
+	wrappedError
+	CurrentGeneration uint64 // 0 if the consumer does not exist.
+}
+
 // OffsetTrimmedError means that a read began below StartOffset.
 type OffsetTrimmedError struct {
 	wrappedError
@@ -140,6 +148,8 @@ func newError(failure *fairlogv1.Failure, cause error) error {
 		return &OffsetMismatchError{wrapped, failure.EndOffset, failure.LogEpoch}
 	case reason == fairlogv1.Reason_VERSION_MISMATCH && isRefusal:
 		return &VersionMismatchError{wrapped, maps.Clone(failure.CurrentVersions)}
+	case reason == fairlogv1.Reason_GENERATION_MISMATCH:
+		return &GenerationMismatchError{wrapped, failure.GetCurrentGeneration()}
 	case reason == fairlogv1.Reason_OFFSET_TRIMMED:
 		return &OffsetTrimmedError{wrapped, failure.StartOffset, failure.LogEpoch}
 	case reason == fairlogv1.Reason_POSITION_DISCARDED:

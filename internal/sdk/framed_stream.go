@@ -20,15 +20,17 @@ const maxResultFrameBytes = 4 << 20
 
 // messageStream is the part of a grpc.ClientStream that an appendStream uses.
 type messageStream interface {
-	SendMsg(message any) error
+	messageSender
 	RecvMsg(message any) error
 	CloseSend() error
 }
 
+type messageSender interface{ SendMsg(message any) error }
+
 // framedStream is a messageStream on a connection of its own.
 type framedStream struct {
 	*framed.Connection
-	plain   *net.TCPConn // Below TLS.
+	socket  *streamSocket // Below TLS.
 	echoes  chan struct{}
 	pinging chan struct{} // Has an element while a Ping is being written.
 	payload []byte        // Of the last frame.
@@ -36,7 +38,9 @@ type framedStream struct {
 
 // openFramedStream returns a stream that the node has accepted, and that is closed when ctx ends. Its
 // error has a Failure only if the node refused it.
-func (c *Client) openFramedStream(ctx context.Context, node *node, token string) (*framedStream, error) {
+func (s *appendStream) openFramedStream(ctx context.Context, token string) (*framedStream, error) {
+	defer handshakeSlots.acquireSlot(handshakeSlotTime)()
+	c, node := s.client, s.node
 	c.mutex.Lock()
 	timeout := reconnectFactor * c.getSilenceTimeout(node)
 	c.mutex.Unlock()
@@ -44,30 +48,27 @@ func (c *Client) openFramedStream(ctx context.Context, node *node, token string)
 	if err != nil {
 		return nil, err
 	}
-	stopClosing := context.AfterFunc(ctx, func() { _ = plain.Close() })
-	socket := plain
+	socket := newStreamSocket(plain.(*net.TCPConn), s)
+	stopClosing := context.AfterFunc(ctx, socket.closeSocket)
+	defer time.AfterFunc(timeout, socket.closeSocket).Stop()
+	secured := net.Conn(socket)
 	if c.config.TLS != nil {
 		host, _, _ := net.SplitHostPort(node.address)
 		config := tlshost.BindHost(c.config.TLS, host)
 		config.NextProtos = []string{"h2"} // The port requires it.
-		socket = tls.Client(plain, config)
+		secured = tls.Client(socket, config)
 	}
-	stream := &framedStream{
-		Connection: framed.NewConnection(socket), plain: plain.(*net.TCPConn),
-		echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1),
-	}
-	if err := stream.exchangeOpenFrames(token, node.id.Load(), time.Now().Add(timeout)); err != nil {
+	stream := &framedStream{Connection: framed.NewConnection(secured), socket: socket, echoes: make(chan struct{}, 1), pinging: make(chan struct{}, 1)}
+	stream.Polled = socket.polled
+	if err := stream.exchangeOpenFrames(token, node.id.Load()); err != nil {
 		stopClosing()
-		_ = plain.Close()
+		socket.closeSocket()
 		return nil, err
 	}
 	return stream, nil
 }
 
-func (s *framedStream) exchangeOpenFrames(token string, nodeID uint32, deadline time.Time) error {
-	if err := s.SetDeadline(deadline); err != nil {
-		return err
-	}
+func (s *framedStream) exchangeOpenFrames(token string, nodeID uint32) error {
 	if _, err := io.WriteString(s, framed.Preface); err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (s *framedStream) exchangeOpenFrames(token string, nodeID uint32, deadline 
 	if len(answeringID) > 0 && string(answeringID) != strconv.FormatUint(uint64(nodeID), 10) {
 		return fmt.Errorf("the address leads to node %.10s, expected node %d", answeringID, nodeID)
 	}
-	return s.SetDeadline(time.Time{})
+	return nil
 }
 
 // readFrame returns the payload of the next frame, which the next call overwrites.
@@ -114,6 +115,8 @@ func (s *framedStream) readFrame(expectedKind framed.Kind) ([]byte, error) {
 
 // RecvMsg implements messageStream for a *resultBatch.
 func (s *framedStream) RecvMsg(message any) error {
+	for s.Polled != nil && s.ParkIfIdle() {
+	}
 	payload, err := s.readFrame(framed.Message)
 	if err != nil {
 		return err

@@ -59,9 +59,10 @@ type node struct {
 	downTime      time.Duration
 	reconnectTime time.Duration // When its connections are replaced if it is still down.
 	// roundTrip is measured when the node is marked up, and lowered by any faster call.
-	roundTrip time.Duration
-	isProbing bool
-	isWatched bool // watchIfSilent has checked it since its last response.
+	roundTrip  time.Duration
+	isProbing  bool
+	isWatched  bool // watchIfSilent has checked it since its last response.
+	wasRetried bool // retryNamedNode has marked it up since its last response.
 
 	lanes [laneCount]laneState
 	// The time of the last progress of a response on the main connection, and the token of the last read. They do not
@@ -82,7 +83,7 @@ func (s *laneState) getResponseTime() time.Duration { return time.Duration(s.res
 
 // recordResponse requires Client.mutex.
 func (n *node) recordResponse(lane lane, now time.Duration) {
-	n.responseTime, n.isWatched = now, false
+	n.responseTime, n.isWatched, n.wasRetried = now, false, false
 	n.lanes[lane].responseTime.Store(int64(now))
 }
 
@@ -246,6 +247,14 @@ func (c *Client) checkWithBackoff(node *node) bool {
 		return c.checkNode(node)
 	}
 	return node != nil && !node.isDown
+}
+
+// retryNamedNode marks a node up that a replica has named as the leader, so that the handshake of its append stream is the
+// probe. A search would add two handshakes to that one, for each client of a restarted node. node may be nil.
+func retryNamedNode(node *node) {
+	if node != nil && node.isDown && node.stream == nil && !node.wasRetried {
+		node.isDown, node.wasRetried = false, true
+	}
 }
 
 // markNodeDown stops new calls to node until it answers a probe, and reroutes its unsent appends.

@@ -3,6 +3,8 @@ package sdk
 import (
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -35,26 +37,54 @@ type tailPage struct {
 	tenantID, logEpoch, nextOffset uint64
 	records                        []Record
 	failure                        *fairlogv1.Failure
+	endOffset                      uint64
+	isHeartbeat                    bool
 }
 
-// tailPages is a decoded TailResponse: its batch, or else itself.
-type tailPages []tailPage
+// tailResponse is a decoded TailResponse.
+type tailResponse struct {
+	pages   []tailPage // Its batch, or else itself.
+	data    []byte     // What the pages alias, if the decoder reuses memory.
+	decoder pageDecoder
+}
+
+var tailResponsePool = sync.Pool{New: func() any { return &tailResponse{decoder: pageDecoder{reusesMemory: true}} }}
+
+func newTailResponse(reusesMemory bool) *tailResponse {
+	if reusesMemory {
+		return tailResponsePool.Get().(*tailResponse)
+	}
+	return new(tailResponse)
+}
+
+// recycle follows the last use of the records. A failure outlives that, and aliases r.data.
+func (r *tailResponse) recycle() {
+	if r.decoder.reusesMemory && !slices.ContainsFunc(r.pages, func(page tailPage) bool { return page.failure != nil }) {
+		r.decoder.records = r.decoder.records[:0]
+		tailResponsePool.Put(r)
+	}
+}
+
+// GetBuffer implements grpccodec.BufferOwner.
+func (r *tailResponse) GetBuffer(sizeBytes int) []byte {
+	r.data = slices.Grow(r.data[:0], sizeBytes)[:sizeBytes]
+	return r.data
+}
 
 // UnmarshalVTUnsafe is called by the codec.
-func (p *tailPages) UnmarshalVTUnsafe(data []byte) error {
+func (r *tailResponse) UnmarshalVTUnsafe(data []byte) error {
 	pageCount := 0
 	if err := splitFields(data, tailBatchField, func([]byte) error { pageCount++; return nil }, ignoreField); err != nil {
 		return err
 	}
-	*p = make(tailPages, 0, max(pageCount, 1))
-	var (
-		decoder  pageDecoder
-		response fairlogv1.TailResponse
-	)
+	r.pages = slices.Grow(r.pages[:0], max(pageCount, 1))
+	var response fairlogv1.TailResponse
 	addPage := func(encoded []byte) error {
 		response = fairlogv1.TailResponse{}
-		records, err := decoder.decodePage(encoded, tailRecordsField, response.UnmarshalVTUnsafe)
-		*p = append(*p, tailPage{response.Tenant, response.TenantId, response.LogEpoch, response.NextOffset, records, response.Failure})
+		records, err := r.decoder.decodePage(encoded, tailRecordsField, response.UnmarshalVTUnsafe)
+		r.pages = append(r.pages, tailPage{
+			response.Tenant, response.TenantId, response.LogEpoch, response.NextOffset, records, response.Failure, response.EndOffset, response.Heartbeat,
+		})
 		return err
 	}
 	if pageCount == 0 {
@@ -67,6 +97,32 @@ func (p *tailPages) UnmarshalVTUnsafe(data []byte) error {
 type pageDecoder struct {
 	message    fairlogv1.Record
 	commitTime timestamppb.Timestamp
+
+	// With reusesMemory, the data will be overwritten, so no string aliases it. The pages are then parts of records.
+	reusesMemory bool
+	records      []Record
+}
+
+// allocateRecords returns an empty slice with that capacity.
+func (d *pageDecoder) allocateRecords(recordCount int) []Record {
+	if !d.reusesMemory {
+		return make([]Record, 0, recordCount)
+	}
+	start := len(d.records)
+	d.records = slices.Grow(d.records, recordCount)[:start+recordCount]
+	return d.records[start:start:len(d.records)]
+}
+
+// cloneStrings follows the decoding of d.message.
+func (d *pageDecoder) cloneStrings() {
+	message := &d.message
+	message.Stream, message.IdempotencyKey = strings.Clone(message.Stream), strings.Clone(message.IdempotencyKey)
+	if aliased := message.Headers; aliased != nil {
+		message.Headers = make(map[string]string, len(aliased))
+		for name, value := range aliased {
+			message.Headers[strings.Clone(name)] = strings.Clone(value)
+		}
+	}
 }
 
 // decodePage returns the records in recordsField, which alias data, and passes each other field to mergeField.
@@ -75,10 +131,13 @@ func (d *pageDecoder) decodePage(data []byte, recordsField protowire.Number, mer
 	if err := splitFields(data, recordsField, func([]byte) error { recordCount++; return nil }, mergeField); err != nil {
 		return nil, err
 	}
-	records, message, commitTime := make([]Record, 0, recordCount), &d.message, &d.commitTime
+	records, message, commitTime := d.allocateRecords(recordCount), &d.message, &d.commitTime
 	err := splitFields(data, recordsField, func(encoded []byte) error {
 		*message, commitTime.Seconds, commitTime.Nanos = fairlogv1.Record{CommitTime: commitTime}, 0, 0
 		err := message.UnmarshalVTUnsafe(encoded)
+		if d.reusesMemory {
+			d.cloneStrings()
+		}
 		// A large append has its headers only in the page's first record of it.
 		if last := len(records) - 1; last >= 0 && message.Headers == nil && records[last].AppendFirstOffset == message.AppendFirstOffset {
 			message.Headers = maps.Clone(records[last].Headers)

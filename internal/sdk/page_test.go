@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
 func TestPageKeepsNoFieldOfThePreviousRecord(t *testing.T) {
@@ -35,12 +37,12 @@ func TestPageKeepsNoFieldOfThePreviousRecord(t *testing.T) {
 	batch := protowire.AppendBytes(protowire.AppendTag(nil, tailBatchField, protowire.BytesType), encoded)
 	expectedPage := tailPage{tenant: "alpha", nextOffset: 7, records: expected}
 	for pageCount, encoded := range map[int][]byte{1: encoded, 2: slices.Repeat(batch, 2)} {
-		var pages tailPages
-		if err := pages.UnmarshalVTUnsafe(encoded); err != nil || !reflect.DeepEqual(pages, slices.Repeat(tailPages{expectedPage}, pageCount)) {
-			t.Errorf("pages = %+v with error %v, expected %d times %+v", pages, err, pageCount, expectedPage)
+		var response tailResponse
+		if err := response.UnmarshalVTUnsafe(encoded); err != nil || !reflect.DeepEqual(response.pages, slices.Repeat([]tailPage{expectedPage}, pageCount)) {
+			t.Errorf("pages = %+v with error %v, expected %d times %+v", response.pages, err, pageCount, expectedPage)
 		}
 		for sizeBytes := range encoded {
-			actualError := new(tailPages).UnmarshalVTUnsafe(encoded[:sizeBytes])
+			actualError := new(tailResponse).UnmarshalVTUnsafe(encoded[:sizeBytes])
 			expectedError := new(fairlogv1.TailResponse).UnmarshalVT(encoded[:sizeBytes])
 			if (actualError == nil) != (expectedError == nil) {
 				t.Errorf("error of the first %d bytes = %v, expected %v", sizeBytes, actualError, expectedError)
@@ -58,13 +60,13 @@ func FuzzTailPages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var (
-			actual   tailPages
+			decoded  tailResponse
 			response fairlogv1.TailResponse
 		)
-		if actual.UnmarshalVTUnsafe(encoded) != nil || proto.Unmarshal(encoded, &response) != nil {
+		if decoded.UnmarshalVTUnsafe(encoded) != nil || proto.Unmarshal(encoded, &response) != nil {
 			return
 		}
-		expected := response.Batch
+		actual, expected := decoded.pages, response.Batch
 		if len(expected) == 0 {
 			expected = []*fairlogv1.TailResponse{&response}
 		}
@@ -89,5 +91,24 @@ func TestPageRestoresOmittedHeaders(t *testing.T) {
 		if actual := records[index].Headers; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("headers of record %d = %v, expected %v", index, actual, expected)
 		}
+	}
+}
+
+func TestReusedResponseOverwritesOnlyTheDataOfItsRecords(t *testing.T) {
+	response := newTailResponse(true)
+	decode := func(text string) Record {
+		page := &fairlogv1.TailResponse{Records: []*fairlogv1.Record{
+			{Data: []byte(text), IdempotencyKey: text, Stream: text, Headers: map[string]string{text: text}},
+		}}
+		encoded, _ := (&fairlogv1.TailResponse{Batch: []*fairlogv1.TailResponse{page, {Records: []*fairlogv1.Record{{Offset: 9}}}}}).MarshalVT()
+		if err := (grpccodec.Codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, response); err != nil {
+			t.Fatal(err)
+		}
+		return response.pages[0].records[0]
+	}
+	actual, _ := decode("old"), decode("new")
+	expected := Record{Data: []byte("new"), Key: "old", Stream: "old", Headers: map[string]string{"old": "old"}, CommitTime: time.Unix(0, 0).UTC()}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("first record after the second response = %+v, expected %+v", actual, expected)
 	}
 }

@@ -8,15 +8,41 @@ import (
 // The caller, the sender and the receiver write a call and its tenant in turn, usually on three cores.
 // Prefetching a batch overlaps its cache misses. See journal/commit-latency.md.
 
+// The cache misses on the calls take longer than all other work under Client.mutex, so large batches prefetch without it.
+// A call can finish meanwhile, so only its address is used.
+
+// minUnlockedPrefetchCount is the number of results whose cache misses take longer than acquiring Client.mutex again.
+const minUnlockedPrefetchCount = 32
+
+// maxPrefetchedCallCount calls fit in a core's cache beside their payloads.
+const maxPrefetchedCallCount = 512
+
 // maxPrefetchedBytes is the part of a record after which the processor prefetches by itself.
 const maxPrefetchedBytes = 2 << 10
 
-func prefetchSubmitted(calls []*call) {
+// prefetchCalls reads none of calls.
+func prefetchCalls(calls []*call) {
 	var prefetcher cpucache.Prefetcher
 	for _, call := range calls {
 		cpucache.AddValue(&prefetcher, call)
 	}
 	prefetcher.Run()
+}
+
+// prefetchInbox requires sendMutex, and not Client.mutex.
+func (s *appendStream) prefetchInbox() {
+	s.inbox.mutex.Lock()
+	calls := append(s.batch, s.inbox.calls[:min(len(s.inbox.calls), maxPrefetchedCallCount)]...)
+	s.inbox.mutex.Unlock()
+	prefetchCalls(calls)
+	clear(calls)
+	s.batch = calls[:0]
+}
+
+// prefetchSubmitted requires Client.mutex.
+func prefetchSubmitted(calls []*call) {
+	prefetchCalls(calls)
+	var prefetcher cpucache.Prefetcher
 	for _, call := range calls {
 		cpucache.AddValue(&prefetcher, call.tenant)
 		cpucache.AddSlice(&prefetcher, call.request.Records[:1])
@@ -24,25 +50,33 @@ func prefetchSubmitted(calls []*call) {
 	prefetcher.Run()
 }
 
-// prefetchCalls requires Client.mutex.
-func (s *appendStream) prefetchCalls(results []*fairlogv1.AppendResult) {
-	calls := &s.inFlight.calls
+// prefetchAnswered requires Client.mutex, and may release it meanwhile.
+func (s *appendStream) prefetchAnswered(results []*fairlogv1.AppendResult) {
+	c, calls := s.client, &s.inFlight.calls
 	var prefetcher cpucache.Prefetcher
 	for _, result := range results {
 		cpucache.AddValue(&prefetcher, calls.GetHomeSlot(result.RequestId))
 	}
 	prefetcher.Run()
 	for _, result := range results {
-		cpucache.AddValue(&prefetcher, calls.Get(result.RequestId))
+		s.answered = append(s.answered, calls.Get(result.RequestId))
 	}
-	prefetcher.Run()
+	if len(results) >= minUnlockedPrefetchCount {
+		c.mutex.Unlock()
+		prefetchCalls(s.answered)
+		c.lock()
+	} else {
+		prefetchCalls(s.answered)
+	}
 	for _, result := range results {
 		if call := calls.Get(result.RequestId); call != nil {
 			cpucache.AddValue(&prefetcher, call.tenant)
-			cpucache.AddValue(&prefetcher, &s.client.activeCalls.entries[call.activeIndex])
+			cpucache.AddValue(&prefetcher, &c.activeCalls.entries[call.activeIndex])
 		}
 	}
 	prefetcher.Run()
+	clear(s.answered)
+	s.answered = s.answered[:0]
 }
 
 // prefetchPayloads covers the first record of each call.

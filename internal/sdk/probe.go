@@ -101,7 +101,7 @@ func (c *Client) recordUnreadResponses() {
 		c.adoptSharedResponse(node)
 		if stream := node.stream; stream != nil && stream.framed != nil && stream.inFlight.getCount() > 0 {
 			silence := c.now - node.responseTime
-			if silence >= c.getSuspicionDelay() && hasUnreadBytes(stream.framed.plain) {
+			if silence >= c.getSuspicionDelay() && stream.framed.socket.hasUnreadBytes() {
 				node.recordResponse(laneAppend, c.now)
 			}
 		}

@@ -27,7 +27,7 @@ func (c *Client) ReadStream(ctx context.Context, request ReadStreamRequest) (Rea
 		Tenant: request.Tenant, TenantId: request.TenantID, Stream: request.Stream, FromVersion: request.FromVersion,
 		Backward: request.Backward, MaxBytes: clampMaxBytes(request.MaxBytes),
 	}
-	response, err := invokeLeader[streamPage](ctx, c, fairlogv1.LogService_ReadStream_FullMethodName, message, &message.TenantId, new(uint64), request.Retry)
+	response, err := invokeLeader[streamPage](ctx, c, fairlogv1.LogService_ReadStream_FullMethodName, message.Tenant, message, &message.TenantId, new(uint64), request.Retry)
 	if err != nil {
 		return ReadStreamResult{}, err
 	}

@@ -115,7 +115,9 @@ func (c *Client) updateRoute(call *call, failure *fairlogv1.Failure) {
 	case group.leader == call.node: // Otherwise the failure is older than what the group knows.
 		group.leader, group.hintedLeader = nil, c.nodesByID[failure.LeaderNodeId]
 		if group.hintedLeader != call.node && call.redirectCount < maxHintCount {
-			group.leader = group.hintedLeader
+			if group.leader = group.hintedLeader; call.class == classPoint && failure.Reason == fairlogv1.Reason_NOT_LEADER {
+				retryNamedNode(group.leader)
+			}
 		}
 	}
 }

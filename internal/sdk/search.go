@@ -2,9 +2,7 @@ package sdk
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -21,10 +19,6 @@ const (
 	// lookupTimeout bounds a search's request, which can queue behind the appends on its connection.
 	lookupTimeout = 10 * time.Second
 )
-
-// searchSlots limits the clients of one process that start to search at once, as in a gateway with a client for each
-// token. Each needs TLS handshakes, and thousands of those would share the processors until all had timed out.
-var searchSlots = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 
 // group is what the client knows about a Raft group. All its tenants share it.
 type group struct {
@@ -80,19 +74,10 @@ func (c *Client) startSearch(group *group) {
 	needsSlot := c.searchCount == 1
 	go func() {
 		if needsSlot {
-			defer c.acquireSearchSlot()()
+			defer searchSlots.acquireSlot(min(c.getSuspicionDelay(), maxSearchDelay))()
 		}
 		c.searchLeader(group, isResumed)
 	}()
-}
-
-// acquireSearchSlot waits for one of searchSlots. A search that outlasts getSuspicionDelay waits for the cluster,
-// not for a processor, so its slot is then released early.
-func (c *Client) acquireSearchSlot() (release func()) {
-	searchSlots <- struct{}{}
-	release = sync.OnceFunc(func() { <-searchSlots })
-	time.AfterFunc(min(c.getSuspicionDelay(), maxSearchDelay), release)
-	return release
 }
 
 func (c *Client) searchLeader(group *group, mustWait bool) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/wire/framed"
 )
 
 const (
@@ -56,7 +57,9 @@ type appendStream struct {
 	sendTime  time.Duration
 	writtenID uint64 // The last request that the transport accepted.
 
-	// isRotating is set once the node has refused the stream's token, and the client has another one.
+	answered []*call // Scratch space of prefetchAnswered.
+
+	// isRotating is set once the client has another token, and the node has refused the stream's or their keys differ.
 	// The sender then closes its side, and the node answers every append before it ends the stream.
 	isRotating atomic.Bool
 }
@@ -64,6 +67,7 @@ type appendStream struct {
 // openStream returns the node's stream, which it starts if there is none.
 func (c *Client) openStream(node *node) *appendStream {
 	if node.stream == nil {
+		c.closeUnusedStreams()
 		node.stream = &appendStream{client: c, node: node, wake: make(chan struct{}, 1), framedResult: make(chan struct{}), sendTime: -never}
 		node.stream.sendMutex.Lock()
 		node.stream.ctx, node.stream.cancel = context.WithCancel(c.ctx)
@@ -109,6 +113,7 @@ func (s *appendStream) runStream() {
 		s.closeStream(failure)
 		return
 	}
+	s.client.config.watchTokenKey(ctx, token, s.replaceStream)
 	receiveError := make(chan error, 1)
 	go func() {
 		receiveError <- s.receiveResults(rpc, token)
@@ -148,7 +153,7 @@ func (s *appendStream) startRPC(ctx context.Context, token string) (messageStrea
 	var stream *framedStream
 	var err error
 	if len(c.config.DialOptions) == 0 {
-		stream, err = c.openFramedStream(ctx, s.node, token)
+		stream, err = s.openFramedStream(ctx, token)
 	}
 	c.lock()
 	if s.framed = stream; stream != nil {
@@ -166,6 +171,7 @@ func (s *appendStream) startRPC(ctx context.Context, token string) (messageStrea
 	}
 	rpc, err := fairlogv1.NewLogServiceClient(connection).AppendStream(ctx)
 	if err != nil {
+		s.node.closeFailedConnection(laneMain)
 		return nil, err
 	}
 	if headers, _ := rpc.Header(); headers == nil {
@@ -199,6 +205,7 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 			_ = rpc.CloseSend()
 			return
 		}
+		s.prefetchInbox()
 		c.lock()
 		s.isIdle = false
 		if c.drainInbox(&s.inbox); !c.finishedCalls.IsEmpty() || c.streamToWake != nil {
@@ -232,7 +239,7 @@ func (s *appendStream) sendBatches(ctx context.Context, rpc messageStream) {
 }
 
 // writeBatch sends s.batch, unless it is empty. It requires sendMutex, and not Client.mutex.
-func (s *appendStream) writeBatch(rpc messageStream, now time.Duration) error {
+func (s *appendStream) writeBatch(rpc messageSender, now time.Duration) error {
 	if len(s.batch) == 0 {
 		return nil
 	}
@@ -249,13 +256,19 @@ func (s *appendStream) writeBatch(rpc messageStream, now time.Duration) error {
 	return err
 }
 
-// unlockAndSend is unlockAndDeliver after dispatchCall. If added is alone on its stream, the calling goroutine writes it,
-// which saves waking the sender. That write cannot block, because the socket's send buffer is empty.
+// unlockAndSend is unlockAndDeliver after dispatchCall. If added is alone in its stream's queue and need not wait for a batch,
+// the calling goroutine writes it, which saves waking the sender.
 func (c *Client) unlockAndSend(added *call) {
 	s := c.streamToWake
-	isAlone := s != nil && s.queue.GetFirst() == added && s.queue.SizeBytes <= maxDirectWriteBytes && s.inFlight.getCount() == 0
+	isAlone := s != nil && s.queue.GetFirst() == added && s.queue.SizeBytes <= maxDirectWriteBytes
 	hasOtherWork := !c.finishedCalls.IsEmpty() || len(c.openedWindows) > 0
-	if !isAlone || hasOtherWork || !s.isDrained || s.framed == nil || s.isRotating.Load() || !s.sendMutex.TryLock() {
+	if !isAlone || hasOtherWork || s.framed == nil || s.isRotating.Load() || !s.sendMutex.TryLock() {
+		c.unlockAndDeliver()
+		return
+	}
+	sender := s.findNonblockingSender()
+	if sender == nil {
+		s.sendMutex.Unlock()
 		c.unlockAndDeliver()
 		return
 	}
@@ -264,9 +277,20 @@ func (c *Client) unlockAndSend(added *call) {
 	now := c.now
 	s.isIdle, c.streamToWake = true, nil
 	c.mutex.Unlock()
-	if s.writeBatch(s.framed, now) != nil {
+	if s.writeBatch(sender, now) != nil {
 		s.cancel()
 	}
+}
+
+// findNonblockingSender returns nil unless a small message is due and its write cannot block. It requires both mutexes.
+func (s *appendStream) findNonblockingSender() messageSender {
+	if s.isDrained && s.inFlight.getCount() == 0 {
+		return s.framed
+	}
+	if polled := s.framed.Polled; polled != nil && s.getBatchDelay(s.client.now-s.sendTime) <= 0 && !polled.HasBacklog() {
+		return framed.QueuingSender{Connection: s.framed.Connection}
+	}
+	return nil
 }
 
 // updateIdleState closes the inbox if the sender has no other work, and opens it otherwise. It returns isIdle.
@@ -274,7 +298,7 @@ func (s *appendStream) updateIdleState(hasNoWork bool) bool {
 	c := s.client
 	if hasNoWork {
 		s.isIdle = s.inbox.setOpen(false)
-	} else if !s.inbox.isOpen && !c.isClosed && !s.node.isDown {
+	} else if !s.inbox.isOpen && !c.isClosed && !s.node.isDown && s.node.stream == s {
 		s.inbox.setOpen(true)
 		c.scheduleSweep(c.now + c.getSweepInterval())
 	}
@@ -305,7 +329,7 @@ func (s *appendStream) takeBatch() bool {
 			continue
 		}
 		call.state, call.stream = stateInFlight, s
-		call.sendDeadline = call.getDeadline()
+		call.sendTime, call.sendDeadline = s.client.now, call.getDeadline()
 		s.inFlight.addCall(call)
 		s.batch, s.hasResult, s.isDrained = append(s.batch, call), false, false
 		batchBytes += call.costBytes + len(call.request.Tenant) + len(call.request.Key) + len(call.request.AfterKey)
@@ -328,33 +352,42 @@ func (s *appendStream) receiveResults(rpc messageStream, token string) error {
 			}
 		}
 		c.lock()
-		if s.node.recordResponse(laneAppend, c.now); s.framed != nil {
-			c.shareResponse(s.node)
-		}
-		s.prefetchCalls(batch.Results)
-		for _, result := range batch.Results {
-			s.isDrained = s.isDrained || result.RequestId == s.inFlight.lastID
-			// The result of an attempt that has timed out has no call.
-			if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
-				if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {
-					continue // closeStream sends the call again.
-				}
-				s.node.limitRoundTrip(c.now - call.dispatchTime)
-				call.detach()
-				call.tenant.window.applyResult(call, result)
-				if failure := call.applyResult(result); failure != nil {
-					c.handleFailure(call, failure)
-				} else {
-					c.finishCall(call, nil, nil)
-				}
-			}
-		}
-		if !s.hasResult && !s.isIdle {
-			c.wakeStream(s)
-		}
-		s.hasResult = true
+		s.applyResults(batch.Results)
 		c.unlockAndDeliver()
 	}
+}
+
+// applyResults requires Client.mutex, which it may release before it changes anything.
+func (s *appendStream) applyResults(results []*fairlogv1.AppendResult) {
+	c := s.client
+	s.prefetchAnswered(results)
+	if s.node.recordResponse(laneAppend, c.now); s.framed != nil {
+		c.shareResponse(s.node)
+	}
+	for _, result := range results {
+		s.isDrained = s.isDrained || result.RequestId == s.inFlight.lastID
+		// The result of an attempt that has timed out has no call.
+		if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
+			if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {
+				continue // closeStream sends the call again.
+			}
+			s.node.limitRoundTrip(c.now - call.dispatchTime)
+			call.detach()
+			call.tenant.window.applyResult(call, result)
+			if failure := call.applyResult(result); failure != nil {
+				c.handleFailure(call, failure)
+			} else {
+				if trace := call.request.Trace; trace != nil {
+					*trace = AppendTrace{RoundTrip: c.now - call.sendTime, Leader: result.Trace}
+				}
+				c.finishCall(call, nil, nil)
+			}
+		}
+	}
+	if !s.hasResult && !s.isIdle {
+		c.wakeStream(s)
+	}
+	s.hasResult = true
 }
 
 // dependsOnToken reports whether failure refuses an append that a stream with another token might store. A
@@ -382,7 +415,9 @@ func (s *appendStream) closeStream(failure *fairlogv1.Failure) {
 	c.lock()
 	defer c.unlockAndDeliver()
 	c.closeInbox(&s.inbox)
-	s.node.stream = nil
+	if s.node.stream == s {
+		s.node.stream = nil
+	}
 	c.streamCount--
 	if failure.Reason == fairlogv1.Reason_TIMEOUT { // The stream has no deadline, so its connection was closed.
 		failure = fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s", failure.Message)

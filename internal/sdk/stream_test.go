@@ -37,7 +37,7 @@ func TestAppendAsyncDoesNotBlockOnAFullSocket(t *testing.T) {
 	c.lock()
 	stream := node.stream
 	c.mutex.Unlock()
-	if err := stream.framed.plain.SetWriteBuffer(1); err != nil {
+	if err := stream.framed.socket.SetWriteBuffer(1); err != nil {
 		t.Fatal(err)
 	}
 	request := AppendRequest{Tenant: "a", Records: [][]byte{make([]byte, 3000)}, Retry: &RetryPolicy{Timeout: time.Millisecond, Attempts: 1}}

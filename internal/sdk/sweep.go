@@ -28,6 +28,15 @@ func (c *Client) scheduleSweep(sweepTime time.Duration) {
 	}
 }
 
+// postponeIdleSweep precedes a new call, and lets its scheduleSweep replace a sweep that would find nothing else. A client
+// that is often idle then runs none, which matters in a process with thousands of them.
+func (c *Client) postponeIdleSweep() {
+	hasOpenInbox := func(n *node) bool { return n.stream != nil && n.stream.inbox.isOpen }
+	if c.activeCalls.getCount() == 0 && c.sweepTime-c.now < c.getSuspicionDelay() && !slices.ContainsFunc(c.nodes, hasOpenInbox) {
+		c.sweepTime = never
+	}
+}
+
 // scheduleCheck ensures that a sweep notices the call's deadline, which may have become earlier, and its context.
 func (c *Client) scheduleCheck(call *call) {
 	entry := &c.activeCalls.entries[call.activeIndex]
@@ -58,10 +67,10 @@ func (c *Client) sweepCalls() {
 		} else {
 			nextTime = min(nextTime, entry.deadline)
 		}
-		if entry.sendTime <= suspicionTime && entry.call.isAtNode() {
-			c.watchIfSilent(entry.call)
+		if entry.sendTime > suspicionTime || c.isAnsweringAppends(entry.appendNode) || !entry.call.isAtNode() {
+			continue
 		}
-		if entry.sendTime <= probeTime && entry.call.isAtNode() {
+		if c.watchIfSilent(entry.call); entry.sendTime <= probeTime {
 			c.probeIfSilent(entry.call.node, entry.call.getLane())
 			if entry.call.isPageRead() && !entry.call.hasResponseBegun.Load() {
 				node := entry.call.node
@@ -83,6 +92,13 @@ func (c *Client) sweepCalls() {
 	if c.activeCalls.getCount() > 0 || hasOpenInbox {
 		c.scheduleSweep(nextTime)
 	}
+}
+
+// isAnsweringAppends reports whether a point append at node, which may be nil, would start neither a watch nor a probe.
+// A sweep then need not read the calls of a backlog, whose cache misses would delay all results.
+func (c *Client) isAnsweringAppends(node *node) bool {
+	return node != nil && c.now-min(node.responseTime, node.lanes[laneAppend].getResponseTime()) < c.getSuspicionDelay() &&
+		c.getSilenceTimeout(node) == c.config.SilenceTimeout
 }
 
 // forEachActiveCall visits a snapshot of the active calls, so visit may see one that has finished.

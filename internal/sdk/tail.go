@@ -6,8 +6,10 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -37,31 +39,59 @@ var errStreamSuspended = errors.New("the tail stream was suspended for a read")
 // A batch with Err, such as an *OffsetTrimmedError, ends only that tenant. Tail returns the error
 // of handle, of ctx or of the token, or nil once no tenant is left.
 func (c *Client) Tail(ctx context.Context, request TailRequest, handle func(TailBatch) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t, err := c.newTail(ctx, request, handle)
+	if err != nil {
+		return err
+	}
+	return t.run()
+}
+
+// newTail does no I/O. The caller cancels ctx after run.
+func (c *Client) newTail(ctx context.Context, request TailRequest, handle func(TailBatch) error) (*tail, error) {
 	cursors := map[string]*tailCursor{}
 	for tenant, position := range request.Positions {
 		cursors[tenant] = &tailCursor{tenant: tenant, position: position}
 	}
 	for tenant, offset := range request.Offsets {
 		if cursors[tenant] != nil {
-			return newArgumentError("tail has tenant %q in both Positions and Offsets", tenant)
+			return nil, newArgumentError("tail has tenant %q in both Positions and Offsets", tenant)
 		}
 		cursors[tenant] = &tailCursor{tenant: tenant, position: Position{Offset: offset}}
 	}
-	if len(cursors) == 0 {
-		return newArgumentError("tail has 0 tenants, expected at least 1")
+	if interval := request.HeartbeatInterval; interval != 0 && (interval < fairlogv1.MinHeartbeatInterval || interval > fairlogv1.MaxHeartbeatInterval) {
+		return nil, newArgumentError("HeartbeatInterval is %v, expected %v to %v", interval, fairlogv1.MinHeartbeatInterval, fairlogv1.MaxHeartbeatInterval)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	if prefix := request.StreamPrefix; len(prefix) > fairlogv1.MaxStreamNameBytes || !utf8.ValidString(prefix) {
+		return nil, newArgumentError("StreamPrefix is %.64q, expected at most %d bytes of UTF-8", prefix, fairlogv1.MaxStreamNameBytes)
+	}
 	t := &tail{
 		client: c, ctx: ctx, maxBytes: clampMaxBytes(request.MaxBytes), handleBatch: handle,
+		streamPrefix: request.StreamPrefix, heartbeatInterval: request.HeartbeatInterval, reusesRecords: request.ReuseRecords,
 		cursors: cursors,
 		streams: map[*tailStream]bool{},
 		arrived: map[*node]bool{},
-		located: make(chan *call, len(cursors)),
+		located: make(chan tailLocation, len(cursors)),
 		events:  make(chan tailEvent),
+		actions: make(chan func() error),
 	}
+	switch t.discovery = t.newTailDiscovery(&request); {
+	case t.discovery == nil && len(cursors) == 0:
+		return nil, newArgumentError("tail has 0 tenants, expected at least 1")
+	case request.PartIndex|request.PartCount != 0 && (t.discovery == nil || t.discovery.selection == nil):
+		return nil, newArgumentError("tail has a part and positions, expected TenantPrefix or AllTenants too")
+	}
+	return t, nil
+}
+
+func (t *tail) run() error {
 	for _, cursor := range t.cursors {
-		c.submitCall(t.newLocateCall(cursor))
+		t.client.submitCall(t.newLocateCall(cursor))
+	}
+	if t.discovery != nil {
+		t.backgroundCount++
+		go t.discovery.run()
 	}
 	return t.runLoop()
 }
@@ -73,13 +103,26 @@ type tail struct {
 	maxBytes    uint32
 	handleBatch func(TailBatch) error
 
+	streamPrefix      string
+	heartbeatInterval time.Duration
+	reusesRecords     bool
+	discovery         *tailDiscovery // Nil if the request states all positions.
+	backgroundCount   int            // The goroutines that can still add a cursor.
+
 	cursors map[string]*tailCursor
 	streams map[*tailStream]bool // Those that have not ended or been replaced.
 	arrived map[*node]bool       // Nodes whose streams lack a tenant.
-	located chan *call           // Has room for the one locate call of each tenant.
+	located chan tailLocation
 	events  chan tailEvent
+	actions chan func() error // See postAction.
 
 	hasStarted bool // The leader of some tenant has been located.
+}
+
+// tailLocation is a finished locate call.
+type tailLocation struct {
+	cursor *tailCursor
+	call   *call
 }
 
 // tailCursor is the next position to deliver for one tenant.
@@ -93,10 +136,14 @@ type tailCursor struct {
 	confirmedTenantID atomic.Uint64
 	node              *node       // Nil while the leader is being located.
 	stream            *tailStream // The only stream whose responses count, or nil.
+	endOffset         uint64
+	// maxStartOffset is the log's end when it was found without the consumer, and 0 from the first batch on.
+	// position follows a trim up to there, because it stands for the oldest retained record.
+	maxStartOffset uint64
 }
 
 func (c *tailCursor) newBatch(records []Record, err error) TailBatch {
-	return TailBatch{Tenant: c.tenant, Records: records, NextPosition: c.position, NextOffset: c.position.Offset, Err: err}
+	return TailBatch{Tenant: c.tenant, Records: records, NextPosition: c.position, NextOffset: c.position.Offset, EndOffset: c.endOffset, Err: err}
 }
 
 type tailStream struct {
@@ -112,22 +159,22 @@ type tailStream struct {
 
 // tailEvent is a response of a stream, or the error that ended it.
 type tailEvent struct {
-	stream *tailStream
-	pages  tailPages
-	err    error
+	stream   *tailStream
+	response *tailResponse
+	err      error
 }
 
 func (t *tail) runLoop() error {
 	ticker := time.NewTicker(max(t.client.config.SilenceTimeout/2, time.Millisecond))
 	defer ticker.Stop()
 	var restart <-chan time.Time
-	for len(t.cursors) > 0 {
+	for len(t.cursors)+t.backgroundCount > 0 {
 		var err error
 		select {
-		case call := <-t.located:
-			if err = t.handleLocation(call); restart == nil {
-				restart = time.After(tailRestartDelay)
-			}
+		case location := <-t.located:
+			err = t.handleLocation(location.cursor, location.call)
+		case action := <-t.actions:
+			err = action()
 		case <-restart:
 			restart = nil
 			t.restartStreams()
@@ -136,9 +183,8 @@ func (t *tail) runLoop() error {
 				t.resumeStream(event.stream)
 			} else if event.err != nil {
 				t.endStream(event.stream, event.err)
-			}
-			for index := 0; index < len(event.pages) && err == nil && t.ctx.Err() == nil; index++ {
-				err = t.handlePage(event.stream, &event.pages[index])
+			} else {
+				err = t.handleResponse(event.stream, event.response)
 			}
 		case <-ticker.C:
 			t.checkNodes()
@@ -148,13 +194,25 @@ func (t *tail) runLoop() error {
 		if err != nil {
 			return err
 		}
+		if restart == nil && len(t.arrived) > 0 {
+			restart = time.After(tailRestartDelay)
+		}
 	}
 	return nil
 }
 
+// postLocation does not block.
+func (t *tail) postLocation(location tailLocation) {
+	select {
+	case t.located <- location:
+	default:
+		go t.postAction(func() error { return t.handleLocation(location.cursor, location.call) })
+	}
+}
+
 func (t *tail) newLocateCall(cursor *tailCursor) *call {
 	call := &call{ctx: t.ctx, request: AppendRequest{Tenant: cursor.tenant, TenantID: cursor.position.TenantID}, class: classLocate, isReadOnly: true}
-	call.done = func(AppendResult, error) { t.located <- call }
+	call.done = func(AppendResult, error) { t.postLocation(tailLocation{cursor, call}) }
 	// The node guards an offset against a reused name only if it has no epoch. With one, a read confirms the ID.
 	if position := cursor.position; position.TenantID == 0 && position.LogEpoch != 0 && position.Offset != 0 {
 		call.class, call.run = classRead, func(ctx context.Context, connection *grpc.ClientConn, tenantID uint64) (bool, error) {
@@ -183,8 +241,10 @@ func (t *tail) relocateCursor(cursor *tailCursor, failure *fairlogv1.Failure) {
 	c.unlockAndDeliver()
 }
 
-func (t *tail) handleLocation(call *call) error {
-	cursor := t.cursors[call.request.Tenant]
+func (t *tail) handleLocation(cursor *tailCursor, call *call) error {
+	if t.cursors[cursor.tenant] != cursor {
+		return nil
+	}
 	if call.err == nil {
 		if cursor.node, cursor.routedTenantID = call.node, call.tenantID; call.class == classRead {
 			cursor.position.TenantID = call.tenantID
@@ -202,8 +262,7 @@ func (t *tail) handleLocation(call *call) error {
 	if IsTransient(failure.Reason) || isCredentialFailure(failure) {
 		return call.err
 	}
-	delete(t.cursors, call.request.Tenant)
-	return t.handleBatch(cursor.newBatch(nil, NewError(failure)))
+	return t.endCursor(cursor, NewError(failure))
 }
 
 // restartStreams replaces the streams of each node that has new tenants.
@@ -237,7 +296,9 @@ func (t *tail) startStream(node *node, cursors []*tailCursor, isResumed bool) {
 	}
 	stream := &tailStream{node: node, token: t.client.config.getCurrentToken(), cancel: cancel, cursors: cursors, startTime: time.Since(processStartTime)}
 	stream.delayedReads = getDelayedReads(node.address, stream.token)
-	request := &fairlogv1.TailRequest{MaxBytes: t.maxBytes, AcceptsBatches: true}
+	request := &fairlogv1.TailRequest{
+		MaxBytes: t.maxBytes, AcceptsBatches: true, StreamPrefix: t.streamPrefix, HeartbeatIntervalMs: uint32(t.heartbeatInterval.Milliseconds()),
+	}
 	for _, cursor := range cursors {
 		cursor.stream = stream
 		cursor.confirmedTenantID.CompareAndSwap(0, cursor.position.TenantID)
@@ -249,6 +310,7 @@ func (t *tail) startStream(node *node, cursors []*tailCursor, isResumed bool) {
 	t.streams[stream] = true
 	go func() { t.postEvent(ctx, tailEvent{stream: stream, err: t.receiveResponses(ctx, stream, request)}) }()
 	go t.confirmTenantIDs(ctx, stream, request)
+	t.client.config.watchTokenKey(ctx, stream.token, func() { t.replaceStream(stream) })
 }
 
 // confirmTenantIDs looks up a key of each tenant whose ID is unconfirmed, until ctx ends. The stream itself
@@ -298,8 +360,8 @@ func (t *tail) receiveResponses(ctx context.Context, stream *tailStream, request
 	defer cancelRPC()
 	rpc, err := fairlogv1.NewLogServiceClient(connection).Tail(rpcContext, request)
 	for err == nil {
-		event := tailEvent{stream: stream}
-		if err = rpc.RecvMsg(&event.pages); err == nil && !t.postUnlessReadWaits(ctx, event) {
+		event := tailEvent{stream: stream, response: newTailResponse(t.reusesRecords)}
+		if err = rpc.RecvMsg(event.response); err == nil && !t.postUnlessReadWaits(ctx, event) {
 			cancelRPC()
 			t.postEvent(ctx, event)
 			return errStreamSuspended
@@ -335,27 +397,46 @@ func (t *tail) postEvent(ctx context.Context, event tailEvent) {
 	}
 }
 
+func (t *tail) handleResponse(stream *tailStream, response *tailResponse) (err error) {
+	defer response.recycle()
+	for index := 0; index < len(response.pages) && err == nil && t.ctx.Err() == nil; index++ {
+		err = t.handlePage(stream, &response.pages[index])
+	}
+	return err
+}
+
 func (t *tail) handlePage(stream *tailStream, page *tailPage) error {
 	cursor := t.cursors[page.tenant]
 	if cursor == nil || cursor.stream != stream {
 		return nil
 	}
 	// The node names the ID in a failure if it had accepted the position, so the deletion followed the call's start.
-	if len(page.records) > 0 || page.failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND && page.tenantID != 0 {
+	isProgress := page.failure == nil && (len(page.records) > 0 || page.isHeartbeat || t.streamPrefix != "")
+	if isProgress || page.failure.GetReason() == fairlogv1.Reason_TENANT_NOT_FOUND && page.tenantID != 0 {
 		cursor.position.TenantID = cursor.routedTenantID
 		cursor.confirmedTenantID.Store(cursor.routedTenantID)
 	}
-	if page.failure != nil {
+	if page.failure.GetReason() == fairlogv1.Reason_OFFSET_TRIMMED && page.failure.StartOffset <= cursor.maxStartOffset {
+		cursor.position.LogEpoch, cursor.position.Offset = page.failure.LogEpoch, page.failure.StartOffset
+		t.arrived[cursor.node], cursor.stream = true, nil
+	} else if page.failure != nil {
 		t.relocateCursor(cursor, page.failure)
+	}
+	if !isProgress {
 		return nil
 	}
-	if len(page.records) == 0 {
-		return nil
+	actual, expected := page.nextOffset, cursor.position.Offset
+	if len(page.records) > 0 {
+		actual = page.records[0].Offset
 	}
-	if actual, expected := page.records[0].Offset, cursor.position.Offset; actual != expected {
+	if actual < expected || actual > expected && t.streamPrefix == "" {
 		return NewError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "tail of tenant %q received offset %d, expected %d", page.tenant, actual, expected))
 	}
 	cursor.position.LogEpoch, cursor.position.Offset = page.logEpoch, page.nextOffset
+	cursor.endOffset, cursor.maxStartOffset = max(page.endOffset, page.nextOffset), 0
+	if t.streamPrefix != "" { // A node of an earlier release does not filter.
+		page.records = slices.DeleteFunc(page.records, func(record Record) bool { return !strings.HasPrefix(record.Stream, t.streamPrefix) })
+	}
 	return t.handleBatch(cursor.newBatch(page.records, nil))
 }
 

@@ -18,12 +18,17 @@ type tenantCache struct {
 
 	tenants map[string]*tenant
 	// snapshot is an immutable copy of tenants. It is replaced after len(tenants) misses, which amortizes the copy.
-	snapshot  atomic.Pointer[map[string]*tenant]
+	snapshot atomic.Pointer[map[string]*tenant]
+	// sole is the tenant of a cache that has only one. Its lookup has three cache misses fewer.
+	sole      atomic.Pointer[tenant]
 	missCount int
 }
 
 // peekTenant returns nil or a tenant that is, or recently was, in the cache.
 func (c *tenantCache) peekTenant(name string) *tenant {
+	if sole := c.sole.Load(); sole != nil && sole.name == name {
+		return sole
+	}
 	if snapshot := c.snapshot.Load(); snapshot != nil {
 		return (*snapshot)[name]
 	}
@@ -42,6 +47,9 @@ func (c *tenantCache) getTenant(name string) *tenant {
 		cached = &tenant{name: strings.Clone(name), resolveTime: -minResolveInterval}
 		cached.pointBuffer.Pool, cached.uploadBuffer.Pool = c.pointBuffer, c.uploadBuffer
 		c.tenants[cached.name] = cached
+		if c.sole.Store(nil); len(c.tenants) == 1 {
+			c.sole.Store(cached)
+		}
 	case cached != c.peekTenant(name):
 		if c.missCount++; c.missCount >= len(c.tenants) {
 			c.snapshot.Store(new(maps.Clone(c.tenants)))

@@ -44,6 +44,16 @@ type AppendRequest struct {
 	Retry *RetryPolicy
 	// OnProgress, if set, is called after each chunk of a bulk append. sentBytes restarts with each attempt.
 	OnProgress func(sentBytes, totalBytes int)
+	// Trace, if set, is filled before a point append succeeds. It costs a few allocations, so set it in a sample of appends.
+	Trace *AppendTrace
+}
+
+// AppendTrace describes the last attempt of an append. The rest of its latency was spent in the client, or in earlier attempts.
+type AppendTrace struct {
+	// RoundTrip runs from the encoding of the attempt to the receipt of its result.
+	RoundTrip time.Duration
+	// Leader has the part of RoundTrip that was spent at the leader. It is nil for a duplicate, and from an earlier release.
+	Leader *fairlogv1.AppendTrace
 }
 
 // AppendResult describes a stored append. The fields from TenantID on are also set with an error.
@@ -177,6 +187,22 @@ type TailRequest struct {
 	Offsets map[string]uint64
 	// MaxBytes limits a batch, as in ReadRequest.
 	MaxBytes int
+	// Consumer gives the position of each selected tenant, and of each with the zero Position. A tenant without it
+	// starts at its oldest retained record. Tail does not change the consumer; Consume does.
+	Consumer string
+	// TenantPrefix also selects the token's tenants whose names start with it, including new ones. AllTenants selects
+	// every one, which is the default with Consumer or PartCount, if Positions and Offsets are empty.
+	TenantPrefix string
+	AllTenants   bool
+	// PartIndex, from 0, selects one of PartCount parts of those tenants. A tenant's part depends only on its name and PartCount.
+	PartIndex, PartCount uint32
+	// StreamPrefix, if set, omits the records whose stream does not start with it. A batch can then have only a NextPosition.
+	StreamPrefix string
+	// HeartbeatInterval, if set, is 100 ms to 10 min. An idle tenant then has a batch without records at the start and in each interval.
+	HeartbeatInterval time.Duration
+	// ReuseRecords makes a batch's Records and their Data valid only until the handler returns. Keys, streams and headers stay valid.
+	// The tail then makes almost no garbage. Set it if the handler decodes or copies the data. See journal/polled-streams.md.
+	ReuseRecords bool
 }
 
 // TailBatch has whole appends of one tenant, or the error that ends that tenant's part of the tail.
@@ -185,7 +211,9 @@ type TailBatch struct {
 	Records      []Record
 	NextPosition Position
 	NextOffset   uint64
-	Err          error
+	// EndOffset is the log's end when the node took the records from it.
+	EndOffset uint64
+	Err       error
 }
 
 // WriterOptions configures a Writer.

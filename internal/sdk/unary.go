@@ -28,7 +28,7 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (ReadResult, err
 	if !request.Since.IsZero() {
 		message.Since = timestamppb.New(request.Since)
 	}
-	response, err := invokeLeader[readPage](ctx, c, fairlogv1.LogService_Read_FullMethodName, message,
+	response, err := invokeLeader[readPage](ctx, c, fairlogv1.LogService_Read_FullMethodName, message.Tenant, message,
 		&message.TenantId, &message.LogEpoch, request.Retry)
 	if err == nil && message.Since != nil && response.LogEpoch == 0 {
 		err = newArgumentError("the node has format version 1, and ignores Since")
@@ -61,14 +61,21 @@ func (c *Client) LookupKey(ctx context.Context, request KeyRequest) (KeyResult, 
 // ForwardRead is Read for a protobuf request.
 func (c *Client) ForwardRead(ctx context.Context, request *fairlogv1.ReadRequest) (*fairlogv1.ReadResponse, error) {
 	request = request.CloneVT()
-	return invokeLeader[fairlogv1.ReadResponse](ctx, c, fairlogv1.LogService_Read_FullMethodName, request,
+	return invokeLeader[fairlogv1.ReadResponse](ctx, c, fairlogv1.LogService_Read_FullMethodName, request.Tenant, request,
 		&request.TenantId, &request.LogEpoch, nil)
 }
 
 // ForwardTrim is Trim for a protobuf request.
 func (c *Client) ForwardTrim(ctx context.Context, request *fairlogv1.TrimRequest) (*fairlogv1.TrimResponse, error) {
 	request = request.CloneVT()
-	return invokeLeader[fairlogv1.TrimResponse](ctx, c, fairlogv1.LogService_Trim_FullMethodName, request, &request.TenantId, &request.LogEpoch, nil)
+	return invokeLeader[fairlogv1.TrimResponse](ctx, c, fairlogv1.LogService_Trim_FullMethodName, request.Tenant, request, &request.TenantId, &request.LogEpoch, nil)
+}
+
+// ForwardCheckDeletion is CheckDeletion at the tenant's leader.
+func (c *Client) ForwardCheckDeletion(ctx context.Context, request *fairlogv1.CheckDeletionRequest) (*fairlogv1.CheckDeletionResponse, error) {
+	request = request.CloneVT()
+	return invokeLeader[fairlogv1.CheckDeletionResponse](
+		ctx, c, fairlogv1.ClusterService_CheckDeletion_FullMethodName, request.Name, request, &request.TenantId, new(uint64), nil)
 }
 
 // ForwardResolveKey is ResolveKey for a protobuf request.
@@ -82,7 +89,7 @@ func (c *Client) ForwardLookupKey(ctx context.Context, request *fairlogv1.KeyReq
 }
 
 func (c *Client) sendKeyRequest(ctx context.Context, method string, request *fairlogv1.KeyRequest, policy *RetryPolicy) (*fairlogv1.KeyResponse, error) {
-	return invokeLeader[fairlogv1.KeyResponse](ctx, c, method, request, &request.TenantId, new(uint64), policy)
+	return invokeLeader[fairlogv1.KeyResponse](ctx, c, method, request.Tenant, request, &request.TenantId, new(uint64), policy)
 }
 
 func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest) (KeyResult, error) {
@@ -101,15 +108,15 @@ func (c *Client) queryKey(ctx context.Context, method string, request KeyRequest
 	}, nil
 }
 
-// invokeLeader calls a unary method of LogService on the leader of request's tenant. tenantIDField and logEpochField
+// invokeLeader calls a unary method on the leader of tenantName. tenantIDField and logEpochField
 // point into request, and are set before each send.
-func invokeLeader[Response any](ctx context.Context, c *Client, method string, request interface{ GetTenant() string },
+func invokeLeader[Response any](ctx context.Context, c *Client, method, tenantName string, request any,
 	tenantIDField, logEpochField *uint64, policy *RetryPolicy,
 ) (*Response, error) {
 	var response *Response
 	call := &call{
 		ctx:            ctx,
-		request:        AppendRequest{Tenant: request.GetTenant(), TenantID: *tenantIDField, Retry: policy},
+		request:        AppendRequest{Tenant: tenantName, TenantID: *tenantIDField, Retry: policy},
 		class:          classRead,
 		isReadOnly:     true,
 		skipsSearch:    ctx.Value(skipSearchKey{}) != nil,
@@ -120,14 +127,23 @@ func invokeLeader[Response any](ctx context.Context, c *Client, method string, r
 		*tenantIDField, *logEpochField, response = tenantID, call.omitAmbiguousEpoch(logEpoch), new(Response)
 		return invokeMethod(withoutForwarding(ctx), connection, method, request, response)
 	}
-	if method != fairlogv1.LogService_Read_FullMethodName && method != fairlogv1.LogService_ReadStream_FullMethodName {
-		call.class, call.isReadOnly = classControl, method == fairlogv1.LogService_LookupKey_FullMethodName
+	call.isForwarded = c.isForwarder
+	switch method {
+	case fairlogv1.LogService_LookupKey_FullMethodName, fairlogv1.ClusterService_CheckDeletion_FullMethodName:
+		call.class = classControl
+	case fairlogv1.LogService_ResolveKey_FullMethodName, fairlogv1.LogService_Trim_FullMethodName:
+		call.class, call.isReadOnly = classControl, false
+	case fairlogv1.LogService_PutConsumer_FullMethodName, fairlogv1.LogService_DeleteConsumer_FullMethodName:
+		// Without an expected generation, a repeated change could take effect twice.
+		call.class, call.isReadOnly = classControl, false
+		call.isForwarded = c.isForwarder && request.(interface{ GetExpectedGeneration() uint64 }).GetExpectedGeneration() != 0
 	}
-	// The response of a repeated trim would omit the records that the first has deleted, which the audit log needs.
-	call.isForwarded = c.isForwarder && method != fairlogv1.LogService_Trim_FullMethodName
 	c.submitCall(call)
 	if _, err := c.awaitCall(call); err != nil {
 		return nil, err
+	}
+	if trimmed, ok := any(response).(*fairlogv1.TrimResponse); ok && call.isUnknown {
+		trimmed.PreviousStartOffset = nil // An earlier send may have deleted the records, which the audit log must not omit.
 	}
 	return response, nil
 }
@@ -136,7 +152,7 @@ func invokeLeader[Response any](ctx context.Context, c *Client, method string, r
 func invokeMethod(ctx context.Context, connection *grpc.ClientConn, method string, request, response any, options ...grpc.CallOption) (isSent bool, err error) {
 	var server peer.Peer
 	err = connection.Invoke(ctx, method, request, response, append([]grpc.CallOption{grpc.Peer(&server)}, options...)...)
-	return server.Addr != nil, err
+	return server.Addr != nil, explainMissingMethod(method, err)
 }
 
 func withoutForwarding(ctx context.Context) context.Context {

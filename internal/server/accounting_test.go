@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/http2frame"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -272,6 +273,21 @@ func TestEachPartOfAStreamedAppendIsCharged(t *testing.T) {
 	}
 }
 
+func TestSmallLocalReadCostsOneCall(t *testing.T) {
+	const readCount = 100
+	f := startFixture(t)
+	account := f.getLeaderAccount("alpha")
+	read := func() { must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"})) }
+	read() // It pays for the handshake.
+	initialWork := account.GetTotalWork()
+	for range readCount {
+		read()
+	}
+	if actual := (account.GetTotalWork() - initialWork) / readCount; actual < tenantlimit.CallWork || actual >= 2*tenantlimit.CallWork {
+		t.Errorf("work charged for a read = %v, expected at least %v and under twice that", actual, tenantlimit.CallWork)
+	}
+}
+
 func TestCallsWithoutAValidTokenAreChargedToTheAnonymousAccount(t *testing.T) {
 	f := startFixture(t)
 	account := f.leader.limiter.GetAnonymousAccount()
@@ -320,5 +336,24 @@ func TestDuplicatesOnASharedStreamAreChargedDuringMetadataChanges(t *testing.T) 
 	}
 	if actual := f.getLeaderAccount("alpha").GetTotalWork() - initialWork; actual < duplicateCount*tenantlimit.UnstoredWork {
 		t.Errorf("work = %v, expected at least %v", actual, duplicateCount*tenantlimit.UnstoredWork)
+	}
+}
+
+func TestFramesThatArriveWithTheFirstTokenAreCharged(t *testing.T) {
+	const frameCount = 3000
+	f := startFixture(t)
+	account := f.leader.limiter.GetAccount(f.leader.metadata.GetTenantByName("alpha").Id)
+	clientEnd, serverEnd := net.Pipe()
+	defer func() { _ = clientEnd.Close() }()
+	source := (&connectionTable{maxCount: 1}).addConnection(serverEnd, nil)
+	meter := newFrameMeter(source, f.leader.limiter.GetFrameAccount())
+	data := append([]byte(http2.ClientPreface), make([]byte, frameCount*http2frame.HeaderBytes)...)
+	go func() { _, _ = clientEnd.Write(data) }()
+	buffer := make([]byte, readBufferBytes)
+	byteCount := must(meter.Read(buffer))
+	source.payer.Store(account)
+	must(io.ReadFull(meter, buffer[byteCount:len(data)]))
+	if actual, expected := account.GetTotalWork(), frameCount*tenantlimit.FrameWork-2*handshakeWork; actual < expected {
+		t.Errorf("charged work = %v, expected at least %v", actual, expected)
 	}
 }

@@ -100,7 +100,7 @@ func (s *Server) appendRecords(ctx context.Context, request *fairlogv1.AppendReq
 		return nil, failure
 	}
 	request.LogEpoch = omitAmbiguousEpoch(request.TenantId, request.LogEpoch, metadata.GetAmbiguousLogEpoch(tenant))
-	request.TenantId, request.ForwardedTokenId = tenant.Id, getCaller(ctx).getClientTokenID()
+	request.TenantId, request.ForwardedTokenId = tenant.Id, getCaller(ctx).getTokenReference()
 	local := s.newAttempt()
 	local.TenantID = tenant.Id
 	isBulk, failure := convertAppend(request, local.getRequest())

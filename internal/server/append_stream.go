@@ -12,6 +12,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
+	"github.com/hollowmere/fairlog/internal/platform/socketpoll"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
@@ -34,6 +35,12 @@ type appendStream struct {
 	caller      *caller
 	sendWakeup  chan struct{}
 	spaceWakeup chan struct{}
+	polled      *polledStream // Nil unless the streamPoller has its socket.
+	resultQueue *socketpoll.Queue[*polledStream]
+
+	sendMutex      sync.Mutex // Held from takeResults until the results are written.
+	takenCompleted []*streamAppend
+	takenRefusals  []streamRefusal
 
 	mutex           sync.Mutex
 	completed       []*streamAppend
@@ -86,7 +93,9 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 	stream.completed = append(stream.completed, a)
 	isFirst := len(stream.completed) == 1
 	stream.mutex.Unlock()
-	if isFirst {
+	if isFirst && stream.polled != nil {
+		stream.resultQueue.Add(stream.polled)
+	} else if isFirst {
 		signalWakeup(stream.sendWakeup)
 	}
 }
@@ -131,15 +140,14 @@ func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 	if err := call.SendHeader(nil); err != nil {
 		return err
 	}
-	return s.runAppendStream(ctx, newMessageReader(ctx), call)
+	return newBatchReader(ctx, s.newAppendStream(getCaller(ctx))).runStream(newMessageReader(ctx), call, new(sync.WaitGroup))
 }
 
-// runAppendStream serves an accepted stream of either transport, and returns its status.
-func (s *Server) runAppendStream(ctx context.Context, source messageSource, sink messageSink) error {
-	stream := s.newAppendStream(getCaller(ctx))
-	defer stream.close()
-	go func() { stream.endReading(newBatchReader(ctx, stream).readMessages(source)) }()
-	return stream.sendResults(ctx, sink)
+// runStream serves an accepted stream of either transport, and returns its status. Its reader, in reading, ends after the next message.
+func (r *batchReader) runStream(source messageSource, sink messageSink, reading *sync.WaitGroup) error {
+	defer r.stream.close()
+	reading.Go(func() { r.stream.endReading(r.readMessages(source)) })
+	return r.stream.sendResults(r.ctx, sink)
 }
 
 // sendResults sends everything that has completed since the last wake-up in one message.
@@ -162,38 +170,67 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 	}
 	defer context.AfterFunc(a.server.stopping, checkStream)()
 
-	var (
-		completed []*streamAppend
-		refusals  []streamRefusal
-		message   fairlogv1.AppendResult
-	)
 	for {
 		if <-a.sendWakeup; ctx.Err() != nil {
 			return ctx.Err()
 		}
+		a.sendMutex.Lock()
 		if isCheckDue.Swap(false) {
 			checkTimer.Reset(tokenCheckInterval)
 			watchdog.Reset(resultSendTimeout)
 			checkStream()
-			completed, refusals = nil, nil // Those of a burst do not stay.
+			a.dropLargeBuffers()
 		}
-		a.mutex.Lock()
-		completed, a.completed = a.completed, completed[:0]
-		refusals, a.refusals = a.refusals, refusals[:0]
-		a.unansweredCount -= len(completed) + len(refusals)
-		isFinished, endError := a.readingEnded && a.unansweredCount == 0, a.endError
-		a.mutex.Unlock()
-		if len(refusals) > 0 {
-			signalWakeup(a.spaceWakeup)
-		}
-		prefetchCompleted(completed)
-		a.caller.account.ChargeWork(estimateUnstoredWork(completed, refusals))
-		if err := writeResults(sink, &message, completed, refusals); err != nil || isFinished {
+		a.takeResults(false)
+		err := a.writeTakenResults(sink)
+		isFinished, endError := a.isFinished()
+		if a.sendMutex.Unlock(); err != nil || isFinished {
 			return cmp.Or(err, endError)
 		}
-		clear(completed)
-		clear(refusals)
 	}
+}
+
+// dropLargeBuffers frees those of a burst. It requires sendMutex.
+func (a *appendStream) dropLargeBuffers() {
+	if a.takenRefusals = nil; cap(a.takenCompleted) > maxPolledResultCount {
+		a.takenCompleted = nil
+	}
+}
+
+// takeResults requires sendMutex. For a worker of the streamPoller, it takes nothing and returns false unless the results
+// are few and the stream continues.
+func (a *appendStream) takeResults(isWorker bool) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isWorker && (a.readingEnded || len(a.refusals) > 0 || len(a.completed) > maxPolledResultCount) {
+		return false
+	}
+	a.takenCompleted, a.completed = a.completed, a.takenCompleted[:0]
+	a.takenRefusals, a.refusals = a.refusals, a.takenRefusals[:0]
+	a.unansweredCount -= len(a.takenCompleted) + len(a.takenRefusals)
+	return true
+}
+
+// writeTakenResults requires sendMutex.
+func (a *appendStream) writeTakenResults(sink messageSink) error {
+	completed, refusals := a.takenCompleted, a.takenRefusals
+	defer clear(completed)
+	defer clear(refusals)
+	if len(refusals) > 0 {
+		signalWakeup(a.spaceWakeup)
+	}
+	prefetchCompleted(completed)
+	if work := estimateUnstoredWork(completed, refusals); work > 0 {
+		a.caller.account.ChargeWork(work)
+	}
+	return writeResults(sink, completed, refusals)
+}
+
+// isFinished reports whether the stream has ended and has answered every append, and returns its status. It requires sendMutex.
+func (a *appendStream) isFinished() (bool, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.readingEnded && a.unansweredCount == 0, a.endError
 }
 
 func estimateUnstoredWork(completed []*streamAppend, refusals []streamRefusal) (work time.Duration) {
@@ -208,14 +245,19 @@ func estimateUnstoredWork(completed []*streamAppend, refusals []streamRefusal) (
 	return work
 }
 
-// writeResults releases every append in completed, even after an error. It overwrites message, which would otherwise be allocated.
-func writeResults(sink messageSink, message *fairlogv1.AppendResult, completed []*streamAppend, refusals []streamRefusal) error {
+var resultMessagePool = sync.Pool{New: func() any { return new(fairlogv1.AppendResult) }}
+
+// writeResults releases every append in completed, even after an error.
+func writeResults(sink messageSink, completed []*streamAppend, refusals []streamRefusal) error {
+	message := resultMessagePool.Get().(*fairlogv1.AppendResult)
+	defer resultMessagePool.Put(message)
 	writer, now := resultWriter{sink: sink, resultCount: len(completed) + len(refusals)}, tenantlimit.ReadClock()
 	for _, finished := range completed {
 		result := &finished.result
 		fillResult(message, finished.RequestID, *result)
 		if result.Failure == nil && !result.Duplicate {
 			message.WindowBytes = finished.ComputeWindow(int(finished.streamBytes), result.QueueTime, now)
+			message.Trace = finished.FinishTrace()
 		}
 		finished.releaseMemory(now)
 		writer.addResult(message)
@@ -230,19 +272,23 @@ func writeResults(sink messageSink, message *fairlogv1.AppendResult, completed [
 // acceptAppends counts appendCount appends as unanswered. It returns false if the stream has ended.
 func (a *appendStream) acceptAppends(ctx context.Context, appendCount int) bool {
 	for {
-		a.mutex.Lock()
-		isEnded, hasSpace := a.readingEnded, len(a.refusals) < maxUnsentRefusals
-		if hasSpace && !isEnded {
-			a.unansweredCount += appendCount
-		}
-		a.mutex.Unlock()
-		if hasSpace || isEnded {
-			return !isEnded
+		if isAccepted, isEnded := a.tryAcceptAppends(appendCount); isAccepted || isEnded {
+			return isAccepted
 		}
 		if a.awaitSender(ctx); ctx.Err() != nil {
 			return false
 		}
 	}
+}
+
+// tryAcceptAppends is acceptAppends without a wait.
+func (a *appendStream) tryAcceptAppends(appendCount int) (isAccepted, isEnded bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isAccepted = !a.readingEnded && len(a.refusals) < maxUnsentRefusals; isAccepted {
+		a.unansweredCount += appendCount
+	}
+	return isAccepted, a.readingEnded
 }
 
 // awaitSender waits until the sender has taken the refusals, or closes the connection.

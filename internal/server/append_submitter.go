@@ -37,8 +37,8 @@ type appendSubmitter struct {
 	evictionTime  time.Duration   // Of the next evictIdleTenants.
 	parked        []encodedAppend // Appends of unknown tenants, in arrival order.
 	parkedNames   map[string]bool
-	isSyncing     bool
-	lastRefusedID uint64 // The highest request ID that the server refused, of any tenant.
+	isSyncing     atomic.Bool // retryParked is running.
+	lastRefusedID uint64      // The highest request ID that the server refused, of any tenant.
 	admitted      []*tenantlimit.Append
 	refusals      []streamRefusal
 	request       fairlogv1.AppendRequest // Reused for decoding, as is timestamp.
@@ -61,8 +61,9 @@ type streamTenant struct {
 
 // submission is the context of the appends that reach the event loop together.
 type submission struct {
-	message         *pinnedMessage // Nil if each admitted append needs its own copy.
-	referenceCount  int32          // Of message, by the admitted appends.
+	message         *pinnedMessage   // Nil if each admitted append needs its own copy.
+	collector       *appendCollector // Nil on the stream's own goroutines.
+	referenceCount  int32            // Of message, by the admitted appends.
 	metadataVersion uint64
 	now             time.Duration
 	isSynced        bool               // A metadata update started after the current append arrived.
@@ -77,11 +78,12 @@ func newAppendSubmitter(ctx context.Context, stream *appendStream) *appendSubmit
 	}
 }
 
-// submitAppends passes the valid appends to the engine, and answers the others.
-func (s *appendSubmitter) submitAppends(appends []encodedAppend, message *pinnedMessage) {
+// submitAppends passes the valid appends to the engine, and answers the others. With a collector, it leaves them there and does not wait.
+func (s *appendSubmitter) submitAppends(appends []encodedAppend, message *pinnedMessage, collector *appendCollector) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	batch := s.startSubmission(message)
+	batch.collector = collector
 	s.evictIdleTenants(batch.now)
 	if len(appends) > 1 {
 		s.prefetchTenants(appends)
@@ -110,6 +112,12 @@ func (s *appendSubmitter) finishSubmission(batch *submission) {
 	}
 	if len(s.admitted) > 0 {
 		s.stream.caller.account.ChargeWork(tenantlimit.EstimateEngineWork(s.admitted))
+	}
+	if collector := batch.collector; collector != nil {
+		if collector.requests = append(collector.requests, s.admitted...); s.isSyncing.Load() {
+			collector.submitAppends() // Before those of retryParked.
+		}
+	} else if len(s.admitted) > 0 {
 		s.server.limiter.SubmitAppends(s.admitted...)
 	}
 	s.stream.addRefusals(s.refusals)
@@ -183,7 +191,7 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 
 // awaitKeyCheck reports whether it has acquired a key check of account. It does not stop a stream that other tenants share.
 func (s *appendSubmitter) awaitKeyCheck(batch *submission, account *tenantlimit.Account) bool {
-	if account != s.stream.caller.account {
+	if account != s.stream.caller.account || batch.collector != nil {
 		return false
 	}
 	if batch.now >= s.waitPeriodEndTime {
@@ -225,6 +233,9 @@ func (s *appendSubmitter) decodeAppend(data []byte, summary appendSummary, pendi
 		}
 	}
 	pending.Key, pending.AfterKey = pending.keyBuffer[:0], pending.afterKeyBuffer[:0]
+	if s.request.Trace {
+		pending.Trace = new(fairlogv1.AppendTrace)
+	}
 	isBulk, failure := convertAppend(&s.request, &pending.Append.Append)
 	if isBulk {
 		return newPointCostRefusal()
@@ -317,8 +328,7 @@ func (s *appendSubmitter) parkAppend(encoded *encodedAppend) *fairlogv1.Failure 
 	parked.tenantName = bytes.Clone(encoded.tenantName)
 	s.parked = append(s.parked, parked)
 	s.parkedNames[string(encoded.tenantName)] = true
-	if !s.isSyncing {
-		s.isSyncing = true
+	if !s.isSyncing.Swap(true) {
 		go s.retryParked()
 	}
 	return nil
@@ -347,5 +357,6 @@ func (s *appendSubmitter) retryParked() {
 		}
 		s.finishSubmission(&batch)
 	}
-	s.isSyncing, s.admitted, s.refusals = false, nil, nil
+	s.admitted, s.refusals = nil, nil
+	s.isSyncing.Store(false)
 }

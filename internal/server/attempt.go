@@ -79,7 +79,7 @@ func (a *attempt) submit(ctx context.Context) {
 		a.completion <- nodeapi.AppendResult{Failure: failure}
 		return
 	}
-	a.server.limiter.SubmitAppends(&a.Append)
+	a.server.limiter.SubmitAppend(&a.Append)
 }
 
 func (a *attempt) addChunk(chunk *bufferpool.Buffer) {

@@ -15,6 +15,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 // auditEntry describes a change that a caller has requested.
@@ -151,6 +152,8 @@ func (s *Server) describeRequest(operation string, request proto.Message) auditE
 		if tenant := s.metadata.GetTenantByName(entry.tenant); tenant != nil {
 			entry.oldValues = listFields(s.metadata.DescribeTenant(tenant), true)
 		}
+	case *metadatapb.ChangeKey:
+		entry.newValues = auditValues{"key_id": clusterkey.ID(request.KeyId).String()}
 	case *metadatapb.FinishRestore:
 		entry.tenant = s.metadata.GetTenant(request.TenantId).GetName()
 	case *fairlogv1.UpdateNodeRequest:

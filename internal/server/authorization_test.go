@@ -192,7 +192,7 @@ func TestHealthAndReflection(t *testing.T) {
 	if actual := must(watch.Recv()).Status; actual != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
 		t.Errorf("health while draining = %v, expected NOT_SERVING", actual)
 	}
-	if actual := f.callHTTP(f.leader, "", "GET /readyz", "").statusCode; actual != http.StatusServiceUnavailable {
-		t.Errorf("/readyz while draining = %d, expected 503", actual)
+	if actual := f.callHTTP(f.leader, "", "GET /readyz", ""); actual.statusCode != http.StatusServiceUnavailable || actual.text != "not ready\nThe node is stopping.\n" {
+		t.Errorf("/readyz while draining = %d %q, expected 503 with its cause", actual.statusCode, actual.text)
 	}
 }

@@ -185,14 +185,17 @@ func (r *batchReader) submitFields(data []byte, message *pinnedMessage) (rest []
 		if !r.stream.acceptAppends(r.ctx, len(r.appends)) {
 			return nil, context.Canceled
 		}
-		var work time.Duration
-		for index := range r.appends {
-			work += tenantlimit.AppendWork + r.appends[index].estimateWork()
-		}
-		r.account.AwaitDecoding(r.ctx.Done(), work)
-		r.submitter.submitAppends(r.appends, message)
+		r.account.AwaitDecoding(r.ctx.Done(), estimateDecodingWork(r.appends))
+		r.submitter.submitAppends(r.appends, message, nil)
 		clear(r.appends)
 	}
+}
+
+func estimateDecodingWork(appends []encodedAppend) (work time.Duration) {
+	for index := range appends {
+		work += tenantlimit.AppendWork + appends[index].estimateWork()
+	}
+	return work
 }
 
 // splitBatch adds up to maxSubmittedAppends appends of an encoded AppendBatch to appends, and returns

@@ -92,6 +92,9 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 	if failure := s.checkRecipient(header, err == nil); failure != nil {
 		return nil, failure
 	}
+	if unknownKey, ok := errors.AsType[*auth.UnknownKeyError](err); ok {
+		return nil, s.refuseUnknownKey(unknownKey)
+	}
 	// A node that reaches no peer still serves an operator, by its own clock.
 	if !hasClusterTime && (errors.Is(err, auth.ErrExpired) || err == nil && header.isLogCall && claims.NodeID == 0) {
 		return nil, s.refuseWithoutClusterTime(err)
@@ -117,17 +120,21 @@ func (s *Server) refuseWithoutClusterTime(err error) *fairlogv1.Failure {
 	return failure
 }
 
-// checkToken refuses a token that has expired or was revoked. Call it again after each wait that precedes an effect.
+// checkToken refuses a token that has expired, was revoked, or has a retired key. Call it again after each wait that precedes an effect.
 func (s *Server) checkToken(c *caller) *fairlogv1.Failure {
 	now := s.options.GetClusterTime()
 	s.expiringTokens.recordUse(c.Claims, now)
 	if c.NodeID == 0 {
-		return s.checkClaims(c.Claims, now)
+		failure := s.checkClaims(c.Claims, now)
+		if failure == nil && s.isRotatingKeys() {
+			s.keyUses.recordUse(c.Claims, now)
+		}
+		return failure
 	}
 	if failure := s.checkMembership(c.NodeID); failure != nil && !c.isReportCall {
 		return failure
 	}
-	return cmp.Or(s.checkClaims(c.Claims, now), s.checkRevocation(c.forwardedClient.tokenID))
+	return cmp.Or(s.checkClaims(c.Claims, now), s.checkForwardedToken(c.forwardedClient.tokenID, c.forwardedClient.keyID))
 }
 
 // checkMembership refuses a removed node. Its metadata may be frozen, so its checks of tokens and holds prove nothing.
@@ -142,7 +149,7 @@ func (s *Server) checkClaims(claims *auth.Claims, now time.Time) *fairlogv1.Fail
 	if !now.Before(claims.ExpireTime) {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "token expired at %s", claims.ExpireTime.UTC().Format(time.RFC3339))
 	}
-	if failure := s.checkRevocation(claims.TokenID); failure != nil {
+	if failure := cmp.Or(s.checkKey(claims), s.checkTokenID(claims.TokenID)); failure != nil {
 		return failure
 	}
 	return s.checkSuspension(claims)

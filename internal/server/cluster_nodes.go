@@ -7,12 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 )
 
@@ -151,60 +148,6 @@ func requireQuorums(view *clusterView, step string, nodeID uint32) *fairlogv1.Fa
 	}
 	return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "cannot %s node %d, because %d groups would have no quorum without it: %s",
 		step, nodeID, len(reasons), strings.Join(reasons[:min(len(reasons), maxQuotedReasonCount)], " "))
-}
-
-func (s clusterService) TransferLeader(ctx context.Context, request *fairlogv1.TransferLeaderRequest) (*fairlogv1.Empty, error) {
-	if failure := requireAdmin(ctx, "transfer_leader", ""); failure != nil {
-		return answerEmpty(failure)
-	}
-	// A transfer needs no metadata quorum, because it can be the way to restore one.
-	if syncFailure := s.syncMetadata(ctx); s.metadata.GetGroup(request.GroupId) == nil {
-		return answerEmpty(cmp.Or(syncFailure, fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS, "group %d does not exist", request.GroupId)))
-	}
-	entry, isForwarded := s.describeRequest("transfer_leader", request), getCaller(ctx).NodeID != 0
-	if !isForwarded {
-		s.writeAuditStart(ctx, entry)
-	}
-	failure := s.runShard(ctx, s.limiter.FindGroupInbox(request.GroupId), func(shard nodeapi.Shard, done func(*fairlogv1.Failure)) {
-		shard.TransferLeader(request.GroupId, request.NodeId, done)
-	})
-	if failure.GetReason() == fairlogv1.Reason_TIMEOUT && s.waitForSuccessor(ctx, request) {
-		failure = nil
-	}
-	if failure.GetReason() == fairlogv1.Reason_NOT_LEADER && shouldForward(ctx, failure) {
-		failure = s.callLeader(ctx, request.GroupId, failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
-			_, err := fairlogv1.NewClusterServiceClient(connection).TransferLeader(ctx, request)
-			return err
-		})
-	}
-	if !isForwarded {
-		s.writeAudit(ctx, entry, failure)
-	}
-	return answerEmpty(failure)
-}
-
-const (
-	// lateTransferTimeout covers the rest of a transfer's longest steps, and ends before an SDK attempt does.
-	lateTransferTimeout   = 3 * time.Second
-	successorPollInterval = 20 * time.Millisecond
-)
-
-// waitForSuccessor reports whether the requested node takes over from this one. On slow disks a transfer continues
-// after the engine's timeout.
-func (s *Server) waitForSuccessor(ctx context.Context, request *fairlogv1.TransferLeaderRequest) bool {
-	ctx, cancel := context.WithTimeout(ctx, lateTransferTimeout)
-	defer cancel()
-	for {
-		leaders, _ := s.getLeaders(ctx, []uint32{request.GroupId})
-		if leaderID := leaders[request.GroupId]; leaderID != 0 && leaderID != s.options.NodeID {
-			return request.NodeId == 0 || leaderID == request.NodeId
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(successorPollInterval):
-		}
-	}
 }
 
 // maxSyntheticKeyCount keys take about 2 TB.

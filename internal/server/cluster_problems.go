@@ -76,7 +76,7 @@ func (v *clusterView) findProblems(now time.Time) []*fairlogv1.Problem {
 				"The certificate of node %d is refused: %s.", node.Id, strings.TrimSuffix(validity, `"`))
 		}
 	}
-	problems = slices.Concat(problems, v.findMetadataProblems(), v.findQuorumProblems(), v.findGroupProblems())
+	problems = slices.Concat(problems, v.findMetadataProblems(), v.findQuorumProblems(), v.findGroupProblems(), v.findKeyProblems())
 	var reports []*fairlogv1.NodeReport
 	for _, node := range v.nodes {
 		if report := v.reports[node.Id]; report != nil {

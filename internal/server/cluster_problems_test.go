@@ -74,7 +74,7 @@ func TestTokenIsReportedWhileItIsUsedAndDueForRenewal(t *testing.T) {
 		token, _, err := auth.Mint(key, auth.Grant{Scopes: auth.ScopeRead, Lifetime: test.lifetime})
 		var tokens expiringTokens
 		useTime := time.Now().Add(test.age)
-		tokens.recordUse(must(auth.NewVerifier(key, time.Now, 1).Verify(must(token, err))), useTime)
+		tokens.recordUse(must(auth.NewVerifier(clusterkey.NewFixedStore(key), time.Now, 1).Verify(must(token, err))), useTime)
 		if actual := len(tokens.collectTokens(metadata.NewState(), useTime.Add(test.idleTime))); actual != test.expectedCount {
 			t.Errorf("%+v: reported token count = %d", test, actual)
 		}

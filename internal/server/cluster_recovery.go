@@ -96,8 +96,13 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 	if !request.AcceptDataLoss {
 		return preview, nil
 	}
-	s.writeAuditStart(ctx, describeRecoveryAudit(request, preview))
 	plan.Command.TokenSuspension = s.newTokenSuspension(ctx)
+	if plan.Command.Groups[0].Id == metadata.GroupID {
+		if plan.Command.TokenSuspension.KeyIds, failure = s.listDoubtfulKeys(ctx, view); failure != nil {
+			return nil, failure
+		}
+	}
+	s.writeAuditStart(ctx, describeRecoveryAudit(request, preview))
 	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
 	if failure != nil {
 		return nil, failure

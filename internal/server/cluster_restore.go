@@ -94,8 +94,14 @@ func (s *Server) restoreClusterState(ctx context.Context, encoded []byte) *fairl
 	if len(encoded) > maxClusterStateBytes || state.UnmarshalVT(encoded) != nil {
 		return newInvalidArgument("cluster_state has %d bytes that are not a part of a catalog", len(encoded))
 	}
-	ownSecret := s.options.Key.GetHashSecret()
+	if failure := s.checkArchivedRetirements(state.RetiredKeyIds); failure != nil {
+		return failure
+	}
+	ownSecret := s.options.Keys.GetRing().GetActiveKey().GetHashSecret()
 	hasSameKey := subtle.ConstantTimeCompare(state.HashSecret, ownSecret[:]) == 1
+	if !hasSameKey || !s.metadata.HasFormatVersion(metadata.FormatVersion4) {
+		state.RetiredKeyIds = nil
+	}
 	if state.HashSecret, state.TokenSuspension = nil, nil; hasSameKey { // The archived cluster's tokens are valid here.
 		state.TokenSuspension = s.newTokenSuspension(ctx)
 	}
@@ -240,6 +246,12 @@ func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fai
 	}
 	if failure := cmp.Or(checkRestoredPosition("the log's start", log.Start.Offset, log.Start.Byte, log.Start.PreviousCommitTime),
 		checkRestoredPosition("the log's end", log.EndOffset, log.EndByte, log.FirstTime, log.LastTime, log.KeyHorizon)); failure != nil {
+		return failure
+	}
+	if err := log.Consumers.Validate(maxRestoredPosition); err != nil {
+		return newInvalidArgument("the log has malformed consumers: %v", err)
+	}
+	if failure := metadata.CheckConsumerFormat(r.server.metadata.GetFormatVersion()); failure != nil && log.Consumers != nil {
 		return failure
 	}
 	return r.runStep(nodeapi.RestoreStep{Log: log})

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 )
 
@@ -193,7 +194,7 @@ func (s clusterService) GetTenant(ctx context.Context, request *fairlogv1.GetTen
 		defer cancelHalf()
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
-		_ = s.callLeader(ctx, metadata.GetServingGroupID(tenant), failure.LeaderNodeId, func(connection grpc.ClientConnInterface) error {
+		_ = s.callLeader(ctx, metadata.GetServingGroupID(tenant), failure.LeaderNodeId, func(_ uint32, connection grpc.ClientConnInterface) error {
 			remote, err := fairlogv1.NewClusterServiceClient(connection).GetTenant(ctx, request)
 			if remote.GetTenantId() == tenant.Id {
 				described.Usage = remote.Usage
@@ -268,11 +269,7 @@ func (s clusterService) CheckDeletion(
 		shard.CheckDeletion(tenant.Id, request, done)
 	})
 	if shouldForward(ctx, failure) {
-		failure = s.callLeader(ctx, metadata.GetServingGroupID(tenant), failure.LeaderNodeId, func(connection grpc.ClientConnInterface) (err error) {
-			response, err = fairlogv1.NewClusterServiceClient(connection).CheckDeletion(ctx, request)
-			return err
-		})
-		failure = s.convertRemoteFailure(ctx, failure)
+		response, failure = forwardRequest(ctx, s.Server, (*sdk.Client).ForwardCheckDeletion, request)
 	}
 	return response, newStatusError(failure)
 }

@@ -3,12 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.CreateTokenRequest) (*fairlogv1.CreateTokenResponse, error) {
@@ -31,7 +33,12 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 		}
 		grant.TenantID = tenant.Id
 	}
-	token, claims, err := auth.Mint(s.options.Key, grant)
+	key, failure := s.getSigningKey(ctx)
+	if failure != nil {
+		s.auditDenial(ctx, "create_token", request.Tenant, failure)
+		return nil, newStatusError(failure)
+	}
+	token, claims, err := auth.Mint(key, grant)
 	if err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
@@ -57,9 +64,10 @@ func (s clusterService) RevokeToken(ctx context.Context, request *fairlogv1.Revo
 	if err := auth.ValidateTokenID(request.TokenId); err != nil {
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
-	if !request.Force && !auth.IsIssuedTokenID(s.options.Key, request.TokenId) {
+	hasSigned := func(key clusterkey.Key) bool { return auth.IsIssuedTokenID(key, request.TokenId) }
+	if !request.Force && !slices.ContainsFunc(s.options.Keys.GetRing().ListKeys(), hasSigned) {
 		return nil, newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_NOT_EXISTS,
-			"nothing was revoked: token_id %s is mistyped or from another cluster; "+
+			"nothing was revoked: token_id %s is mistyped or from another cluster or a retired key; "+
 				"if a node of format version 1 created the token, repeat with force", request.TokenId))
 	}
 	if failure := s.proposeCommand(ctx, &metadatapb.Command{Operation: &metadatapb.Command_RevokeToken{RevokeToken: request}}); failure != nil {

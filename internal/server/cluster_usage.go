@@ -28,7 +28,7 @@ func (s clusterService) GetUsageHistory(
 	c := getCaller(ctx)
 	tenantID := c.TenantID
 	if request.Tenant != "" {
-		tenant, failure := s.authorizeTenant(ctx, auth.AllScopes, request.Tenant, 0)
+		tenant, failure := s.authorizeTenant(ctx, auth.AllScopes|auth.ScopeConsume, request.Tenant, 0)
 		if failure == nil && c.TenantID == 0 { // A tenant's token names the ID itself.
 			tenant, failure = s.confirmTenantName(ctx, request.Tenant)
 		}

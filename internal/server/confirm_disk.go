@@ -45,6 +45,9 @@ func (s *Server) confirmOwnDisk(ctx context.Context, request *fairlogv1.ConfirmD
 		return nil, newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT,
 			"--lost-nodes, --lost-zones and --allow-single-voter need --accept-data-loss"))
 	}
+	if request.AcceptDataLoss && request.NoEarlierMark {
+		return nil, newStatusError(newInvalidArgument("--no-earlier-mark and --accept-data-loss exclude each other"))
+	}
 	// Without a metadata quorum, only another node can know that the token is revoked.
 	if _, failure := s.collectView(ctx); failure != nil {
 		return nil, newStatusError(failure)
@@ -52,7 +55,11 @@ func (s *Server) confirmOwnDisk(ctx context.Context, request *fairlogv1.ConfirmD
 	response := &fairlogv1.ConfirmDiskResponse{}
 	if failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) {
 		var failure *fairlogv1.Failure
-		response.GroupIds, failure = s.engine.ConfirmDisk(request.AcceptDataLoss)
+		if request.NoEarlierMark {
+			response.GroupIds, failure = s.options.ConfirmMovedDisk()
+		} else {
+			response.GroupIds, failure = s.engine.ConfirmDisk(request.AcceptDataLoss)
+		}
 		done(failure)
 	}); failure != nil {
 		return nil, newStatusError(failure)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/socketpoll"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
@@ -33,6 +34,7 @@ type connectionTable struct {
 	retainsPages atomic.Bool
 	// shortenedPageCount counts the pages that a lack of tenantlimit.ResponseBytes has limited to less than defaultReadBytes.
 	shortenedPageCount atomic.Uint64
+	poller             streamPoller
 
 	mutex            sync.Mutex
 	all              list.List // Of *connection.
@@ -64,7 +66,7 @@ func (t *connectionTable) addConnection(socket net.Conn, oldestOfSource *list.El
 		}
 		evicted := oldest.Value.(*connection)
 		t.removeConnection(evicted)
-		_ = evicted.Conn.Close()
+		_ = evicted.closeSocket()
 	}
 	added := &connection{Conn: socket, table: t, closed: make(chan struct{})}
 	added.moveToList(&t.pending)
@@ -88,6 +90,7 @@ func (t *connectionTable) removeConnection(c *connection) {
 // connection is a client's connection.
 type connection struct {
 	net.Conn
+	polled               atomic.Pointer[socketpoll.Socket] // Unless nil, it has replaced Conn, which is closed.
 	table                *connectionTable
 	closed               chan struct{}
 	unauthenticatedBytes atomic.Int64
@@ -103,6 +106,7 @@ type connection struct {
 	freeFrameCount int
 
 	lastPages lastPages
+	batch     recordBatch
 
 	// Protected by table.mutex.
 	list         *list.List // Nil once the connection cannot be replaced.
@@ -131,15 +135,55 @@ type connectionAddress struct {
 func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
 
 // Read leaves the excess of a tenant that is in debt in the kernel's buffers, and so in its clients.
-func (c *connection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
+func (c *connection) Read(buffer []byte) (byteCount int, err error) {
+	polled := c.polled.Load()
+	if polled != nil {
+		byteCount, err = polled.Read(buffer)
+	} else {
+		byteCount, err = c.Conn.Read(buffer)
+	}
+	work := tenantlimit.SocketReadWork + time.Duration(byteCount)*tenantlimit.ByteWork
 	switch payer := c.payer.Load(); {
-	case payer != nil && (byteCount > 0 || !errors.Is(err, os.ErrDeadlineExceeded)): // A disconnection is work too.
-		c.awaitWork(payer, c.closed, tenantlimit.SocketReadWork+time.Duration(byteCount)*tenantlimit.ByteWork)
-	case payer == nil && c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes:
-		return 0, errUnauthenticatedBytes
+	case byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded): // Any other error, such as a disconnection, is work too.
+	case payer == nil:
+		if c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes {
+			return 0, errUnauthenticatedBytes
+		}
+	case polled != nil && polled.IsNonblocking: // The caller has checked mustWait.
+		c.chargeWork(payer, work)
+	default:
+		c.awaitWork(payer, c.closed, work)
 	}
 	return byteCount, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	if polled := c.polled.Load(); polled != nil {
+		return polled.Write(data)
+	}
+	return c.batch.writeOrCollect(c.Conn, data)
+}
+
+// mustWait reports whether the next read may have to wait for processor time.
+func (c *connection) mustWait() bool {
+	payer := c.payer.Load()
+	return payer == nil || payer.HasDebt() || payer.IsShared() && c.unattributed.hasExcess()
+}
+
+// replaceSocket continues the connection on a duplicate of its socket, which has no deadlines.
+func (c *connection) replaceSocket(polled *socketpoll.Socket) {
+	if c.polled.Store(polled); c.Conn.Close() != nil { // closeSocket may have missed the duplicate.
+		polled.Close()
+	}
+}
+
+func (c *connection) closeSocket() error {
+	err := c.Conn.Close()
+	if polled := c.polled.Load(); polled != nil {
+		polled.Close()
+		return nil
+	}
+	return err
 }
 
 // awaitWork stops the connection while account is in debt, and then charges work.
@@ -159,7 +203,7 @@ func (c *connection) Close() error {
 	c.table.mutex.Lock()
 	c.table.removeConnection(c)
 	c.table.mutex.Unlock()
-	return c.Conn.Close()
+	return c.closeSocket()
 }
 
 // moveToList requires table.mutex. target may be nil.

@@ -10,11 +10,14 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/directgrpc"
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
 // holdTimeout is how long a direct path waits for the rest of a request, before the library gets it.
 const holdTimeout = 5 * time.Millisecond
+
+var errUnsentRefusals = newStatusError(newThrottled("the connection has too many unsent refusals, which wait for the client's WINDOW_UPDATE"))
 
 // listDirectHandlers returns the handlers of the unary methods of LogService by their paths.
 func (s *Server) listDirectHandlers() map[string]grpc.StreamHandler {
@@ -29,13 +32,18 @@ func (s *Server) listDirectHandlers() map[string]grpc.StreamHandler {
 
 // newGRPCSocket returns what gRPC gets of a connection from which http2.ClientPreface is read next.
 func (s *Server) newGRPCSocket(socket net.Conn) net.Conn {
+	if s.options.ServerTLS != nil {
+		socket = newBatchingSession(socket)
+	}
 	meter := newFrameMeter(socket, s.limiter.GetFrameAccount())
 	table := newStreamTable(meter.source)
 	config := directgrpc.Config{
 		ReadBufferBytes: readBufferBytes, MaxHeaderBytes: maxHeaderBytes, HoldTimeout: holdTimeout, SendTimeout: sendTimeout,
+		Refusal:           errUnsentRefusals,
 		IsDirect:          s.isDirectCall,
 		StartCall:         func(call *directgrpc.Call, header directgrpc.Header) { s.startDirectCall(meter.source, call, header) },
 		ReportHeaderBlock: table.recordHeaderBlock,
+		ReserveBytes:      meter.source.reserveUnreadBytes,
 		Go:                s.workers.Go,
 	}
 	if s.options.ServerTLS != nil {
@@ -43,6 +51,15 @@ func (s *Server) newGRPCSocket(socket net.Conn) net.Conn {
 	}
 	table.setSocket(directgrpc.NewConnection(meter, config))
 	return table
+}
+
+// reserveUnreadBytes is directgrpc.Config.ReserveBytes.
+func (c *connection) reserveUnreadBytes(byteCount int) (release func()) {
+	payer := c.payer.Load()
+	if payer == nil || payer.TryAcquire(tenantlimit.UnreadBytes, byteCount) != nil {
+		return nil
+	}
+	return func() { payer.Release(tenantlimit.UnreadBytes, byteCount) }
 }
 
 // isDirectCall excludes the calls with a header that needs gRPC's metadata or its decoding of binary values.

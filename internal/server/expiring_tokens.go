@@ -58,7 +58,7 @@ func (e *expiringTokens) collectTokens(state *metadata.State, now time.Time) []*
 	for _, use := range uses {
 		tenant := state.GetTenant(use.claims.TenantID)
 		isTenantDeleted := use.claims.TenantID != 0 && tenant == nil
-		if isTenantDeleted || state.IsTokenRevoked(use.claims.TokenID) {
+		if isTenantDeleted || state.IsTokenRevoked(use.claims.TokenID) || slices.Contains(state.GetKeyStates().GetRetiredIds(), uint64(use.claims.KeyID)) {
 			continue
 		}
 		tokens = append(tokens, &fairlogv1.ExpiringToken{

@@ -30,6 +30,7 @@ var refusalCodes = map[fairlogv1.Reason]statusCodes{
 	fairlogv1.Reason_KEY_FENCED:          {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_OFFSET_MISMATCH:     {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_VERSION_MISMATCH:    {codes.FailedPrecondition, http.StatusConflict},
+	fairlogv1.Reason_GENERATION_MISMATCH: {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_PREDECESSOR_MISSING: {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_FAILED_PRECONDITION: {codes.FailedPrecondition, http.StatusConflict},
 	fairlogv1.Reason_KEY_EXPIRED:         {codes.FailedPrecondition, http.StatusGone},

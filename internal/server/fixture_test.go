@@ -80,7 +80,7 @@ func startFixture(t testing.TB, changeOptions ...func(*Options)) *fixture {
 		engine := &mockEngine{mockCluster: f.cluster, loop: f.loop, nodeID: nodeSpec.ID, metadata: metadata.NewState(), uploads: map[*nodeapi.Append][]byte{}}
 		engine.metadata.Restore(must(metadata.NewCluster(spec)))
 		f.cluster.engines = append(f.cluster.engines, engine)
-		options := Options{NodeID: nodeSpec.ID, Engine: engine, Shards: []nodeapi.Shard{engine}, Metadata: engine.metadata, Key: f.key, Logger: slog.New(slog.DiscardHandler)}
+		options := Options{NodeID: nodeSpec.ID, Engine: engine, Shards: []nodeapi.Shard{engine}, Metadata: engine.metadata, Keys: clusterkey.NewStore(clusterkey.NewFile(f.key), engine.metadata.GetKeyRestrictions), Logger: slog.New(slog.DiscardHandler)}
 		options.Usage = must(usagehistory.Open(usagehistory.Options{
 			FS: vfs.NewOS(), Directory: t.TempDir(), Source: usagehistory.Source{NodeID: nodeSpec.ID}, Logger: options.Logger,
 		}))

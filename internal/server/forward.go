@@ -43,14 +43,13 @@ type peerClient struct {
 	closed bool
 }
 
-func newPeerClient(options Options) (*peerClient, error) {
-	token, err := auth.MintNodeToken(options.Key, options.NodeID)
-	return &peerClient{metadata: options.Metadata, nodeID: options.NodeID, clusterID: formatClusterID(options.Key), config: sdk.Config{
-		Token: token, TLS: options.ClientTLS,
+func newPeerClient(options Options) *peerClient {
+	return &peerClient{metadata: options.Metadata, nodeID: options.NodeID, clusterID: formatClusterID(options.Keys), config: sdk.Config{
+		GetToken: auth.NewNodeTokenSource(options.Keys, options.NodeID), TLS: options.ClientTLS,
 		Retry: sdk.RetryPolicy{Attempts: 1, IgnoreRetryAfter: true},
 		// HTTPS_PROXY is meant for the bucket. Peer connections and append streams do not use it either.
 		DialOptions: []grpc.DialOption{grpc.WithNoProxy()},
-	}}, err
+	}}
 }
 
 // clone returns a client with its own connections.
@@ -191,6 +190,7 @@ func convertStaleNameFailure(failure *fairlogv1.Failure) *fairlogv1.Failure {
 // convertRemoteFailure learns from the failure of a forwarded request, and returns the one for the client.
 func (s *Server) convertRemoteFailure(ctx context.Context, failure *fairlogv1.Failure) *fairlogv1.Failure {
 	s.recordRemoteRevocation(ctx, failure)
+	failure = s.convertCredentialFailure(ctx, failure)
 	if isTenantMissing(failure) && failure.Outcome == fairlogv1.Outcome_NOT_STORED {
 		// This node resolved the name from stale metadata, and another tenant may have it now.
 		return cmp.Or(s.syncMetadata(ctx), newUnavailable("node %d had stale metadata: %s", s.options.NodeID, failure.Message))
@@ -199,7 +199,7 @@ func (s *Server) convertRemoteFailure(ctx context.Context, failure *fairlogv1.Fa
 }
 
 // callLeader calls the hinted leader of a group and then its replicas, until one of them leads it.
-func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, call func(grpc.ClientConnInterface) error) *fairlogv1.Failure {
+func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, call func(nodeID uint32, connection grpc.ClientConnInterface) error) *fairlogv1.Failure {
 	candidates := []uint32{leaderHint}
 	for _, replicaID := range s.metadata.GetGroup(groupID).GetMemberReplicas() {
 		candidates = append(candidates, metadata.GetNodeID(replicaID))
@@ -213,11 +213,12 @@ func (s *Server) callLeader(ctx context.Context, groupID, leaderHint uint32, cal
 		tried[nodeID] = true
 		connection, failure := s.peers.connectNode(ctx, nodeID)
 		if failure == nil {
-			err := call(connection)
+			err := call(nodeID, connection)
 			if failure = sdk.GetFailure(err); status.Code(err) == codes.Canceled && ctx.Err() == nil {
 				failure = fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "the connection to node %d has been replaced", nodeID)
 			}
 			s.recordRemoteRevocation(ctx, failure)
+			failure = s.convertCredentialFailure(ctx, failure)
 		}
 		if !isMisrouted(failure) {
 			return failure
@@ -236,7 +237,7 @@ func (s *Server) watchRemoteTenant(ctx context.Context, position *fairlogv1.Tail
 		position.Offset = math.MaxUint64 // No log ends there, so a leader answers at once.
 	}
 	ctx = grpcmetadata.AppendToOutgoingContext(ctx, watchOnlyHeader, "1")
-	watchNode := func(connection grpc.ClientConnInterface) error {
+	watchNode := func(_ uint32, connection grpc.ClientConnInterface) error {
 		watchContext, cancel := context.WithTimeout(ctx, remoteWatchTimeout)
 		defer cancel()
 		stream, err := fairlogv1.NewLogServiceClient(connection).Tail(watchContext, &fairlogv1.TailRequest{Positions: []*fairlogv1.TailPosition{position}})

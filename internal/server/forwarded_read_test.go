@@ -50,7 +50,7 @@ func TestForwardedPageIsFetchedOnlyIntoAReservation(t *testing.T) {
 	}
 	f.runOnLoop(func() { f.leader.mock.readAnswers = nil })
 	request.ReservedBytes = uint32(reservedBytes)
-	if actual := must(f.leader.log.Read(f.withToken(f.follower.peers.config.Token), request)).SizeVT(); actual > recordCount*16 {
+	if actual := must(f.leader.log.Read(f.withToken(f.follower.peers.config.GetToken()), request)).SizeVT(); actual > recordCount*16 {
 		t.Errorf("size of the page between the nodes = %d, expected one key and one set of headers", actual)
 	}
 	if !proto.Equal(must(f.leader.log.Read(f.admin, request)), expected) {

@@ -10,8 +10,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
-// handshakeFrameCount is more than a client sends up to its first token.
-const handshakeFrameCount = 16
+const (
+	// handshakeFrameCount is more than a client sends up to its first token.
+	handshakeFrameCount = 16
+	// maxFreeReadBytes limits a read for which nobody pays, so that its frames take less than handshakeWork.
+	maxFreeReadBytes = 2 << 10
+)
 
 // frameScanner finds the frames in one direction of a connection.
 type frameScanner struct {
@@ -54,6 +58,9 @@ func newFrameMeter(socket net.Conn, anonymous *tenantlimit.Account) *frameMeter 
 }
 
 func (m *frameMeter) Read(buffer []byte) (int, error) {
+	if m.source.payer.Load() == nil && m.source.freeFrameCount > 0 {
+		buffer = buffer[:min(len(buffer), maxFreeReadBytes)]
+	}
 	byteCount, err := m.Conn.Read(buffer)
 	frameCount := m.scanner.countFrames(buffer[:byteCount])
 	work := time.Duration(frameCount) * tenantlimit.FrameWork

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -61,14 +62,17 @@ func (s *Server) serveFramedStream(socket *framed.Connection) {
 	defer cancel()
 	source := socket.LocalAddr().(connectionAddress).connection
 	context.AfterFunc(ctx, func() { _ = source.Close() })
-	failure, _ := s.runFramedStream(ctx, socket, source).MarshalVT()
-	if socket.SetDeadline(time.Now().Add(lingerTimeout)) == nil && socket.WriteFrame(framed.End, failure) == nil {
+	var reading sync.WaitGroup
+	failure, _ := s.runFramedStream(ctx, socket, source, &reading).MarshalVT()
+	defer time.AfterFunc(lingerTimeout, cancel).Stop()
+	if socket.WriteFrame(framed.End, failure) == nil {
+		reading.Wait()
 		_, _ = io.Copy(io.Discard, source)
 	}
 }
 
 // runFramedStream returns the failure that ends the stream, or nil if the client has ended it.
-func (s *Server) runFramedStream(connectionContext context.Context, socket *framed.Connection, source *connection) *fairlogv1.Failure {
+func (s *Server) runFramedStream(connectionContext context.Context, socket *framed.Connection, source *connection, reading *sync.WaitGroup) *fairlogv1.Failure {
 	kind, sizeBytes, err := socket.ReadHeader()
 	if err != nil || kind != framed.Open || sizeBytes > maxHeaderBytes {
 		return newInvalidArgument("the first frame must be Open, of at most %d bytes", maxHeaderBytes)
@@ -90,7 +94,9 @@ func (s *Server) runFramedStream(connectionContext context.Context, socket *fram
 	}
 	if err == nil {
 		socket.ProgressInterval = progressInterval
-		err = s.runAppendStream(ctx, frameReader{socket, source, getCaller(ctx).account}, socket)
+		reader := newBatchReader(ctx, s.newAppendStream(getCaller(ctx)))
+		s.adoptStream(socket, reader)
+		err = reader.runStream(frameReader{socket, source, reader.account}, socket, reading)
 	}
 	return sdk.GetFailure(err)
 }
@@ -104,6 +110,9 @@ type frameReader struct {
 
 func (r frameReader) readSize(maxBytes int) (int, error) {
 	for {
+		if r.socket.Polled != nil && !r.source.mustWait() && r.socket.ParkIfIdle() {
+			continue
+		}
 		kind, sizeBytes, err := r.socket.ReadHeader()
 		switch {
 		case err != nil:

@@ -16,7 +16,11 @@ import (
 )
 
 func (f *fixture) dialFramed(token string) *framed.Connection {
-	socket := framed.NewConnection(must(net.Dial("tcp", f.leader.grpcAddress)))
+	return f.sendOpenFrame(must(net.Dial("tcp", f.leader.grpcAddress)), token)
+}
+
+func (f *fixture) sendOpenFrame(connection net.Conn, token string) *framed.Connection {
+	socket := framed.NewConnection(connection)
 	f.Cleanup(func() { _ = socket.Close() })
 	must(0, socket.SetDeadline(time.Now().Add(testTimeout)))
 	must(io.WriteString(socket, framed.Preface))

@@ -144,6 +144,12 @@ func (s *Server) describeLogService() *grpc.ServiceDesc {
 			describe("Trim", false, false, adaptUnary(s.trimRecords)),
 			describe("ResolveKey", false, false, adaptUnary(s.resolveKey)),
 			describe("LookupKey", false, false, adaptUnary(s.lookUpKey)),
+			describe("PutConsumer", false, false, adaptUnary(s.putConsumer)),
+			describe("PutConsumers", false, false, adaptUnary(s.putConsumers)),
+			describe("GetConsumer", false, false, adaptUnary(s.getConsumer)),
+			describe("ListConsumers", false, false, adaptUnary(s.listConsumers)),
+			describe("DeleteConsumer", false, false, adaptUnary(s.deleteConsumer)),
+			describe("GetConsumerLag", false, false, adaptUnary(s.getConsumerLag)),
 		},
 	}
 }

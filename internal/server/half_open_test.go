@@ -12,6 +12,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 // startHalfOpenProxy relays to targetAddress. After dropConnections, the earlier connections stay open and discard all bytes.
@@ -49,7 +50,7 @@ func TestHalfOpenConnectionOfWatchesAndClusterCallsIsReplaced(t *testing.T) {
 	state.Restore(must(metadata.NewCluster(metadata.Spec{GroupCount: 1, Nodes: []metadata.NodeSpec{
 		{ID: 1, Zone: "a", PeerAddress: "a.invalid:1", GRPCAddress: proxyAddress, HTTPAddress: f.leader.httpAddress},
 	}})))
-	peers := must(newPeerClient(Options{Key: f.key, NodeID: 2, Metadata: state}))
+	peers := newPeerClient(Options{Keys: clusterkey.NewFixedStore(f.key), NodeID: 2, Metadata: state})
 	defer peers.close()
 	isAnswering := func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -72,11 +73,11 @@ func TestCallOnAReplacedConnectionContinuesAtTheNextReplica(t *testing.T) {
 		{ID: 2, Zone: "b", PeerAddress: "127.0.0.1:3", GRPCAddress: f.follower.grpcAddress, HTTPAddress: "127.0.0.1:4"},
 		{ID: 3, Zone: "c", PeerAddress: "127.0.0.1:5", GRPCAddress: f.leader.grpcAddress, HTTPAddress: "127.0.0.1:6"},
 	}})))
-	forwarder := &Server{metadata: state, peers: must(newPeerClient(Options{Key: f.key, NodeID: 2, Metadata: state}))}
+	forwarder := &Server{metadata: state, peers: newPeerClient(Options{Keys: clusterkey.NewFixedStore(f.key), NodeID: 2, Metadata: state})}
 	defer forwarder.peers.close()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	requestRoutes := func(connection grpc.ClientConnInterface) error {
+	requestRoutes := func(_ uint32, connection grpc.ClientConnInterface) error {
 		return getError(fairlogv1.NewClusterServiceClient(connection).GetRoutes(ctx, &fairlogv1.GetRoutesRequest{LocalOnly: true}))
 	}
 	f.waitUntil("node 1 answers", func() bool { return forwarder.callLeader(ctx, 1, 1, requestRoutes) == nil })

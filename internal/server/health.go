@@ -59,6 +59,7 @@ func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeR
 	report.Stopping = s.draining.Load()
 	report.Ready = report.Ready && !report.Stopping
 	s.addPools(report)
+	s.addKeys(report)
 	report.Problems = append(report.Problems, s.listSuspensionProblems()...)
 	if s.options.GetProcessReport != nil {
 		report.Process = s.options.GetProcessReport()
@@ -83,6 +84,26 @@ func (s *Server) getRecentReport() *fairlogv1.NodeReport {
 
 // isReady reports whether the node has caught up, may vote and is not stopping.
 func (s *Server) isReady() bool { return s.getRecentReport().GetReady() && !s.draining.Load() }
+
+// explainReadiness says what a node that is not ready waits for. report is a result of getRecentReport.
+func explainReadiness(report *fairlogv1.NodeReport, isStopping bool) string {
+	var leaderlessGroupIDs []uint32
+	for _, replica := range report.GetReplicas() {
+		if replica.LeaderNodeId == 0 {
+			leaderlessGroupIDs = append(leaderlessGroupIDs, replica.GroupId)
+		}
+	}
+	switch {
+	case isStopping:
+		return "The node is stopping."
+	case report == nil:
+		return "The node's event loop does not answer."
+	case len(leaderlessGroupIDs) > 0:
+		return "The node knows no leader of " + formatGroups(leaderlessGroupIDs) + "."
+	default:
+		return "The node has not joined or caught up in all of its groups."
+	}
+}
 
 // healthService is grpc.health.v1.Health. It reports the same as /readyz.
 type healthService struct {

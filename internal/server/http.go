@@ -53,6 +53,15 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 
 		"GET /v1/tenants/{tenant}/streams/{stream...}": s.handleReadStream, // {stream} would not match the name "/".
 
+		"PUT /v1/tenants/{tenant}/consumers/{name}":    adaptLogMethod(s.putConsumer),
+		"GET /v1/tenants/{tenant}/consumers/{name}":    adaptLogMethod(s.getConsumer),
+		"DELETE /v1/tenants/{tenant}/consumers/{name}": adaptLogMethod(s.deleteConsumer),
+		"GET /v1/tenants/{tenant}/consumers":           adaptLogMethod(s.listConsumers),
+		"GET /v1/consumers/{name}":                     adaptLogMethod(s.getConsumerLag),
+		"POST /v1/consumers:put":                       adaptLogMethod(s.putConsumers),
+		"GET " + tailPath:                              s.handleTail,
+		"POST " + tailPath:                             s.handleTail,
+
 		"POST /v1/tenants":                           adaptMethod(cluster.CreateTenant),
 		"GET /v1/tenants":                            adaptMethod(cluster.ListTenants),
 		"GET /v1/tenants/{name}":                     adaptMethod(cluster.GetTenant),
@@ -67,6 +76,9 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 		"POST /v1/tokens":                            adaptMethod(cluster.CreateToken),
 		"GET /v1/tokens":                             adaptMethod(cluster.ListTokens),
 		"DELETE /v1/tokens/{token_id}":               adaptMethod(cluster.RevokeToken),
+		"GET /v1/cluster-keys":                       adaptMethod(cluster.ListClusterKeys),
+		"POST /v1/cluster-keys/{key_id}/activate":    adaptMethod(cluster.ActivateClusterKey),
+		"POST /v1/cluster-keys/{key_id}/retire":      adaptMethod(cluster.RetireClusterKey),
 		"GET /v1/status":                             adaptMethod(cluster.GetStatus),
 		"GET /v1/report":                             adaptMethod(cluster.GetNodeReport),
 		"POST /v1/nodes":                             adaptMethod(cluster.AddNode),
@@ -97,7 +109,7 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 	}
 	errorLog := slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug)
 	direct := directhttp.NewServer(directhttp.Config{
-		Handler: mux, IsDirect: func(request *http.Request) bool { return isLogPath(request.URL.Path) },
+		Handler: mux, IsDirect: func(request *http.Request) bool { return isLogPath(request.URL.Path) && request.URL.Path != tailPath },
 		HoldTimeout: holdTimeout, IdleTimeout: idleTimeout, SendTimeout: sendTimeout, ErrorLog: errorLog,
 	})
 	return &http.Server{
@@ -111,9 +123,13 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 
 // isLogPath reports whether a path or a pattern belongs to a route of LogService.
 func isLogPath(path string) bool {
-	rest, ok := strings.CutPrefix(path[max(strings.IndexByte(path, '/'), 0):], "/v1/tenants/")
+	path = path[max(strings.IndexByte(path, '/'), 0):]
+	rest, ok := strings.CutPrefix(path, "/v1/tenants/")
+	if !ok {
+		return path == tailPath || strings.HasPrefix(path, "/v1/consumers")
+	}
 	_, rest, _ = strings.Cut(rest, "/")
-	return ok && (strings.HasPrefix(rest, "records") || strings.HasPrefix(rest, "keys") || strings.HasPrefix(rest, "streams"))
+	return strings.HasPrefix(rest, "records") || strings.HasPrefix(rest, "keys") || strings.HasPrefix(rest, "streams") || strings.HasPrefix(rest, "consumers")
 }
 
 func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
@@ -215,8 +231,9 @@ func handleLiveness(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
 	if !s.isReady() {
-		text := "not ready"
-		for _, problem := range s.getRecentReport().GetProblems() {
+		report := s.getRecentReport()
+		text := "not ready\n" + explainReadiness(report, s.draining.Load())
+		for _, problem := range report.GetProblems() {
 			text += "\n" + problem.Message
 		}
 		http.Error(writer, text, http.StatusServiceUnavailable)

@@ -84,22 +84,23 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) *
 
 // writePage responds with the records of result and then the JSON members, and releases result.
 func writePage(writer http.ResponseWriter, request *http.Request, result *page, members string) {
-	metered := &meteredWriter{ResponseWriter: writer, ctx: request.Context()}
+	if writePageJSON(&meteredWriter{ResponseWriter: writer, ctx: request.Context()}, result, members) != nil {
+		_ = getCaller(request.Context()).connection.Close() // Otherwise the partial body of an aborted call would get its last chunk.
+	}
+}
+
+func writePageJSON(metered *meteredWriter, result *page, members string) error {
 	if result.reservedBytes == 0 || len(result.Records) == 0 {
 		result.release()
-		_ = writeRecordsJSON(metered, result.Records, members)
-		return
+		return writeRecordsJSON(metered, result.Records, members)
 	}
-	reader := newPageReader(request.Context(), result, encodeRecordsJSON)
+	reader := newPageReader(metered.ctx, result, encodeRecordsJSON)
 	reader.startPart(result, 0)
 	defer reader.release()
-	err := reader.sendPieces([]byte(recordsJSONPrefix), formatJSONSuffix(members), jsonPieceBytes, func(piece []byte, _ bool) error {
+	return reader.sendPieces([]byte(recordsJSONPrefix), formatJSONSuffix(members), jsonPieceBytes, func(piece []byte, _ bool) error {
 		_, err := metered.Write(piece)
 		return err
 	})
-	if err != nil { // Otherwise the partial body of an aborted call would get its last chunk.
-		_ = getCaller(request.Context()).connection.Close()
-	}
 }
 
 // meteredWriter sends the pieces of a page. It waits for the caller's processor time before each write but the first.

@@ -37,7 +37,11 @@ func writeFailure(writer http.ResponseWriter, failure *fairlogv1.Failure) {
 	if failure.Reason == fairlogv1.Reason_UNAUTHENTICATED {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(writer, getStatusCodes(failure).http, emptyVersionsPattern.ReplaceAll(encodeJSON(failure), nil))
+	writeJSON(writer, getStatusCodes(failure).http, encodeFailureJSON(failure))
+}
+
+func encodeFailureJSON(failure *fairlogv1.Failure) []byte {
+	return emptyVersionsPattern.ReplaceAll(encodeJSON(failure), nil)
 }
 
 func writeMessage(writer http.ResponseWriter, statusCode int, message proto.Message) {

@@ -9,8 +9,9 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -113,10 +114,20 @@ const recordsJSONPrefix = `{"records":[`
 
 func formatJSONSuffix(members string) []byte { return []byte("]," + members + "}\n") }
 
+// They are separate, so that an encoder that waits for its client holds no buffer of a whole piece.
+var jsonPiecePool, jsonTextPool = sync.Pool{New: newJSONBuffer}, sync.Pool{New: newJSONBuffer}
+
+func newJSONBuffer() any { return new([]byte) }
+
 // writeRecordsJSON writes an object with records, as encodeJSON would but without empty streams, and members,
 // in pieces of at least jsonPieceBytes but for the last.
 func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members string) error {
-	piece := append(make([]byte, 0, recordJSONBytes), recordsJSONPrefix...)
+	pooled := jsonPiecePool.Get().(*[]byte)
+	piece := append((*pooled)[:0], recordsJSONPrefix...)
+	defer func() {
+		*pooled = piece
+		jsonPiecePool.Put(pooled)
+	}()
 	for encoded := range encodeRecordsJSON(records, true) {
 		if piece = append(piece, encoded...); len(piece) >= jsonPieceBytes {
 			if _, err := writer.Write(piece); err != nil {
@@ -125,7 +136,8 @@ func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members str
 			piece = piece[:0]
 		}
 	}
-	_, err := writer.Write(append(piece, formatJSONSuffix(members)...))
+	piece = append(piece, formatJSONSuffix(members)...)
+	_, err := writer.Write(piece)
 	return err
 }
 
@@ -133,10 +145,13 @@ func writeRecordsJSON(writer io.Writer, records []*fairlogv1.Record, members str
 // 3,000 times as large as the append.
 func encodeRecordsJSON(records []*fairlogv1.Record, isFirst bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		var (
-			previous           *fairlogv1.Record
-			text, appendFields []byte
-		)
+		var previous *fairlogv1.Record
+		pooled, appendFields := jsonTextPool.Get().(*[]byte), make([]byte, 0, recordJSONBytes)
+		text := *pooled
+		defer func() {
+			*pooled = text
+			jsonTextPool.Put(pooled)
+		}()
 		for _, record := range records {
 			if text = text[:0]; previous != nil || !isFirst {
 				text = append(text, ',')
@@ -160,8 +175,7 @@ func encodeRecordsJSON(records []*fairlogv1.Record, isFirst bool) iter.Seq[[]byt
 
 // encodeAppendFields appends the members of record without its offset and data, and the closing brace.
 func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
-	commitTime, _ := protojson.Marshal(record.CommitTime) // Unix nanoseconds are always in range.
-	key, _ := json.Marshal(record.IdempotencyKey)         // Strings and maps of them always have an encoding.
+	key, _ := json.Marshal(record.IdempotencyKey) // Strings and maps of them always have an encoding.
 	headers := []byte("{}")
 	if len(record.Headers) > 0 {
 		headers, _ = json.Marshal(record.Headers)
@@ -170,6 +184,19 @@ func encodeAppendFields(buffer []byte, record *fairlogv1.Record) []byte {
 		stream, _ := json.Marshal(record.Stream)
 		buffer = fmt.Appendf(buffer, `"stream":%s,"streamVersion":"%d",`, stream, record.StreamVersion)
 	}
-	return fmt.Appendf(buffer, `"idempotencyKey":%s,"commitTime":%s,"appendFirstOffset":"%d","appendRecordCount":%d,"headers":%s,"binaryIdempotencyKey":"%s"}`,
-		key, commitTime, record.AppendFirstOffset, record.AppendRecordCount, headers, base64.StdEncoding.EncodeToString(record.BinaryIdempotencyKey))
+	buffer = append(append(buffer, `"idempotencyKey":`...), key...)
+	buffer = appendTimestamp(append(buffer, `,"commitTime":"`...), record.CommitTime.AsTime())
+	buffer = strconv.AppendUint(append(buffer, `","appendFirstOffset":"`...), record.AppendFirstOffset, 10)
+	buffer = strconv.AppendUint(append(buffer, `","appendRecordCount":`...), uint64(record.AppendRecordCount), 10)
+	buffer = append(append(buffer, `,"headers":`...), headers...)
+	return append(base64.StdEncoding.AppendEncode(append(buffer, `,"binaryIdempotencyKey":"`...), record.BinaryIdempotencyKey), `"}`...)
+}
+
+// appendTimestamp appends a time in UTC with 0, 3, 6 or 9 decimals, as protojson does.
+func appendTimestamp(buffer []byte, instant time.Time) []byte {
+	buffer = instant.AppendFormat(buffer, "2006-01-02T15:04:05.000000000")
+	for _, suffix := range [...]string{"000", "000", ".000"} {
+		buffer = bytes.TrimSuffix(buffer, []byte(suffix))
+	}
+	return append(buffer, 'Z')
 }

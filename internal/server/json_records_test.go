@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -60,6 +61,15 @@ func TestReadJSONMatchesProtojson(t *testing.T) {
 		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("JSON of %d records = %v, expected %v", recordCount, actual, expected)
+		}
+	}
+}
+
+func TestTimestampEqualsThatOfProtojson(t *testing.T) {
+	for _, nanoseconds := range []int64{0, 1, 1000, 1001, 1e6, 1e8, 999999999, 1e9, 1.8e18, 1.8e18 + 5e5} {
+		instant := timestamppb.New(time.Unix(0, nanoseconds))
+		if actual, expected := `"`+string(appendTimestamp(nil, instant.AsTime()))+`"`, string(must(protojson.Marshal(instant))); actual != expected {
+			t.Errorf("timestamp = %s, expected %s", actual, expected)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/cgroup"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -58,11 +59,12 @@ func (s *Server) createLimits() error {
 	return nil
 }
 
-// borrowKeyMemory reports what the open connections and calls take from the key index.
+// borrowKeyMemory reports what the open connections, the calls and the tenants take from the key index.
 func (s *Server) borrowKeyMemory() {
 	if s.options.BorrowKeyMemory != nil {
 		callCount := int(s.limiter.DescribePools()[tenantlimit.Calls].Used)
-		s.options.BorrowKeyMemory(uint64(s.options.Memory.ComputeLentBytes(s.connections.getCount()*connectionBytes, callCount*callBytes)))
+		tenantBytes := memorylimit.ComputeTenantBytes(s.metadata.CountTenants(), s.metadata.CountTenantsByNode()[s.options.NodeID])
+		s.options.BorrowKeyMemory(uint64(s.options.Memory.ComputeLentBytes(s.connections.getCount()*connectionBytes, callCount*callBytes, tenantBytes)))
 	}
 }
 

@@ -31,22 +31,25 @@ type mockCluster struct {
 
 // mockEngine is an in-memory nodeapi.Engine and its one nodeapi.Shard. Its metadata changes only when it proposes or syncs.
 type mockEngine struct {
+	nodeapi.ConsumerStore // Nil. The tests of consumers use real engines.
+
 	nodeapi.Restorer
 	*mockCluster
-	loop           eventloop.Loop
-	nodeID         uint32
-	metadata       *metadata.State
-	appliedCount   int
-	uploads        map[*nodeapi.Append][]byte
-	syncFailure    *fairlogv1.Failure
-	isSyncStalled  bool // SyncMetadata never answers.
-	chunkSizes     []int
-	throttledCount int
-	isSlow         bool
-	keyFailure     *fairlogv1.Failure // Answers every key query, if set.
-	interceptTrim  func(done func(uint64, *fairlogv1.Failure))
-	startOffset    uint64      // Of every log.
-	readAnswers    chan func() // Receives the answer of each read instead of its caller, if set.
+	loop              eventloop.Loop
+	nodeID            uint32
+	metadata          *metadata.State
+	appliedCount      int
+	uploads           map[*nodeapi.Append][]byte
+	syncFailure       *fairlogv1.Failure
+	isSyncStalled     bool // SyncMetadata never answers.
+	chunkSizes        []int
+	throttledCount    int
+	isSlow            bool
+	keyFailure        *fairlogv1.Failure // Answers every key query, if set.
+	interceptTrim     func(done func(uint64, *fairlogv1.Failure))
+	interceptTransfer func()      // Runs instead of a transfer, which is never answered.
+	startOffset       uint64      // Of every log.
+	readAnswers       chan func() // Receives the answer of each read instead of its caller, if set.
 }
 
 func (e *mockEngine) GetLoop() eventloop.Loop { return e.loop }
@@ -274,6 +277,10 @@ func (e *mockEngine) SyncMetadata(done func(*fairlogv1.Failure)) {
 func (e *mockEngine) GetLeader(uint32) uint32 { return e.leaderNodeID }
 
 func (e *mockEngine) TransferLeader(_, nodeID uint32, done func(*fairlogv1.Failure)) {
+	if e.interceptTransfer != nil {
+		e.interceptTransfer()
+		return
+	}
 	failure := e.checkLeader()
 	if failure == nil && e.lateSuccessorID != 0 {
 		nodeID, failure = e.lateSuccessorID, fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the transfer has not ended")

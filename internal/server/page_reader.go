@@ -44,10 +44,11 @@ type pageCheckpoint struct {
 
 // pageReader returns the encoded records of one response. A repeated read can be shorter than the first, so it has one part at a time.
 type pageReader struct {
-	ctx      context.Context
-	encode   recordEncoder
-	request  *fairlogv1.ReadRequest
-	idleTime time.Duration
+	ctx          context.Context
+	encode       recordEncoder
+	request      *fairlogv1.ReadRequest
+	idleTime     time.Duration
+	streamPrefix string
 
 	mutex      sync.Mutex
 	part       *page // Nil while none is in memory.
@@ -63,7 +64,7 @@ type pageReader struct {
 
 // newPageReader takes the records and the reservation of source. The caller must call startPart, and finally release.
 func newPageReader(ctx context.Context, source *page, encode recordEncoder) *pageReader {
-	r := &pageReader{ctx: ctx, encode: encode, request: source.request, idleTime: minIdleTime}
+	r := &pageReader{ctx: ctx, encode: encode, request: source.request, idleTime: minIdleTime, streamPrefix: source.streamPrefix}
 	r.request.LogEpoch, r.request.Since, r.request.ReservedBytes = source.LogEpoch, nil, 0
 	r.start = pageCheckpoint{cursor: r.getCursor(source.Records[0]), remainingCount: len(source.Records)}
 	return r
@@ -86,7 +87,7 @@ func (r *pageReader) startPart(part *page, extraTime time.Duration) {
 		r.end.cursor = r.start.cursor - uint64(len(records))
 	}
 	r.part, r.decoded, part.Records = part, r.start.encodingPosition, nil
-	r.nextSlice, r.stopSlices = iter.Pull(r.encode(records, r.start.sizeBytes == 0))
+	r.nextSlice, r.stopSlices = iter.Pull(r.encode(selectStreamPrefix(records, r.streamPrefix), r.start.sizeBytes == 0))
 	table := getCaller(r.ctx).connection.table
 	holdDeadline := time.Now().Add(maxHoldTime + extraTime)
 	r.holdTimer = time.AfterFunc(r.idleTime+extraTime, func() {
@@ -121,8 +122,9 @@ func (r *pageReader) releasePart() {
 	if r.part != nil {
 		r.holdTimer.Stop()
 		r.stopSlices()
-		r.part.release()
+		part := r.part
 		r.part, r.unread, r.nextSlice, r.stopSlices = nil, nil, nil, nil
+		part.release() // Last, because another read can take the memory at once.
 	}
 }
 

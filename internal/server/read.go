@@ -49,6 +49,7 @@ type page struct {
 	omitsRepeats  bool // It is for a node that forwards the read.
 	// shortenedCount is the node's shortenedPageCount from before the page's reservation, plus 1 if the page is shortened.
 	shortenedCount uint64
+	streamPrefix   string // A pageReader omits the records whose stream does not start with it.
 }
 
 // readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
@@ -124,6 +125,9 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 	}
 	if failure == nil {
 		getCaller(ctx).addPageAllowance(estimatePageWork(result.Records))
+		if !result.isForwarded && !result.isArchived { // The price of the call covers one local read.
+			result.account.ChargeWork(-tenantlimit.CallWork)
+		}
 	}
 	return result, s.convertLocalFailure(ctx, request.Tenant, failure)
 }

@@ -13,7 +13,9 @@ import (
 const misdirectedCloseDelay = time.Second
 
 // formatClusterID returns the value of sdk.ClusterIDHeader.
-func formatClusterID(key clusterkey.Key) string { return fmt.Sprintf("%x", key.GetClusterID()) }
+func formatClusterID(keys *clusterkey.Store) string {
+	return fmt.Sprintf("%x", keys.GetRing().GetActiveKey().GetClusterID())
+}
 
 // formatNodeID returns the value of sdk.NodeIDHeader.
 func (s *Server) formatNodeID() string { return strconv.FormatUint(uint64(s.options.NodeID), 10) }

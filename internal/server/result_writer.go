@@ -56,5 +56,5 @@ func fillResult(message *fairlogv1.AppendResult, requestID uint64, result nodeap
 	}
 	message.RequestId, message.Failure, message.WindowBytes = requestID, result.Failure, 0
 	message.FirstOffset, message.RecordCount, message.Duplicate = result.FirstOffset, result.RecordCount, result.Duplicate
-	message.LogEpoch = result.LogEpoch
+	message.LogEpoch, message.Trace = result.LogEpoch, nil
 }

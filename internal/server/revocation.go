@@ -22,8 +22,8 @@ const (
 
 func describeRevocation(tokenID string) string { return fmt.Sprintf("token %s is revoked", tokenID) }
 
-// checkRevocation returns UNAUTHENTICATED only for a revocation that survives a restart, and until then UNAVAILABLE.
-func (s *Server) checkRevocation(tokenID string) *fairlogv1.Failure {
+// checkTokenID returns UNAUTHENTICATED only for a revocation that survives a restart, and until then UNAVAILABLE.
+func (s *Server) checkTokenID(tokenID string) *fairlogv1.Failure {
 	if !s.metadata.IsTokenRevoked(tokenID) {
 		if _, isReported := s.reportedRevocations.Load(tokenID); !isReported {
 			return nil
@@ -49,6 +49,7 @@ func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
 }
 
 func (s *Server) listSuspensionProblems() (problems problemList) {
+	problems = s.listSuspendedKeyProblems()
 	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
 		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
@@ -63,10 +64,14 @@ func (s *Server) listSuspensionProblems() (problems problemList) {
 
 // recordRemoteRevocation remembers the token of the call of ctx if failure, which another node returned, reports its revocation.
 func (s *Server) recordRemoteRevocation(ctx context.Context, failure *fairlogv1.Failure) {
-	c, ok := ctx.Value(callerKey{}).(*caller)
-	if ok && failure != nil && strings.HasPrefix(failure.Message, describeRevocation(c.getClientTokenID())) {
-		s.reportedRevocations.Store(c.getClientTokenID(), struct{}{})
+	if isClientTokenRevoked(ctx, failure) {
+		s.reportedRevocations.Store(getCaller(ctx).getClientTokenID(), struct{}{})
 	}
+}
+
+func isClientTokenRevoked(ctx context.Context, failure *fairlogv1.Failure) bool {
+	c, ok := ctx.Value(callerKey{}).(*caller)
+	return ok && failure != nil && strings.HasPrefix(failure.Message, describeRevocation(c.getClientTokenID()))
 }
 
 // awaitSavedRevocations waits until this node has saved the revocations of its metadata. It fails if ctx ends first.

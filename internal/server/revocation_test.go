@@ -200,7 +200,7 @@ func TestRemovedNodeCannotForward(t *testing.T) {
 	cluster := f.leader.metadata.Snapshot().CloneVT()
 	cluster.Nodes[1].Lifecycle = metadatapb.Node_REMOVED
 	f.leader.metadata.Restore(cluster)
-	ctx := f.withToken(f.follower.peers.config.Token)
+	ctx := f.withToken(f.follower.peers.config.GetToken())
 	f.expectRefusal("Trim", getError(f.leader.log.Trim(ctx, &fairlogv1.TrimRequest{Tenant: "alpha"})), fairlogv1.Reason_UNAVAILABLE)
 	f.expectRefusal("Append", getError(f.leader.log.Append(ctx, newAppend("alpha", "key", "x"))), fairlogv1.Reason_UNAVAILABLE)
 	must(f.leader.cluster.GetNodeReport(ctx, &fairlogv1.GetNodeReportRequest{}))

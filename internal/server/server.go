@@ -48,7 +48,7 @@ type Options struct {
 	Engine   nodeapi.Engine
 	Shards   []nodeapi.Shard // By index.
 	Metadata *metadata.State
-	Key      clusterkey.Key
+	Keys     *clusterkey.Store
 	Logger   *slog.Logger
 	Usage    *usagehistory.History
 
@@ -68,6 +68,8 @@ type Options struct {
 	HasClusterTime func() bool
 	// HasUnsavedRevocation reports whether Metadata has a revocation that a restart would lose. The default is never.
 	HasUnsavedRevocation func() bool
+	// ConfirmMovedDisk replaces Engine.ConfirmDisk for a request with no_earlier_mark.
+	ConfirmMovedDisk func() ([]uint32, *fairlogv1.Failure)
 	// GetProcessReport may be nil.
 	GetProcessReport func() *fairlogv1.ProcessReport
 	// GetCertificateExpireTime is nil without TLS.
@@ -95,6 +97,7 @@ type Server struct {
 	limiter     *tenantlimit.Limiter
 
 	expiringTokens expiringTokens
+	keyUses        keyUseTable
 	denials        denialTable
 	usageQueries   usageQueryTable
 	// reportedRevocations has the IDs of the tokens that another node has refused as revoked.
@@ -140,16 +143,14 @@ func New(options Options) (*Server, error) {
 		engine:    options.Engine,
 		metadata:  options.Metadata,
 		counters:  newCounters(),
-		clusterID: formatClusterID(options.Key),
+		clusterID: formatClusterID(options.Keys),
 	}
 	err := s.createLimits()
 	if err != nil {
 		return nil, err
 	}
-	s.verifier = auth.NewVerifier(options.Key, options.GetClusterTime, cachedTokensPerSocket*s.connections.maxCount)
-	if s.peers, err = newPeerClient(options); err != nil {
-		return nil, err
-	}
+	s.verifier = auth.NewVerifier(options.Keys, options.GetClusterTime, cachedTokensPerSocket*s.connections.maxCount)
+	s.peers = newPeerClient(options)
 	s.largePagePeers = s.peers.clone()
 	s.relays = relayTable{peers: s.peers.clone(), byNodeID: map[uint32]*relayClient{}}
 	s.stopping, s.stop = context.WithCancel(context.Background())

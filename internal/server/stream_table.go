@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/directgrpc"
 	"github.com/hollowmere/fairlog/internal/server/http2frame"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
@@ -192,6 +193,9 @@ func (t *streamTable) Close() error {
 
 // addStream tracks the call of the last HEADERS frame. It runs on the goroutine that reads.
 func (t *streamTable) addStream(c *caller) {
+	if direct, ok := t.Conn.(*directgrpc.Connection); ok {
+		direct.RecordAdmittedCall()
+	}
 	s := &trackedStream{table: t, caller: c, account: c.account}
 	s.changeState(func() {
 		c.stream = s

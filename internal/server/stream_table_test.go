@@ -13,7 +13,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/hollowmere/fairlog/internal/server/http2frame"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // A closed connection waits for no processor time, so gRPC would refuse all its buffered calls at once.
@@ -54,7 +53,7 @@ func TestUnreadRefusalsFitTheMemoryOfAConnection(t *testing.T) {
 		previousCount, refusalCount = refusalCount, int(must(registry.Gather())[0].Metric[0].GetCounter().GetValue())
 	}
 	// Each refusal has a HEADERS and a RST_STREAM frame, and the kernel doubles the sizes of both socket buffers.
-	minUnsentBytes := refusalCount*2*http2frame.HeaderBytes - 4*socketBufferBytes
-	knownissue.AllowFailure(t, "unread-refusals-exceed-memory", minUnsentBytes > connectionBytes,
-		"%d refusals have at least %d unsent bytes, expected at most %d", refusalCount, minUnsentBytes, connectionBytes)
+	if minUnsentBytes := refusalCount*2*http2frame.HeaderBytes - 4*socketBufferBytes; minUnsentBytes > connectionBytes {
+		t.Errorf("%d refusals have at least %d unsent bytes, expected at most %d", refusalCount, minUnsentBytes, connectionBytes)
+	}
 }

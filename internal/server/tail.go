@@ -27,27 +27,32 @@ const (
 	emptyReadDelay = 5 * time.Millisecond
 	// A Tail has one worker for each positionsPerWorker positions, up to maxTailWorkerCount, so that its
 	// reads share the waits for the event loop and the disk.
-	positionsPerWorker = 32
+	positionsPerWorker = 8
 	maxTailWorkerCount = 8
 )
 
 // tailStream is one Tail call. Its workers each have at most one response in memory, and serve its tenants in
 // turn. Each position is either in the ready queue, being served, subscribed, or waiting to be queued again.
 type tailStream struct {
-	server         *Server
-	call           *lockedStream
-	ctx            context.Context // Ends when the handler returns.
-	caller         *caller
-	maxBytes       uint32
-	acceptsBatches bool
-	isResumed      bool // See sdk.ResumedTailHeader.
-	wakeup         chan struct{}
-	activeCount    atomic.Int64
-	deliveries     *deliveryQueue
-	subscriptions  *subscriptionSet
-	archiveQueue   archiveQueue
-	groupQueues    groupQueues
-	retryQueue     archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
+	server            *Server
+	output            tailOutput
+	call              *lockedStream   // The output, or nil over HTTP. Only gRPC has an encoding of deliveries.
+	ctx               context.Context // Ends when the handler returns.
+	caller            *caller
+	maxBytes          uint32
+	streamPrefix      string
+	heartbeatInterval time.Duration // 0 for no heartbeats.
+	acceptsBatches    bool
+	wakeup            chan struct{}
+	activeCount       atomic.Int64
+	deliveries        *deliveryQueue
+	subscriptions     *subscriptionSet
+	archiveQueue      archiveQueue
+	groupQueues       groupQueues
+	retryQueue        archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
+	// readBytes starts small and doubles while the client keeps up, so that a client that never reads holds little memory.
+	// It is the stream's, because a position that had to double its own would wait for all others at each step.
+	readBytes atomic.Uint32
 
 	mutex sync.Mutex
 	ready []*tailPosition
@@ -71,9 +76,10 @@ type tailPosition struct {
 	// byName is the requested position until its first read, if that may resolve the name again.
 	byName  *fairlogv1.TailPosition
 	failure *fairlogv1.Failure // Set if the tenant cannot be followed.
-	// readBytes starts small and doubles while the client keeps up, so that a client that never
-	// reads holds little memory.
-	readBytes uint32
+	// followsStart is set until the first read of a position that stands for the oldest retained record.
+	followsStart  bool
+	heartbeatTime time.Time // From then on, an empty read is sent as a heartbeat.
+	streamPrefix  string
 
 	// The sender of deliveries uses these.
 	payer           *tenantlimit.Account
@@ -93,13 +99,17 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 	if err := call.RecvMsg(request); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(call.Context())
+	return s.runTail(call.Context(), request, &lockedStream{ServerStream: call})
+}
+
+func (s *Server) runTail(ctx context.Context, request *fairlogv1.TailRequest, output tailOutput) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c, positionCount := getCaller(ctx), len(request.Positions)
 	if failure := c.requireScope(auth.ScopeRead); failure != nil {
 		return newStatusError(failure)
 	}
-	if failure := validatePositions(request.Positions); failure != nil {
+	if failure := validateTailRequest(request); failure != nil {
 		return newStatusError(failure)
 	}
 	// Watches of many tenants would each get the pool's reserve for first calls. The forwarding node can poll instead.
@@ -107,23 +117,40 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 		return newStatusError(newThrottled("half of the node's calls are in use"))
 	}
 	// A Tail of several tenants stays in the shared account, so that none of them can delay the others.
-	if tenant, _ := s.lookUpTenant(c, request.Positions[0].Tenant, 0); tenant != nil && positionCount == 1 {
-		if failure := s.chargeTenant(ctx, tenant.Id); failure != nil {
-			return newStatusError(failure)
+	if positionCount == 1 && !selectsTenants(request) {
+		if tenant, _ := s.lookUpTenant(c, request.Positions[0].Tenant, 0); tenant != nil {
+			if failure := s.chargeTenant(ctx, tenant.Id); failure != nil {
+				return newStatusError(failure)
+			}
 		}
 	}
-	if failure := c.account.TryAcquire(tenantlimit.TailPositions, positionCount); failure != nil {
+	if failure := c.account.TryAcquire(tenantlimit.TailPositions, max(positionCount, 1)); failure != nil {
 		return newStatusError(failure)
 	}
-	defer c.account.Release(tenantlimit.TailPositions, positionCount)
-	if err := call.SendHeader(nil); err != nil {
-		return err
-	}
+	defer c.account.Release(tenantlimit.TailPositions, max(positionCount, 1))
 	stream := &tailStream{
-		server: s, call: &lockedStream{ServerStream: call}, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
+		server: s, output: output, ctx: ctx, caller: c, maxBytes: limitReadBytes(request.MaxBytes),
+		streamPrefix: request.StreamPrefix, heartbeatInterval: time.Duration(request.HeartbeatIntervalMs) * time.Millisecond,
 		wakeup: make(chan struct{}, 1), acceptsBatches: request.AcceptsBatches,
 		deliveries: newDeliveryQueue(c.account), subscriptions: s.newSubscriptionSet(ctx, c.account),
-		isResumed: slices.Contains(grpcmetadata.ValueFromIncomingContext(ctx, sdk.ResumedTailHeader), "1"),
+	}
+	stream.readBytes.Store(smallResponseBytes)
+	if slices.Contains(grpcmetadata.ValueFromIncomingContext(ctx, sdk.ResumedTailHeader), "1") {
+		stream.readBytes.Store(defaultReadBytes)
+	}
+	stream.call, _ = output.(*lockedStream)
+	discovery, failure := stream.newTailDiscovery(request)
+	if failure != nil {
+		return newStatusError(failure)
+	}
+	if discovery != nil {
+		defer discovery.release()
+		stream.heartbeatInterval = cmp.Or(stream.heartbeatInterval, defaultHeartbeatInterval)
+		stream.activeCount.Add(1)
+		positionCount = max(positionCount, discovery.reservedCount)
+	}
+	if err := output.sendHeader(); err != nil {
+		return err
 	}
 	stream.addPositions(request.Positions)
 	// The first worker that ends decides the result, and stops the others.
@@ -151,6 +178,9 @@ func (s *Server) serveTail(call grpc.ServerStream) error {
 		queues: map[groupQueueKey]*groupQueue{},
 	}
 	startWorker(stream.sendDeliveries)
+	if discovery != nil {
+		startWorker(discovery.run)
+	}
 	for range workerCount - 1 {
 		workers.Go(runWorker)
 	}
@@ -176,7 +206,7 @@ func validatePositions(positions []*fairlogv1.TailPosition) *fairlogv1.Failure {
 // addPositions starts to follow the positions. Those whose tenant this node does not know wait for
 // its metadata, and delay no others.
 func (t *tailStream) addPositions(positions []*fairlogv1.TailPosition) {
-	t.activeCount.Store(int64(len(positions)))
+	t.activeCount.Add(int64(len(positions)))
 	var unknownPositions []*fairlogv1.TailPosition
 	for _, position := range positions {
 		if tenant, failure := t.server.lookUpTenant(t.caller, position.Tenant, position.TenantId); isTenantMissing(failure) {
@@ -204,23 +234,24 @@ func (t *tailStream) startAfterMetadataUpdate(positions []*fairlogv1.TailPositio
 }
 
 func (t *tailStream) startPosition(requested *fairlogv1.TailPosition, tenantID uint64, failure *fairlogv1.Failure) {
+	if position := t.newPosition(requested, tenantID, failure); failure != nil || t.heartbeatInterval != 0 {
+		t.markReady(position)
+	} else {
+		t.watchPosition(position)
+	}
+}
+
+func (t *tailStream) newPosition(requested *fairlogv1.TailPosition, tenantID uint64, failure *fairlogv1.Failure) *tailPosition {
 	logEpoch := omitAmbiguousEpoch(requested.TenantId, requested.LogEpoch, metadata.GetAmbiguousLogEpoch(t.server.metadata.GetTenant(tenantID)))
 	position := &tailPosition{
 		name: requested.Tenant, tenantID: tenantID, logEpoch: logEpoch, offset: requested.Offset,
-		failure: failure, readBytes: smallResponseBytes, mayForward: t.caller.mayForward,
-	}
-	if t.isResumed {
-		position.readBytes = defaultReadBytes
+		failure: failure, mayForward: t.caller.mayForward, streamPrefix: t.streamPrefix,
 	}
 	// checkBareOffset guards an offset against a reused name only if it has no epoch.
 	if requested.TenantId == 0 && (requested.Offset == 0 || requested.LogEpoch == 0) {
 		position.byName = requested
 	}
-	if failure != nil {
-		t.markReady(position)
-	} else {
-		t.watchPosition(position)
-	}
+	return position
 }
 
 func (t *tailStream) servePositions() error {
@@ -304,11 +335,12 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	position.hasAwaitedWork = false
 	if !t.caller.account.GetHolder(tenantlimit.ResponseBytes).HasHeadroom() {
-		position.readBytes = smallResponseBytes
+		t.readBytes.Store(smallResponseBytes)
 	}
+	readBytes := t.readBytes.Load()
 	request := &fairlogv1.ReadRequest{
 		Tenant: position.name, TenantId: position.tenantID, LogEpoch: position.logEpoch, Offset: position.offset,
-		MaxBytes: min(position.readBytes, t.maxBytes),
+		MaxBytes: min(readBytes, t.maxBytes),
 	}
 	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
 	mode := readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived, isSingleAttempt: true}
@@ -327,23 +359,23 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		return t.handleFailure(position, failure)
 	}
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
-	position.isArchived, position.mayForward, position.byName = result.isArchived, result.isForwarded, nil
+	position.isArchived, position.mayForward, position.byName, position.followsStart = result.isArchived, result.isForwarded, nil, false
 	pageWork := estimatePageWork(result.Records)
 	t.caller.addPageAllowance(pageWork)
 	if payer != t.caller.account {
 		payer.ChargeWork(pageWork)
 	}
 	isBehind := result.NextOffset < result.EndOffset
-	if len(result.Records) == 0 {
+	if len(result.Records) == 0 && (t.heartbeatInterval == 0 || time.Now().Before(position.heartbeatTime)) {
 		result.release()
 		time.AfterFunc(emptyReadDelay, func() { t.watchPosition(position) })
 		return nil
 	}
-	if err := sendPage(t.call, result, tailRecordsField, position.newResponse(nil)); err != nil {
+	if err := t.sendTailPage(position, result); err != nil {
 		return err
 	}
 	if isBehind {
-		position.readBytes = min(2*position.readBytes, maxReadBytes)
+		t.readBytes.CompareAndSwap(readBytes, min(2*readBytes, maxReadBytes))
 		// A tail that catches up would otherwise keep its tenant in debt, which delays the tenant's appends.
 		time.AfterFunc(payer.GetRefillTime(pageWork), func() { t.markReady(position) })
 	} else {
@@ -393,6 +425,11 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 		t.markReady(position)
 		return nil
 	}
+	if failure.Reason == fairlogv1.Reason_OFFSET_TRIMMED && position.followsStart {
+		position.logEpoch, position.offset = failure.LogEpoch, failure.StartOffset
+		t.markReady(position)
+		return nil
+	}
 	if isTenantMissing(failure) && position.byName != nil { // The ID may have come from stale metadata.
 		go t.startAfterMetadataUpdate([]*fairlogv1.TailPosition{position.byName})
 		return nil
@@ -414,7 +451,7 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 func (t *tailStream) endPosition(position *tailPosition, failure *fairlogv1.Failure) error {
 	t.activeCount.Add(-1)
 	defer signalWakeup(t.wakeup) // The worker of a queue can end the last position.
-	return t.call.SendMsg(position.newResponse(failure))
+	return t.output.sendResponse(position.newResponse(failure))
 }
 
 // watchPosition queues position once a read at its offset would return records or fail.

@@ -49,7 +49,7 @@ func TestWatchesOfOtherNodesLeaveHalfOfTheCalls(t *testing.T) {
 		t.Fatal(failure)
 	}
 	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", "x")))
-	ctx := grpcmetadata.AppendToOutgoingContext(f.withToken(must(auth.MintNodeToken(f.leader.options.Key, 2))), watchOnlyHeader, "1")
+	ctx := grpcmetadata.AppendToOutgoingContext(f.withToken(must(auth.MintNodeToken(f.key, 2))), watchOnlyHeader, "1")
 	f.expectRefusal("watch", getError(openTail(ctx, f.leader.log, "alpha").Recv()), fairlogv1.Reason_THROTTLED)
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,13 +32,25 @@ const (
 
 // subscribePosition queues position once its subscription has ended. It returns false if its leader has no relay to this node.
 func (t *tailStream) subscribePosition(position *tailPosition) bool {
+	added := &subscription{queue: t.deliveries, owner: position, onEnd: func() { t.markReady(position) }}
+	startHeartbeat := t.scheduleHeartbeat(position, added)
+	isAdded := t.addSubscription(position, added)
+	if isAdded {
+		startHeartbeat()
+	}
+	return isAdded
+}
+
+func (t *tailStream) addSubscription(position *tailPosition, added *subscription) bool {
 	s, account := t.server, t.caller.account
 	request := nodeapi.SubscribeRequest{TenantID: position.tenantID, LogEpoch: position.logEpoch, Offset: position.offset}
 	if position.hasReadToEnd {
 		request.MaxBacklogBytes, position.hasReadToEnd = maxBacklogBytes, false
 	}
+	if t.call == nil { // The first append then ends the subscription.
+		request.LogEpoch = 0
+	}
 	position.payer = s.limiter.GetAccount(position.tenantID)
-	added := &subscription{queue: t.deliveries, owner: position, onEnd: func() { t.markReady(position) }}
 	if !position.isRemote {
 		t.subscriptions.addSubscription(s.limiter.FindTenantInbox(request.TenantID), account, request.TenantID, request, added)
 		return true
@@ -49,7 +62,7 @@ func (t *tailStream) subscribePosition(position *tailPosition) bool {
 	nodeID := core.GetCachedLeader(position.name)
 	return nodeID != 0 && s.subscribeRemotely(nodeID, &relaypb.RelayRequest_Subscription{
 		TenantId: request.TenantID, LogEpoch: request.LogEpoch, Offset: request.Offset,
-		MaxBacklogBytes: uint32(request.MaxBacklogBytes), TokenId: t.caller.getClientTokenID(),
+		MaxBacklogBytes: uint32(request.MaxBacklogBytes), TokenId: t.caller.getTokenReference(),
 	}, added)
 }
 
@@ -246,9 +259,11 @@ func (b *batchBuilder) addAppend(source *subscription, stored *record.Append, ti
 	for offset, data := range stored.IterateRecords() {
 		converted := b.records.allocateMessage()
 		fields.fillRecord(converted, offset, data)
-		target.response.Records = append(target.response.Records, converted)
+		if strings.HasPrefix(converted.Stream, position.streamPrefix) {
+			target.response.Records = append(target.response.Records, converted)
+		}
 	}
-	target.response.NextOffset = stored.GetEndOffset()
+	target.response.NextOffset, target.response.EndOffset = stored.GetEndOffset(), stored.GetEndOffset()
 	target.sizeBytes += appendBytes
 	b.sizeBytes += appendBytes
 	return true

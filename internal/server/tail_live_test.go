@@ -192,3 +192,20 @@ func TestQueuedAppendOfADeletedTenantIsNotSent(t *testing.T) {
 		t.Errorf("response = %v, expected TENANT_NOT_FOUND", response)
 	}
 }
+
+func TestTenantsThatAreBehindShareTheGrowthOfTheirPages(t *testing.T) {
+	const tenantCount, appendCount = 48, 100
+	l := &liveTail{fixture: startFixture(t)}
+	names := make([]string, tenantCount)
+	for index := range names {
+		names[index] = l.createTenant(l.leader, fmt.Sprint("tenant-", index)).Name
+	}
+	l.commitAppends(names, appendCount, make([]byte, 1000))
+	stream, pageCount := openTail(l.admin, l.leader.log, names...), 0
+	for recordCount := 0; recordCount < tenantCount*appendCount; pageCount++ {
+		recordCount += len(must(stream.Recv()).Records)
+	}
+	if pageCount >= 2*tenantCount {
+		t.Errorf("%d tenants caught up in %d pages, expected under %d", tenantCount, pageCount, 2*tenantCount)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 // tokenPageFormat has the expire_time and the id of the next page's first token.
@@ -24,7 +25,7 @@ func (s *Server) recordToken(ctx context.Context, claims *auth.Claims) *fairlogv
 	}
 	command := &metadatapb.Command{Operation: &metadatapb.Command_RecordToken{RecordToken: &metadatapb.IssuedToken{
 		Id: claims.TokenID, Subject: claims.Subject, TenantId: claims.TenantID, Scopes: uint32(claims.Scopes),
-		IssueTime: claims.IssueTime.Unix(), ExpireTime: claims.ExpireTime.Unix(),
+		IssueTime: claims.IssueTime.Unix(), ExpireTime: claims.ExpireTime.Unix(), KeyId: uint64(claims.KeyID),
 	}}}
 	if failure := s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.ProposeMetadata(command, done) }); failure != nil {
 		// Even if the command commits, nobody has the token, so the client can repeat its call.
@@ -66,10 +67,11 @@ func (s clusterService) ListTokens(ctx context.Context, request *fairlogv1.ListT
 	}
 	for _, token := range tokens {
 		if tenant := s.metadata.GetTenant(token.TenantId); tenant != nil || token.TenantId == 0 {
+			keyID := clusterkey.ID(token.KeyId)
 			response.Tokens = append(response.Tokens, &fairlogv1.Token{
 				TokenId: token.Id, Subject: token.Subject, Tenant: tenant.GetName(), Scopes: auth.Scopes(token.Scopes).GetNames(),
 				IssueTime: timestamppb.New(time.Unix(token.IssueTime, 0)), ExpireTime: timestamppb.New(time.Unix(token.ExpireTime, 0)),
-				Revoked: s.metadata.IsTokenRevoked(token.Id),
+				Revoked: s.metadata.IsTokenRevoked(token.Id) || s.options.Keys.GetRing().IsRetired(keyID), KeyId: keyID.String(),
 			})
 		}
 	}

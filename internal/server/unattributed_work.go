@@ -42,6 +42,9 @@ func (m *unattributedMeter) addAllowance(fixed time.Duration, byteCount int) {
 	}
 }
 
+// hasExcess reports whether awaitExcess may wait.
+func (m *unattributedMeter) hasExcess() bool { return time.Duration(m.balance.Load()) > maxFreeWork }
+
 // awaitExcess passes the work above maxFreeWork to m.payer, and waits while that is in debt.
 func (m *unattributedMeter) awaitExcess(canceled <-chan struct{}) {
 	now := int64(tenantlimit.ReadClock())

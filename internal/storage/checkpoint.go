@@ -21,8 +21,9 @@ const (
 
 // Capture is the engine's part of a checkpoint. The store keeps its slices.
 type Capture struct {
-	State []byte
-	// Metadata is nil if the metadata is unchanged since the last Capture. It is called in a job.
+	// State is called once, in a job, as is Metadata.
+	State func() []byte
+	// Metadata is nil if the metadata is unchanged since the last Capture.
 	Metadata func() []byte
 	// ReplayPosition is where Replay starts: a wal.Location.Position or an earlier end position.
 	ReplayPosition uint64
@@ -121,7 +122,7 @@ func (s *Store) startCheckpoint() {
 	state := &s.checkpoints
 	state.isRunning = true
 	s.scheduleNextCheckpoint()
-	task := &checkpointTask{requests: state.requests, metadata: s.metadata, pendingCount: 1 + 2*len(s.Shards)}
+	task := &checkpointTask{requests: state.requests, metadata: s.metadata, pendingCount: 2 + 2*len(s.Shards)}
 	state.requests = nil
 	capture := state.source.CaptureState()
 	if capture.Metadata != nil {
@@ -135,7 +136,7 @@ func (s *Store) startCheckpoint() {
 	}
 	task.manifest = manifest{
 		retainPosition: max(capture.RetainPosition, first), replayPosition: max(capture.ReplayPosition, first), endPosition: end,
-		metadataNumber: s.durable.metadataNumber, engineState: capture.State, shards: make([]shardManifests, len(s.Shards)),
+		metadataNumber: s.durable.metadataNumber, shards: make([]shardManifests, len(s.Shards)),
 	}
 	for task.shardCount = len(s.Shards); task.shardCount > max(capture.ShardCount, 1) && s.Shards[task.shardCount-1].isEmpty(); {
 		task.shardCount--
@@ -158,6 +159,11 @@ func (s *Store) startCheckpoint() {
 		shard.Logs.Flush(storeManifest(&task.manifest.shards[index].logs))
 		shard.Keys.Flush(storeManifest(&task.manifest.shards[index].keys))
 	}
+	var engineState []byte
+	s.loop.Go(func() { engineState = capture.State() }, func() {
+		task.manifest.engineState = engineState
+		finishPart(nil)
+	})
 	s.WAL.FlushAndNotify(func() { finishPart(nil) })
 }
 

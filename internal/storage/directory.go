@@ -62,7 +62,7 @@ func isContentName(name string) bool {
 }
 
 func isOwnName(name string) bool {
-	return isContentName(name) || isReserveName(name) || slices.Contains([]string{lockName, markerName, quarantinedName}, name)
+	return isContentName(name) || isReserveName(name) || slices.Contains([]string{lockName, markerName, quarantinedName, calibrationName}, name)
 }
 
 func (d dataDirectory) writeFile(name, magic string, body []byte) error {

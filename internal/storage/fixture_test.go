@@ -102,7 +102,7 @@ func (f *fixture) restartStore() {
 
 func (f *fixture) CaptureState() Capture {
 	state, position := encodeOffset(f.Logs.GetEndOffset(testLogID)), f.WAL.GetEndPosition()
-	return Capture{State: state, Metadata: func() []byte { return state }, ReplayPosition: position, RetainPosition: position}
+	return Capture{State: func() []byte { return state }, Metadata: func() []byte { return state }, ReplayPosition: position, RetainPosition: position}
 }
 
 func (f *fixture) GetPinnedPosition() uint64 { return f.pinnedPosition }

@@ -119,7 +119,12 @@ type manifest struct {
 type shardManifests struct{ logs, keys []byte }
 
 func (m *manifest) encodeBody() []byte {
-	body := codec.AppendBytes(codec.AppendUvarints(nil, m.retainPosition, m.replayPosition, m.endPosition, m.metadataNumber), m.engineState)
+	sizeBytes := 5*binary.MaxVarintLen64 + len(m.engineState)
+	for _, shard := range m.shards {
+		sizeBytes += 2*binary.MaxVarintLen64 + len(shard.logs) + len(shard.keys)
+	}
+	body := codec.AppendUvarints(make([]byte, 0, sizeBytes), m.retainPosition, m.replayPosition, m.endPosition, m.metadataNumber)
+	body = codec.AppendBytes(body, m.engineState)
 	for _, shard := range m.shards {
 		body = codec.AppendBytes(codec.AppendBytes(body, shard.logs), shard.keys)
 	}

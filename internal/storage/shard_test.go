@@ -62,8 +62,8 @@ func (f *shardedFixture) openStore(operationCount int) error {
 	for index, shard := range f.shards {
 		shard.Store, shard.loop, shard.Logs, shard.Keys = store, f.loop, store.Shards[index].Logs, store.Shards[index].Keys
 	}
-	if state, _ := f.GetCheckpoint(); !bytes.HasPrefix(f.CaptureState().State, state) {
-		f.t.Fatalf("the indexes end at %x, and the checkpoint's state is %x", f.CaptureState().State, state)
+	if state, _ := f.GetCheckpoint(); !bytes.HasPrefix(f.CaptureState().State(), state) {
+		f.t.Fatalf("the indexes end at %x, and the checkpoint's state is %x", f.CaptureState().State(), state)
 	}
 	if err := f.Replay(func(payload []byte, location wal.Location) error {
 		decoded, _, err := record.Decode(payload)
@@ -76,11 +76,11 @@ func (f *shardedFixture) openStore(operationCount int) error {
 }
 
 func (f *shardedFixture) CaptureState() Capture {
-	capture := Capture{ReplayPosition: f.WAL.GetEndPosition(), RetainPosition: f.WAL.GetEndPosition()}
+	var state []byte
 	for _, shard := range f.shards {
-		capture.State = append(capture.State, encodeOffset(shard.Logs.GetEndOffset(testLogID))...)
+		state = append(state, encodeOffset(shard.Logs.GetEndOffset(testLogID))...)
 	}
-	return capture
+	return Capture{State: func() []byte { return state }, ReplayPosition: f.WAL.GetEndPosition(), RetainPosition: f.WAL.GetEndPosition()}
 }
 
 func (f *shardedFixture) drawShard() *fixture { return f.shards[f.random.IntN(len(f.shards))] }

@@ -60,6 +60,8 @@ type Options struct {
 	ScrubPeriod time.Duration
 	// DiskLimits are those of the volume, if they are known.
 	DiskLimits ioscheduler.Limits
+	// IsCalibrated makes the store measure the limits of the volume. See ioscheduler.Scheduler.EnableCalibration.
+	IsCalibrated bool
 	// Logs and Keys hold the sizes of the indexes of all shards together. Open sets their other fields.
 	Logs logstore.Options
 	Keys keyindex.Options
@@ -107,6 +109,8 @@ type Store struct {
 
 	indexReads indexReadMonitor
 	readTimer  *readTimer
+
+	calibrationFile vfs.File // Nil without Options.IsCalibrated.
 }
 
 // GetIOScheduler returns the budget for background I/O on this disk.
@@ -155,6 +159,9 @@ func (s *Store) Start(source Source) {
 		shard.Logs.Start()
 		shard.startScrubbers()
 	}
+	if s.options.IsCalibrated {
+		s.enableCalibration()
+	}
 	s.delayErasure()
 	s.runTick()
 }
@@ -193,6 +200,9 @@ func (s *Store) Close() error {
 func (s *Store) closeContent() (err error) {
 	for _, shard := range s.Shards {
 		err = errors.Join(err, shard.closeIndexes())
+	}
+	if s.calibrationFile != nil {
+		err, s.calibrationFile = errors.Join(err, s.calibrationFile.Close()), nil
 	}
 	if s.WAL != nil {
 		err = errors.Join(err, s.WAL.Close())

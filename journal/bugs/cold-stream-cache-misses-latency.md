@@ -22,3 +22,5 @@ In `TestOfferedVersionsReplaceFewEntriesThatAreRead`, plain LRU misses 43% of th
 
 - A higher limit of lookups. It would put more of one tenant's reads ahead of the WAL's writes.
 - Filling the cache from the runs in the background, or while a move applies its appends.
+
+**Test.** `TestRestartedLeaderHasCachedTheVersionsOfStreams` is expected to fail. It counts the lookups on disk, and does not measure their latency.

@@ -15,3 +15,7 @@
 **Fix.** None was tried on these workloads. [Credit](credits-refilled-by-commits.md) and [the probes](admission-model-fails-at-other-seeds.md) have changed since, and the workloads have not been run again.
 
 **Tests.** None on real machines: [Performance](../../docs/performance.md) has the commands of the workloads. `TestFloodsGiveWayOnADiskThatStallsUnderLoad` shows a stalling disk in simulated time.
+
+**With the calibration.** `flood-paired.yaml` with one pair of 8 s, on the disk of a 32-core virtual machine, alternately: 2c5a5ba7 had 32.8, 35.1 and 46.6 ms beside the neighbors, and 36ac441e 32.5, 34.8 and 26.8. Alone, both had 8 to 11.
+The first three seconds of the floods meet the target. Then the device slows down, and flushes take 33 to 42 ms of the slowest payments. It has no token bucket, so a calibration sets no limit.
+56118fc0, in which any short periodic stalls started a calibration, had 48, 42 and 967 in two pairs, the last with 2,805 refusals, against 262, 25 and 32. Those calibrations are the likely cause, which was not traced.

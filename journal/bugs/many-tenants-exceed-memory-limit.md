@@ -12,8 +12,10 @@ on a node, and counts the commands in flight. `Apply` is unchanged. The same cas
 It checks a move in the same way, for the nodes that the move adds, and drops from a batch of automatic moves those that do not fit.
 Shrinking the usage histograms was rejected: without them the heap is still about 215 MB, and any saving only moves the threshold.
 
-**Open.** The state has no part of its own in the plan, so full pools beside many tenants can still exceed the limit. A part for 100,000 tenants would take three
-quarters of 1 GiB. A restore, a drain or a lower limit can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
+The state was later [halved, and borrows from the key index](../many-tenants.md#memory). Beside full pools, that covers about 70,000 tenants on a node of 2 GiB, and all 100,000 from 4 GiB.
+
+**Open.** Up to 1 GiB the key index has nothing to lend, so full pools beside many tenants can still exceed the limit. So can a stream cache that had filled before the tenants came.
+The offset index's 72 bytes for each log in each table are not counted either. No run has filled the pools beside many tenants. A restore, a drain or a lower limit can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
 
 **Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`, `TestMoveStaysWithinTheTargetsTenantLimit`, `TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows`.
 `TestDrainStaysWithinTheTargetsTenantLimit` is expected to fail.

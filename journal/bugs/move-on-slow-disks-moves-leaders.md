@@ -15,3 +15,7 @@ Snapshots keep the refusal. In the simulator, one of 58 MB on the same disks cau
 
 **Tests.** `TestMoveOnEquallySlowDisksCausesOneHandoff` counts 7 handoffs without the fix. It fails without it at 6 of seeds 1 to 8, and passes with it at all.
 `TestEarlyRoundAtAStalledSourceBlocksNeitherTheTenantNorTheMove` bounds the cost.
+
+**Open.** The test fails at 3 of the script seeds 1 to 40 at 2c5a5ba7, and at 8 at 072a2557, with 2 to 15 handoffs. That is a defect of the product and not of the test: at seed 21, all three nodes hand off as slow within 4 s,
+each with a disk delay of about 500 ms, and the leadership then circles for 4 s. So the move's I/O still reaches each successor. By reading, the target group's leader hands off too, and its successor fetches from the source's new leader. That was not confirmed.
+`TestMoveOnEquallySlowDisksCausesOneHandoffAtAnotherSeed` is expected to fail.

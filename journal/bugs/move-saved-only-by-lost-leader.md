@@ -34,12 +34,12 @@ On three local nodes with 8 groups and no load, alternately with 97e72d84: a res
 `tenant move` of one took 0.29 to 0.30 s against 0.28 to 0.32 s. The effect of those checkpoints on other tenants' latency was not measured.
 
 **Limits.** The majority that has saved the metadata can differ from the one that acknowledges an append. If both of its disks are lost with the metadata group, the third replica's appends are dropped, unless another node has saved it.
-That is open, and not inherent: the group has lost its quorum, but its survivor has the appends.
-`TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` keeps 3 of 5 appends, and the report has the offset. `TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore` keeps none, and the tenant is restoring again.
-The report lists it from offset 0, because the recovery drops its whole log. Both are expected failures.
+That is not inherent: the group has lost its quorum, but its survivor has the appends. It is [fixed for moves](#a-move-that-only-a-log-shows), and open for restores.
+`TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore` is expected to fail. It keeps no append, and the tenant is restoring again.
+The report lists it from offset 0, because the recovery drops its whole log.
 A review corrected the claim about the third option. In both tests the two lost members acknowledge the appends by themselves, so a survivor that delays its acknowledgment changes nothing.
 It would only ensure that every acknowledging disk has the metadata, and a group without its other follower would then wait for the metadata group. It was not built or measured.
-Only the recovery can keep those appends. For a move, the source is rebuilt on another node, which needs the rejected log search. For a restore, neither the log nor the surviving metadata has the offset
+Only the recovery can keep those appends. For a restore, neither the log nor the surviving metadata has the offset
 at which the restore ended, so the source cluster's positions could not be told from later ones.
 Awaiting all voters would stop moves beside any down node. A node of c141ecf reports no checkpoints and counts as having saved everything, so the hole remains in a group until its nodes are upgraded.
 
@@ -51,3 +51,19 @@ A restored log that has not grown is checked again by each new leader, from the 
 In the simulator it was readable beside a down and a full voter, and on a recovery's single voter.
 With one node down and fsyncs of 300 ms on another, the first appends to 16 restored tenants took 2.7 s against 0.75 s in 97e72d84, and none failed. With 50 ms they took 0.57 against 0.30 s.
 Moves took 10.1 and 6.8 s against 9.3 and 6.4 s at 300 ms. Each is one run on a busy machine.
+
+## A move that only a log shows
+
+The recovery of the metadata group already needs a report from every intact node, so it needs no search. Each report lists the complete logs whose IDs its node's metadata has not allocated.
+An activated target proves that its move was final. If the tenant's listed group has no quorum, the recovery completes that move, and the result equals metadata that was saved in time. No other tenant waits.
+`TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` keeps 5 of 5 appends instead of 3, and `TestRecoveryKeepsALogWhoseSurvivorLacksThreeMoves` 9 of 9.
+
+| Rejected by reading | Why |
+|---|---|
+| Listing the move as unfinished, so that the source's recovery copies the target | It omits the target's unapplied entries, and a recovery of the target that comes first starts the move again |
+| Completing the moves out of groups with a quorum too | The log search covers those, also beside nodes of c141ecf |
+
+**Limits.** As before, the target is dropped if an epoch that the metadata lacks can precede it: after a lost or unfinished recovery, or a lost restore. So is one whose activation no running replica has applied.
+The loss is reported in each case.
+
+**The end of a restore** could use the same report, but the log would have to record the offset of its activation. The positions of the lost epoch and the segments that were archived in it would need rules too. It was not built.

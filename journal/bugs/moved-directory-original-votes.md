@@ -31,7 +31,7 @@ One run each with three processes, in which a private mount namespace gave the c
 `TestMarkOnAnotherMountOfTheSamePathCountsAsMoved`. It was not run on two real machines or on macOS.
 
 **Cost.** A volume that moves while another zone is down needs that zone or a recovery. So does a node that cannot prove a reboot: in a pod with its own network, or after the replacement of a network device.
-`--assume-no-rollback` does not apply then. The operator can state that there is no original by deleting `mark-location`. `fairlog dev` does so at its start, because its directories move together.
+`--assume-no-rollback` does not apply then. The operator can state that there is no original with `confirm-disk --no-earlier-mark`, or by deleting `mark-location`. `fairlog dev` deletes it at its start, because its directories move together.
 
 **Open, and inherent.** On a machine that equals the first in all that the process reads, the copy has the inputs of a rebooted node, which `confirm-disk` must start.
 The original and C have the inputs of a crash beside a dead A, after which they must serve. `TestDirectoryThatMovesBetweenMachinesOfOneIDAndHardwareAddressLosesNoAppend` is expected to fail.

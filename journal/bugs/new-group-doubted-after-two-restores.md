@@ -16,7 +16,8 @@ The lost boot had then reached that position before the new replica existed, and
 It waits at most 2 s, or 1 s for a silent node, and then adds the groups in any case.
 
 **Not fixed:** nodes that are down or cut off at the addition and are restored, whose lost state can have had the replica for all that they know;
-and a late witness with a later position or another boot, whose refutation arrives between that answer and the start of the replica. Two members of the group must each meet one of these.
+and a late witness with a later position or another boot, whose refutation arrives between that answer and the start of the replica. Two members of the group must each meet one of these,
+or one must while a second is restored after the addition. In seed 8502075 at d97c4248, a node that had been restored 3 s earlier was down at the addition, and the group's first leader was restored before it returned.
 These options were rejected on paper.
 
 | Option | Why |

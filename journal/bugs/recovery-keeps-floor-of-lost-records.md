@@ -10,12 +10,33 @@ From the code: the replica's own records are trimmed by then, but a recovery can
 
 **Cause.** A stream has one floor, so the copied one has replaced the survivor's. Without that one, the surviving version can be unknown.
 
-**Test.** `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords` is expected to fail.
-
 **Rejected by reasoning.** Each of these can repeat a version:
 
 - Discarding such floors. The entries below the survivor's own floor have expired.
 - Copying floors after the skip of the trimmed records. A recovery between the two has neither entries nor floors.
 - Saving the survivor's floor and restoring it. The copied floor has also hidden the archive's, by whose limit entries then expire.
 
-**Not attempted.** A copy could stage floors under a third ID, and promote them when it is installed, or in a recovery if it has skipped their records. Drops, erasures and moves between shards would have to cover that ID.
+Staging the floors under a third ID was not built. Every snapshot and move would have to promote them, a move by replicated commands, and drops, erasures and moves between shards would have to cover that ID.
+
+**Fix.** Each floor is stored with a backup, whose hash contains its commit time, so no later floor replaces it. Both have the log's start offset at the renewal. Copies and the archive carry backups like floors, and no read uses them.
+A recovery resets the floors whose time and start offset are beyond the surviving log, and discards their backups. After a checkpoint it raises each floor to its highest backup, which can be the archive's.
+A reset floor has version 0, from which a repeated recovery sees that the second step is due.
+
+| Tried or considered | Result |
+|---|---|
+| Only the commit time decides (on paper) | A log that is replaced by the target of its move has later floors of surviving records, and no earlier backups |
+| Only the start offset decides (on paper) | A restored log can have floors from after its last segment |
+| No checkpoint between the steps | The scan sees only flushed entries, so it restored the discarded backups |
+| `FilterPage` unchanged | It took a floor with a digest for a replaced fence, and a restore gave version 0 |
+
+**Cost.** An idle stream has two entries instead of one, in the index and in the bucket. The replicated command is unchanged.
+A recovery that resets a floor takes a checkpoint, and one disk lookup for each backup of that log. That time was not measured.
+
+**Still open.** A copy that has skipped appends can lack their expired entries, and has only its floors for their versions. Those floors are kept, because a skipped version is better than a repeated one.
+They count lost records only if further records were trimmed and had expired before the copy fetched them: in a second snapshot after an unfinished one, or in a later round of a move.
+`TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` is expected to fail.
+
+A copy could also [miss both a floor and the entries that it replaces](copy-misses-floor-and-its-entries.md). That is fixed.
+
+**Tests.** `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords`, `TestRecoveryRestoresTheFloorThatACopyHasReplaced`, `TestEachRecoveryRestoresTheFloorsOfTheSurvivingLog`.
+Without the reset both scripts fail, and without the second step the latter. The random seeds are too short for any floor.

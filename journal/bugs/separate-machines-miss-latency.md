@@ -1,17 +1,19 @@
 # Clusters on separate machines miss the latency target (open)
 
-**Found by** the models that measured [separate machines](../separate-machines.md) and [larger clusters](../scale.md), on noisy hosts with a network in software.
+**Found by** the models that measured [separate machines](../separate-machines.md), [larger clusters](../scale.md) and [where the time goes](../time-breakdown.md), on noisy hosts with a network in software.
 
-| Load | Symptom, p99 in ms | Cause |
+| Load | Symptom | Cause |
 |---|---|---|
-| 300,000/s on 12 machines | 30 to 90, and 2.2 s after the step in load | Probably steal time |
-| The same with imports and a slow zone | 228, 225, and once 5% refused | Each commit waits for one particular machine. The refusals were not traced |
-| Floods and a slow zone | 67 to 145, where cd4b575 had 42. With capped disks 4,227, and refusals | Admission does not see a queue on a client's link |
-| 48 and 96 nodes, from 1.2 million/s | Over 4 s, and 68,000 to 222,000 refusals in 10 s | Probably the slowest machines |
-| One replica out, and another slow; a leader with a [limited link](../link-priority.md#not-solved) | Refusals, and 6 s of queue in the SDK | The group stores less than it is offered |
-| `hot-triple` | Balancing ended 29% and 55% from the mean, with 15,780 refusals | Probably, a node that is catching up takes part in no move |
-| No fault | Followers fell behind, and needed snapshots | [Three causes](../catch-up-cost.md#noisy-machines) are fixed in the simulator |
+| Floods, where the links are the limit | The median payment takes 34 to 90 ms, against 19 to 38 without them | The windows follow a baseline that the floods raise |
+| The same, after a stall of the one fast path | The busiest payers wait for seconds in the SDK, and are refused while floods are served | Admission holds payers for the floods' queue, and one leader's window can starve |
+| A slow zone | A p99 of about 190 ms, also with `--admission none` | The link between the two fast nodes stalls for 3% of the time |
+| A second node of a triple has 40% steal time or more | Seconds, with refusals and lost leaderships. One such triple in 16 sets the p99 of 48 nodes | The group stores less than it is offered. A leader with a [limited link](../link-priority.md#not-solved) sends to both followers |
+| 2,700 clients, on generators with up to 47% steal time | The busiest payers wait for seconds in the SDK | Not traced |
 
-**Fix.** None. The outage of [a lagging follower beside a slow disk](lagging-follower-beside-slow-disk.md), from the same runs, is fixed in the simulator. No run was repeated.
+**Fix.** In part: the backlog of a stall is served in the in-share band, and [shards divide the least rates](../separate-machines.md#shards-let-floods-raise-their-own-limits).
+The [balancer](../separate-machines.md#the-balancer) now moves tenants away from a slow node, which was tested only in the simulator.
 
-**Tests.** None: these need 12 machines or more. [Performance](../../docs/performance.md#separate-machines) has the method.
+**The last runs** were [on 5fff841c](../separate-machines.md#the-release-on-separate-machines), and none passed the paired limit. With 4 to 5% steal time on the leading nodes, no payment was refused, and the p99 beside floods was 112 ms.
+With 15 to 21% it was 2 to 2.7 s, and up to 0.12% were refused while floods were served. With 62% on one node, 31% were refused. On 12 nodes, floods still raise the median from 26 to 69 ms.
+
+**Tests.** `TestPaymentsAreNotRefusedBesideFloodsWhileTheCapacityVaries` has the second row. [Three cures](../separate-machines.md#what-remains-in-the-model) were tried. The others need [separate machines](../../docs/performance.md#separate-machines).

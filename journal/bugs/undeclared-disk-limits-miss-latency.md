@@ -1,10 +1,10 @@
-# Floods on a throttled volume miss the latency target unless its limits are declared
+# A throttled volume misses the latency target until its limits are measured
 
-**Open.** `flood-alternating.yaml` under `scripts/throttled-bench` has a p99 of 46, 66 and 70 ms with admission's windows alone, as measured with c141ecf, and 6.1 to 6.9 with declared limits.
-A disk that loses 60% of its declared bandwidth had 73. A leader of c141ecf ignores the grants.
+**Open.** A calibration saturates the disk. If all disks of a group start or slow down together, the payments have a p99 of 70 to 300 ms for about 1.5 s. The status then reports `latency_target_missed`. One such disk is hidden by the other two.
+Without direct I/O a calibration sees no stall, and a leader of c141ecf ignores the grants. Floods then have the effect that they had in that release: 46 to 76 ms.
 
-**Cause.** The windows follow the mean commit delay, and such a volume shows no delay until it stalls. Nothing corrects a declared budget.
+**Cause.** Such a volume shows its limit only by a stall.
 
-**Attempts.** [A rewrite of admission](../admission.md) and [a measured limit](../disk-budget.md) each reached 17 to 19 ms here, and were worse on noisy paths.
+**Attempts.** [The measurement](../disk-calibration.md) has the alternatives.
 
-**Test.** The command above, without the flags.
+**Tests.** `TestPaymentsStayFastDuringTheFirstCalibrationOfABucket` is expected to fail, with a p99 of 98 ms in the first 2 s of one modelled disk. On real processes, the first second of `isolation.yaml` under `scripts/throttled-bench`, and the two seconds that its variant `degraded-disk` skips.

@@ -5,7 +5,9 @@
 | Workload | Symptom | Record |
 |---|---|---|
 | `failover` | The capacity returned to 89%, where 95% is the limit. It now passes three of three runs, but from a lower start, and the cause was not found | [cost-of-fixes.md](../cost-of-fixes.md) |
-| `steady-state`, `refill`, `capped-tenant` | The worst window's p99 is 40.4, 49.7 and 38.9 ms. The generator is suspected in the last | [Performance](../../docs/performance.md#one-host) |
+| `steady-state`, `refill`, `capped-tenant` | The worst window's p99 is 40.4, 49.7 and 38.9 ms. The generator is suspected in the last | [earlier-figures.md](../earlier-figures.md#one-host) |
+| Six variants of `isolation`, `other-neighbors` and `flood-leader-change` | A p99 or a worst tenant of 21 to 93 ms in single runs, most of them on busy machines | [final-runs.md](../final-runs.md) |
+| `hollowmere-modelled` | One node had 2.0 GiB of resident memory in one of three runs, and 0.6 otherwise | The same |
 | `--memory-limit 256MiB --archive-interval 1s` | A p99 of 22 to 30 ms beside floods | [history-checks.md](../history-checks.md) |
 | Demand beyond a disk of 20 MB/s | Goodput falls by 7 to 12% | The same |
 | A cancellation on a busy machine | 235 ms, where the SDK checks every 100 | The same |
@@ -17,4 +19,4 @@ A `Writer` whose keys repeat in flight at 10% [sends each append about 100 times
 
 **Fix.** None was tried, and only `failover` was repeated.
 
-**Tests.** None. [Performance](../../docs/performance.md) has the commands of the first two rows.
+**Tests.** None. [Performance](../../docs/performance.md) has the commands.

@@ -33,11 +33,17 @@ The mark errs on one side: an outage without any lost count has it too. Nothing 
 | Case | Cause | Fix |
 |---|---|---|
 | A reported row vanished after a crash, in 3 of 6 runs of `TestUsageIsExactUntilItsLeaderCrashes`. After the fix, 0 of 17 | A query read blocks that waited up to 1.5 s for their write | A node writes its pending blocks before it responds (`TestReportedRowSurvivesACrash`). If the write fails, it still answers from memory |
-| 2 of 3 appends without a mark, on processes | The new leader crashed after a transfer, and the whole sequence took 143 ms. Its predecessor's coverage lasts 600 ms, and hid the gap | The predecessor withdraws that coverage if it sees a second new term within that time (`TestUsageIsIncompleteIfALeaderCrashesJustAfterItsTransfer`). Two transfers within 600 ms now show the first one's duration as an outage |
+| 2 of 3 appends without a mark, on processes | The new leader crashed after a transfer, and the whole sequence took 143 ms. Its predecessor's coverage lasts 600 ms, and hid the gap | At first the predecessor withdrew that coverage if it saw a second new term within that time. The terms below have replaced that (`TestUsageIsIncompleteIfALeaderCrashesJustAfterItsTransfer`) |
 | From reading: a crash between the blocks of one minute | The first block has the coverage, and was written first | It is written last (`TestCoverageIsSavedAfterTheOtherBlocksOfItsMinute`). Copies on different nodes have no order |
 
-**Open.** Gaps are measured on the nodes' clocks. A successor whose clock is behind can cover the gap of a leader that has crashed just after the start of a period.
-So can a predecessor that stops right after its transfer, and sees no further term. Both would end if the coverage named each leader's term and its predecessor's.
-A row names only the groups of its surviving records, so that of a moved tenant misses a gap in its other group. The page still lists the minute.
+**Gaps are measured on the nodes' clocks,** so a successor whose clock was behind covered the gap of a leader that had crashed just after the start of a period. So did a predecessor that stopped right after its transfer.
+Now a leadership records its term's end with its last counts, and the term whose entries it has inherited. A replaced term without an end marks the time around its replacement, on any clocks.
+That has replaced the predecessor's withdrawal. A query also reads the coverage of the minute after its last, because the two events can lie on both sides of a minute's bound.
+Rejected by reading: a successor that starts its coverage at the last inherited commit time. A commit time is not a date after a correction of the clocks, and only each log has one.
+Tests: `TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind`, `TestCrashMarksItsMinuteIfThePredecessorHasStopped`, `TestChangeOfLeaderAtTheBoundOfAQueryIsIncompleteOnlyAfterACrash`.
 
-**Expected to fail.** `TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind`, `TestCrashMarksItsMinuteIfThePredecessorHasStopped`, `TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant`.
+**A moved tenant's row** named only the groups of its surviving records, and so missed a gap in its other group.
+Now the source's leader records the move in its coverage at the seal, and the target's at the activation. A gap in either group marks the rows that contain that time.
+A leader that loses this event leaves a gap in its own group, which the surviving records name. The mark adds no unavailable time.
+Rejected by reading: naming the other group in the tenant's counts. A tenant that is idle during its move has none, or an earlier leader has them, and empty counts would add a row.
+Tests: `TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant`, `TestGapInTheTargetGroupMarksNoRowBeforeTheMove`, `TestBothGroupsOfAMoveRecordIt`.

@@ -1381,8 +1381,11 @@ type ConfirmDiskRequest struct {
 	LostNodeIds      []uint32 `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	LostZones        []string `protobuf:"bytes,4,rep,name=lost_zones,json=lostZones,proto3" json:"lost_zones,omitempty"`
 	AllowSingleVoter bool     `protobuf:"varint,5,opt,name=allow_single_voter,json=allowSingleVoter,proto3" json:"allow_single_voter,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// States that the directory has not moved, or that the machine that it has left has rebooted or emptied its runtime
+	// directory. It excludes accept_data_loss.
+	NoEarlierMark bool `protobuf:"varint,6,opt,name=no_earlier_mark,json=noEarlierMark,proto3" json:"no_earlier_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmDiskRequest) Reset() {
@@ -1446,6 +1449,13 @@ func (x *ConfirmDiskRequest) GetLostZones() []string {
 func (x *ConfirmDiskRequest) GetAllowSingleVoter() bool {
 	if x != nil {
 		return x.AllowSingleVoter
+	}
+	return false
+}
+
+func (x *ConfirmDiskRequest) GetNoEarlierMark() bool {
+	if x != nil {
+		return x.NoEarlierMark
 	}
 	return false
 }
@@ -2106,11 +2116,13 @@ type Token struct {
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Empty for all tenants.
-	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Scopes        []string               `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
-	IssueTime     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
-	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Tenant     string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Scopes     []string               `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	IssueTime  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Revoked    bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The cluster key that has signed it.
+	KeyId         string `protobuf:"bytes,8,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2192,6 +2204,13 @@ func (x *Token) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Token) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
 }
 
 type RevokeTokenRequest struct {
@@ -2744,7 +2763,7 @@ var File_fairlog_v1_cluster_proto protoreflect.FileDescriptor
 const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18fairlog/v1/cluster.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x17fairlog/v1/status.proto\x1a\x16fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x15fairlog/v1/keys.proto\x1a\x17fairlog/v1/status.proto\x1a\x16fairlog/v1/usage.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
 	"\x05Empty\"K\n" +
 	"\x10GetRoutesRequest\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x1d\n" +
@@ -2871,14 +2890,15 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0f_point_capacityB\x13\n" +
 	"\x11_balancing_paused\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xc8\x01\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xf0\x01\n" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\"\n" +
 	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\x12\x1d\n" +
 	"\n" +
 	"lost_zones\x18\x04 \x03(\tR\tlostZones\x12,\n" +
-	"\x12allow_single_voter\x18\x05 \x01(\bR\x10allowSingleVoter\"s\n" +
+	"\x12allow_single_voter\x18\x05 \x01(\bR\x10allowSingleVoter\x12&\n" +
+	"\x0fno_earlier_mark\x18\x06 \x01(\bR\rnoEarlierMark\"s\n" +
 	"\x13ConfirmDiskResponse\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12?\n" +
 	"\n" +
@@ -2938,7 +2958,7 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.fairlog.v1.TokenR\x06tokens\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12J\n" +
-	"\x13omitted_expire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x11omittedExpireTime\"\xfe\x01\n" +
+	"\x13omitted_expire_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x11omittedExpireTime\"\x95\x02\n" +
 	"\x05Token\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -2948,7 +2968,8 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"issue_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tissueTime\x12;\n" +
 	"\vexpire_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"E\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12\x15\n" +
+	"\x06key_id\x18\b \x01(\tR\x05keyId\"E\n" +
 	"\x12RevokeTokenRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"G\n" +
@@ -2973,7 +2994,7 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\x0esynthetic_keys\x18* \x03(\v2/.fairlog.v1.SetFaultsRequest.SyntheticKeysEntryR\rsyntheticKeys\x1a@\n" +
 	"\x12SyntheticKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa8\x12\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xc4\x14\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetRoutes\x12\x1c.fairlog.v1.GetRoutesRequest\x1a\x1d.fairlog.v1.GetRoutesResponse\x12C\n" +
 	"\fCreateTenant\x12\x1f.fairlog.v1.CreateTenantRequest\x1a\x12.fairlog.v1.Tenant\x12R\n" +
@@ -3011,7 +3032,10 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1e.fairlog.v1.CreateTokenRequest\x1a\x1f.fairlog.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
 	"ListTokens\x12\x1d.fairlog.v1.ListTokensRequest\x1a\x1e.fairlog.v1.ListTokensResponse\x12N\n" +
-	"\vRevokeToken\x12\x1e.fairlog.v1.RevokeTokenRequest\x1a\x1f.fairlog.v1.RevokeTokenResponse\x12<\n" +
+	"\vRevokeToken\x12\x1e.fairlog.v1.RevokeTokenRequest\x1a\x1f.fairlog.v1.RevokeTokenResponse\x12Z\n" +
+	"\x0fListClusterKeys\x12\".fairlog.v1.ListClusterKeysRequest\x1a#.fairlog.v1.ListClusterKeysResponse\x12_\n" +
+	"\x12ActivateClusterKey\x12#.fairlog.v1.ChangeClusterKeyRequest\x1a$.fairlog.v1.ChangeClusterKeyResponse\x12]\n" +
+	"\x10RetireClusterKey\x12#.fairlog.v1.ChangeClusterKeyRequest\x1a$.fairlog.v1.ChangeClusterKeyResponse\x12<\n" +
 	"\tSetFaults\x12\x1c.fairlog.v1.SetFaultsRequest\x1a\x11.fairlog.v1.EmptyBU\n" +
 	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
@@ -3080,12 +3104,16 @@ var file_fairlog_v1_cluster_proto_goTypes = []any{
 	(*UsageBlock)(nil),                 // 48: fairlog.v1.UsageBlock
 	(*GetStatusRequest)(nil),           // 49: fairlog.v1.GetStatusRequest
 	(*GetNodeReportRequest)(nil),       // 50: fairlog.v1.GetNodeReportRequest
-	(*ListDeletionsResponse)(nil),      // 51: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 52: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 53: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 54: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 55: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 56: fairlog.v1.NodeReport
+	(*ListClusterKeysRequest)(nil),     // 51: fairlog.v1.ListClusterKeysRequest
+	(*ChangeClusterKeyRequest)(nil),    // 52: fairlog.v1.ChangeClusterKeyRequest
+	(*ListDeletionsResponse)(nil),      // 53: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 54: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 55: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 56: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 57: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 58: fairlog.v1.NodeReport
+	(*ListClusterKeysResponse)(nil),    // 59: fairlog.v1.ListClusterKeysResponse
+	(*ChangeClusterKeyResponse)(nil),   // 60: fairlog.v1.ChangeClusterKeyResponse
 }
 var file_fairlog_v1_cluster_proto_depIdxs = []int32{
 	34, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
@@ -3150,41 +3178,47 @@ var file_fairlog_v1_cluster_proto_depIdxs = []int32{
 	26, // 59: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
 	28, // 60: fairlog.v1.ClusterService.ListTokens:input_type -> fairlog.v1.ListTokensRequest
 	31, // 61: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	33, // 62: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 63: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 64: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 65: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 66: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 67: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 68: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 69: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	3,  // 70: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
-	0,  // 71: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	51, // 72: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 73: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	52, // 74: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	14, // 75: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	53, // 76: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	54, // 77: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 78: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	55, // 79: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	56, // 80: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 81: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 82: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 83: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	23, // 84: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	20, // 85: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
-	22, // 86: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 87: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 88: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 89: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 90: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	27, // 91: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	29, // 92: fairlog.v1.ClusterService.ListTokens:output_type -> fairlog.v1.ListTokensResponse
-	32, // 93: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
-	0,  // 94: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	63, // [63:95] is the sub-list for method output_type
-	31, // [31:63] is the sub-list for method input_type
+	51, // 62: fairlog.v1.ClusterService.ListClusterKeys:input_type -> fairlog.v1.ListClusterKeysRequest
+	52, // 63: fairlog.v1.ClusterService.ActivateClusterKey:input_type -> fairlog.v1.ChangeClusterKeyRequest
+	52, // 64: fairlog.v1.ClusterService.RetireClusterKey:input_type -> fairlog.v1.ChangeClusterKeyRequest
+	33, // 65: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 66: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 67: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 68: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 69: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 70: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 71: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 72: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 73: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 74: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	53, // 75: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 76: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	54, // 77: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 78: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	55, // 79: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	56, // 80: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 81: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	57, // 82: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	58, // 83: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 84: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 85: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 86: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	23, // 87: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 88: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 89: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 90: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 91: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 92: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 93: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	27, // 94: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	29, // 95: fairlog.v1.ClusterService.ListTokens:output_type -> fairlog.v1.ListTokensResponse
+	32, // 96: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
+	59, // 97: fairlog.v1.ClusterService.ListClusterKeys:output_type -> fairlog.v1.ListClusterKeysResponse
+	60, // 98: fairlog.v1.ClusterService.ActivateClusterKey:output_type -> fairlog.v1.ChangeClusterKeyResponse
+	60, // 99: fairlog.v1.ClusterService.RetireClusterKey:output_type -> fairlog.v1.ChangeClusterKeyResponse
+	0,  // 100: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	66, // [66:101] is the sub-list for method output_type
+	31, // [31:66] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -3196,6 +3230,7 @@ func file_fairlog_v1_cluster_proto_init() {
 		return
 	}
 	file_fairlog_v1_archive_proto_init()
+	file_fairlog_v1_keys_proto_init()
 	file_fairlog_v1_status_proto_init()
 	file_fairlog_v1_usage_proto_init()
 	file_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}

@@ -19,38 +19,41 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_GetRoutes_FullMethodName       = "/fairlog.v1.ClusterService/GetRoutes"
-	ClusterService_CreateTenant_FullMethodName    = "/fairlog.v1.ClusterService/CreateTenant"
-	ClusterService_CreateTenants_FullMethodName   = "/fairlog.v1.ClusterService/CreateTenants"
-	ClusterService_GetTenant_FullMethodName       = "/fairlog.v1.ClusterService/GetTenant"
-	ClusterService_ListTenants_FullMethodName     = "/fairlog.v1.ClusterService/ListTenants"
-	ClusterService_UpdateTenant_FullMethodName    = "/fairlog.v1.ClusterService/UpdateTenant"
-	ClusterService_MoveTenant_FullMethodName      = "/fairlog.v1.ClusterService/MoveTenant"
-	ClusterService_CancelMove_FullMethodName      = "/fairlog.v1.ClusterService/CancelMove"
-	ClusterService_DeleteTenant_FullMethodName    = "/fairlog.v1.ClusterService/DeleteTenant"
-	ClusterService_ListDeletions_FullMethodName   = "/fairlog.v1.ClusterService/ListDeletions"
-	ClusterService_RestoreTenant_FullMethodName   = "/fairlog.v1.ClusterService/RestoreTenant"
-	ClusterService_RestoreLog_FullMethodName      = "/fairlog.v1.ClusterService/RestoreLog"
-	ClusterService_CheckDeletion_FullMethodName   = "/fairlog.v1.ClusterService/CheckDeletion"
-	ClusterService_GetUsageHistory_FullMethodName = "/fairlog.v1.ClusterService/GetUsageHistory"
-	ClusterService_GetNodeUsage_FullMethodName    = "/fairlog.v1.ClusterService/GetNodeUsage"
-	ClusterService_StoreUsageBlock_FullMethodName = "/fairlog.v1.ClusterService/StoreUsageBlock"
-	ClusterService_GetStatus_FullMethodName       = "/fairlog.v1.ClusterService/GetStatus"
-	ClusterService_GetNodeReport_FullMethodName   = "/fairlog.v1.ClusterService/GetNodeReport"
-	ClusterService_AddNode_FullMethodName         = "/fairlog.v1.ClusterService/AddNode"
-	ClusterService_DrainNode_FullMethodName       = "/fairlog.v1.ClusterService/DrainNode"
-	ClusterService_RemoveNode_FullMethodName      = "/fairlog.v1.ClusterService/RemoveNode"
-	ClusterService_CheckSafeToStop_FullMethodName = "/fairlog.v1.ClusterService/CheckSafeToStop"
-	ClusterService_ConfirmDisk_FullMethodName     = "/fairlog.v1.ClusterService/ConfirmDisk"
-	ClusterService_RecoverNode_FullMethodName     = "/fairlog.v1.ClusterService/RecoverNode"
-	ClusterService_UpdateNode_FullMethodName      = "/fairlog.v1.ClusterService/UpdateNode"
-	ClusterService_UpdateCluster_FullMethodName   = "/fairlog.v1.ClusterService/UpdateCluster"
-	ClusterService_AddGroups_FullMethodName       = "/fairlog.v1.ClusterService/AddGroups"
-	ClusterService_TransferLeader_FullMethodName  = "/fairlog.v1.ClusterService/TransferLeader"
-	ClusterService_CreateToken_FullMethodName     = "/fairlog.v1.ClusterService/CreateToken"
-	ClusterService_ListTokens_FullMethodName      = "/fairlog.v1.ClusterService/ListTokens"
-	ClusterService_RevokeToken_FullMethodName     = "/fairlog.v1.ClusterService/RevokeToken"
-	ClusterService_SetFaults_FullMethodName       = "/fairlog.v1.ClusterService/SetFaults"
+	ClusterService_GetRoutes_FullMethodName          = "/fairlog.v1.ClusterService/GetRoutes"
+	ClusterService_CreateTenant_FullMethodName       = "/fairlog.v1.ClusterService/CreateTenant"
+	ClusterService_CreateTenants_FullMethodName      = "/fairlog.v1.ClusterService/CreateTenants"
+	ClusterService_GetTenant_FullMethodName          = "/fairlog.v1.ClusterService/GetTenant"
+	ClusterService_ListTenants_FullMethodName        = "/fairlog.v1.ClusterService/ListTenants"
+	ClusterService_UpdateTenant_FullMethodName       = "/fairlog.v1.ClusterService/UpdateTenant"
+	ClusterService_MoveTenant_FullMethodName         = "/fairlog.v1.ClusterService/MoveTenant"
+	ClusterService_CancelMove_FullMethodName         = "/fairlog.v1.ClusterService/CancelMove"
+	ClusterService_DeleteTenant_FullMethodName       = "/fairlog.v1.ClusterService/DeleteTenant"
+	ClusterService_ListDeletions_FullMethodName      = "/fairlog.v1.ClusterService/ListDeletions"
+	ClusterService_RestoreTenant_FullMethodName      = "/fairlog.v1.ClusterService/RestoreTenant"
+	ClusterService_RestoreLog_FullMethodName         = "/fairlog.v1.ClusterService/RestoreLog"
+	ClusterService_CheckDeletion_FullMethodName      = "/fairlog.v1.ClusterService/CheckDeletion"
+	ClusterService_GetUsageHistory_FullMethodName    = "/fairlog.v1.ClusterService/GetUsageHistory"
+	ClusterService_GetNodeUsage_FullMethodName       = "/fairlog.v1.ClusterService/GetNodeUsage"
+	ClusterService_StoreUsageBlock_FullMethodName    = "/fairlog.v1.ClusterService/StoreUsageBlock"
+	ClusterService_GetStatus_FullMethodName          = "/fairlog.v1.ClusterService/GetStatus"
+	ClusterService_GetNodeReport_FullMethodName      = "/fairlog.v1.ClusterService/GetNodeReport"
+	ClusterService_AddNode_FullMethodName            = "/fairlog.v1.ClusterService/AddNode"
+	ClusterService_DrainNode_FullMethodName          = "/fairlog.v1.ClusterService/DrainNode"
+	ClusterService_RemoveNode_FullMethodName         = "/fairlog.v1.ClusterService/RemoveNode"
+	ClusterService_CheckSafeToStop_FullMethodName    = "/fairlog.v1.ClusterService/CheckSafeToStop"
+	ClusterService_ConfirmDisk_FullMethodName        = "/fairlog.v1.ClusterService/ConfirmDisk"
+	ClusterService_RecoverNode_FullMethodName        = "/fairlog.v1.ClusterService/RecoverNode"
+	ClusterService_UpdateNode_FullMethodName         = "/fairlog.v1.ClusterService/UpdateNode"
+	ClusterService_UpdateCluster_FullMethodName      = "/fairlog.v1.ClusterService/UpdateCluster"
+	ClusterService_AddGroups_FullMethodName          = "/fairlog.v1.ClusterService/AddGroups"
+	ClusterService_TransferLeader_FullMethodName     = "/fairlog.v1.ClusterService/TransferLeader"
+	ClusterService_CreateToken_FullMethodName        = "/fairlog.v1.ClusterService/CreateToken"
+	ClusterService_ListTokens_FullMethodName         = "/fairlog.v1.ClusterService/ListTokens"
+	ClusterService_RevokeToken_FullMethodName        = "/fairlog.v1.ClusterService/RevokeToken"
+	ClusterService_ListClusterKeys_FullMethodName    = "/fairlog.v1.ClusterService/ListClusterKeys"
+	ClusterService_ActivateClusterKey_FullMethodName = "/fairlog.v1.ClusterService/ActivateClusterKey"
+	ClusterService_RetireClusterKey_FullMethodName   = "/fairlog.v1.ClusterService/RetireClusterKey"
+	ClusterService_SetFaults_FullMethodName          = "/fairlog.v1.ClusterService/SetFaults"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -110,6 +113,11 @@ type ClusterServiceClient interface {
 	// those that were signed offline, before a restore, or in the history that a recovery of the metadata group has lost.
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
+	ListClusterKeys(ctx context.Context, in *ListClusterKeysRequest, opts ...grpc.CallOption) (*ListClusterKeysResponse, error)
+	// ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+	ActivateClusterKey(ctx context.Context, in *ChangeClusterKeyRequest, opts ...grpc.CallOption) (*ChangeClusterKeyResponse, error)
+	// RetireClusterKey ends the tokens and peer connections of a key that is not active.
+	RetireClusterKey(ctx context.Context, in *ChangeClusterKeyRequest, opts ...grpc.CallOption) (*ChangeClusterKeyResponse, error)
 	// SetFaults replaces the injected faults of the node that receives the call.
 	// The node must run with --enable-fault-injection.
 	SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -436,6 +444,36 @@ func (c *clusterServiceClient) RevokeToken(ctx context.Context, in *RevokeTokenR
 	return out, nil
 }
 
+func (c *clusterServiceClient) ListClusterKeys(ctx context.Context, in *ListClusterKeysRequest, opts ...grpc.CallOption) (*ListClusterKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListClusterKeysResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ListClusterKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) ActivateClusterKey(ctx context.Context, in *ChangeClusterKeyRequest, opts ...grpc.CallOption) (*ChangeClusterKeyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeClusterKeyResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ActivateClusterKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) RetireClusterKey(ctx context.Context, in *ChangeClusterKeyRequest, opts ...grpc.CallOption) (*ChangeClusterKeyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeClusterKeyResponse)
+	err := c.cc.Invoke(ctx, ClusterService_RetireClusterKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -503,6 +541,11 @@ type ClusterServiceServer interface {
 	// those that were signed offline, before a restore, or in the history that a recovery of the metadata group has lost.
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	ListClusterKeys(context.Context, *ListClusterKeysRequest) (*ListClusterKeysResponse, error)
+	// ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+	ActivateClusterKey(context.Context, *ChangeClusterKeyRequest) (*ChangeClusterKeyResponse, error)
+	// RetireClusterKey ends the tokens and peer connections of a key that is not active.
+	RetireClusterKey(context.Context, *ChangeClusterKeyRequest) (*ChangeClusterKeyResponse, error)
 	// SetFaults replaces the injected faults of the node that receives the call.
 	// The node must run with --enable-fault-injection.
 	SetFaults(context.Context, *SetFaultsRequest) (*Empty, error)
@@ -608,6 +651,15 @@ func (UnimplementedClusterServiceServer) ListTokens(context.Context, *ListTokens
 }
 func (UnimplementedClusterServiceServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
+}
+func (UnimplementedClusterServiceServer) ListClusterKeys(context.Context, *ListClusterKeysRequest) (*ListClusterKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListClusterKeys not implemented")
+}
+func (UnimplementedClusterServiceServer) ActivateClusterKey(context.Context, *ChangeClusterKeyRequest) (*ChangeClusterKeyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ActivateClusterKey not implemented")
+}
+func (UnimplementedClusterServiceServer) RetireClusterKey(context.Context, *ChangeClusterKeyRequest) (*ChangeClusterKeyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireClusterKey not implemented")
 }
 func (UnimplementedClusterServiceServer) SetFaults(context.Context, *SetFaultsRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetFaults not implemented")
@@ -1180,6 +1232,60 @@ func _ClusterService_RevokeToken_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_ListClusterKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListClusterKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ListClusterKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ListClusterKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ListClusterKeys(ctx, req.(*ListClusterKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_ActivateClusterKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeClusterKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ActivateClusterKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ActivateClusterKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ActivateClusterKey(ctx, req.(*ChangeClusterKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_RetireClusterKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeClusterKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RetireClusterKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RetireClusterKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RetireClusterKey(ctx, req.(*ChangeClusterKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_SetFaults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetFaultsRequest)
 	if err := dec(in); err != nil {
@@ -1324,6 +1430,18 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeToken",
 			Handler:    _ClusterService_RevokeToken_Handler,
+		},
+		{
+			MethodName: "ListClusterKeys",
+			Handler:    _ClusterService_ListClusterKeys_Handler,
+		},
+		{
+			MethodName: "ActivateClusterKey",
+			Handler:    _ClusterService_ActivateClusterKey_Handler,
+		},
+		{
+			MethodName: "RetireClusterKey",
+			Handler:    _ClusterService_RetireClusterKey_Handler,
 		},
 		{
 			MethodName: "SetFaults",

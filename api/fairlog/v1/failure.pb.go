@@ -114,7 +114,7 @@ const (
 	Reason_LEADERSHIP_LOST Reason = 20
 	Reason_CONNECTION_LOST Reason = 21
 	Reason_ALREADY_EXISTS  Reason = 22
-	// The node or group does not exist.
+	// The node, group or consumer does not exist.
 	Reason_NOT_EXISTS Reason = 23
 	// The step would lose a quorum, or exceeds what the cluster can honor.
 	Reason_FAILED_PRECONDITION Reason = 24
@@ -124,6 +124,8 @@ const (
 	Reason_POSITION_DISCARDED Reason = 26
 	// A stream's version differs from that in expected_versions. current_versions is set.
 	Reason_VERSION_MISMATCH Reason = 27
+	// A consumer's generation differs from expected_generation. current_generation is set.
+	Reason_GENERATION_MISMATCH Reason = 28
 )
 
 // Enum value maps for Reason.
@@ -157,6 +159,7 @@ var (
 		25: "INTERNAL",
 		26: "POSITION_DISCARDED",
 		27: "VERSION_MISMATCH",
+		28: "GENERATION_MISMATCH",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -187,6 +190,7 @@ var (
 		"INTERNAL":            25,
 		"POSITION_DISCARDED":  26,
 		"VERSION_MISMATCH":    27,
+		"GENERATION_MISMATCH": 28,
 	}
 )
 
@@ -236,8 +240,10 @@ type Failure struct {
 	LogEpoch uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// With VERSION_MISMATCH: the version of each stream in expected_versions.
 	CurrentVersions map[string]uint64 `protobuf:"bytes,12,rep,name=current_versions,json=currentVersions,proto3" json:"current_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With GENERATION_MISMATCH: the consumer's generation, or 0 if it does not exist.
+	CurrentGeneration *uint64 `protobuf:"varint,13,opt,name=current_generation,json=currentGeneration,proto3,oneof" json:"current_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -354,12 +360,19 @@ func (x *Failure) GetCurrentVersions() map[string]uint64 {
 	return nil
 }
 
+func (x *Failure) GetCurrentGeneration() uint64 {
+	if x != nil && x.CurrentGeneration != nil {
+		return *x.CurrentGeneration
+	}
+	return 0
+}
+
 var File_fairlog_v1_failure_proto protoreflect.FileDescriptor
 
 const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"\n" +
 	"\x18fairlog/v1/failure.proto\x12\n" +
-	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb9\x04\n" +
+	"fairlog.v1\x1a\x1egoogle/protobuf/duration.proto\"\x84\x05\n" +
 	"\aFailure\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fairlog.v1.OutcomeR\aoutcome\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.fairlog.v1.ReasonR\x06reason\x12\x18\n" +
@@ -375,15 +388,17 @@ const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"end_offset\x18\n" +
 	" \x01(\x04R\tendOffset\x12\x1b\n" +
 	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch\x12S\n" +
-	"\x10current_versions\x18\f \x03(\v2(.fairlog.v1.Failure.CurrentVersionsEntryR\x0fcurrentVersions\x1aB\n" +
+	"\x10current_versions\x18\f \x03(\v2(.fairlog.v1.Failure.CurrentVersionsEntryR\x0fcurrentVersions\x122\n" +
+	"\x12current_generation\x18\r \x01(\x04H\x00R\x11currentGeneration\x88\x01\x01\x1aB\n" +
 	"\x14CurrentVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*?\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x15\n" +
+	"\x13_current_generation*?\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"NOT_STORED\x10\x01\x12\v\n" +
-	"\aUNKNOWN\x10\x02*\xab\x04\n" +
+	"\aUNKNOWN\x10\x02*\xc4\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tTHROTTLED\x10\x01\x12\x0e\n" +
@@ -416,7 +431,8 @@ const file_fairlog_v1_failure_proto_rawDesc = "" +
 	"\x13FAILED_PRECONDITION\x10\x18\x12\f\n" +
 	"\bINTERNAL\x10\x19\x12\x16\n" +
 	"\x12POSITION_DISCARDED\x10\x1a\x12\x14\n" +
-	"\x10VERSION_MISMATCH\x10\x1bBU\n" +
+	"\x10VERSION_MISMATCH\x10\x1b\x12\x17\n" +
+	"\x13GENERATION_MISMATCH\x10\x1cBU\n" +
 	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -457,6 +473,7 @@ func file_fairlog_v1_failure_proto_init() {
 	if File_fairlog_v1_failure_proto != nil {
 		return
 	}
+	file_fairlog_v1_failure_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

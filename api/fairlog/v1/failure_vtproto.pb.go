@@ -45,6 +45,10 @@ func (m *Failure) CloneVT() *Failure {
 		}
 		r.CurrentVersions = tmpContainer
 	}
+	if rhs := m.CurrentGeneration; rhs != nil {
+		tmpVal := *rhs
+		r.CurrentGeneration = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -85,6 +89,11 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CurrentGeneration != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CurrentGeneration))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.CurrentVersions) > 0 {
 		for k := range m.CurrentVersions {
@@ -216,6 +225,9 @@ func (m *Failure) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.CurrentGeneration != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CurrentGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -602,6 +614,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CurrentVersions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentGeneration", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CurrentGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1013,6 +1045,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CurrentVersions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentGeneration", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CurrentGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

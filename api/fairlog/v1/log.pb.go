@@ -76,7 +76,7 @@ func (x KeyResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use KeyResponse_State.Descriptor instead.
 func (KeyResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{19, 0}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type AppendRequest struct {
@@ -104,7 +104,8 @@ type AppendRequest struct {
 	AfterRequestId uint64 `protobuf:"varint,15,opt,name=after_request_id,json=afterRequestId,proto3" json:"after_request_id,omitempty"`
 	// The epoch in which expected_offset was read.
 	LogEpoch uint64 `protobuf:"varint,16,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
-	// Set by a node that forwards the append: the ID of its client's token. Ignored from other callers.
+	// Set by a node that forwards the append: the ID of its client's token, and during a key rotation "/" and the ID of its key.
+	// Ignored from other callers.
 	ForwardedTokenId string `protobuf:"bytes,17,opt,name=forwarded_token_id,json=forwardedTokenId,proto3" json:"forwarded_token_id,omitempty"`
 	// The position after an earlier append. If a recovery or a restore has discarded a record before it,
 	// this append gets POSITION_DISCARDED, so a sequence of appends cannot continue after a gap.
@@ -118,8 +119,10 @@ type AppendRequest struct {
 	// Replaces idempotency_key. Use it with the two fields above: a node of a release without streams ignores them, and would
 	// store the append unchecked. With this field it refuses the append, for lack of a key.
 	StreamIdempotencyKey []byte `protobuf:"bytes,22,opt,name=stream_idempotency_key,json=streamIdempotencyKey,proto3" json:"stream_idempotency_key,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// On AppendStream: asks for AppendResult.trace.
+	Trace         bool `protobuf:"varint,23,opt,name=trace,proto3" json:"trace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -306,6 +309,13 @@ func (x *AppendRequest) GetStreamIdempotencyKey() []byte {
 	return nil
 }
 
+func (x *AppendRequest) GetTrace() bool {
+	if x != nil {
+		return x.Trace
+	}
+	return false
+}
+
 type AppendResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstOffset   uint64                 `protobuf:"varint,1,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
@@ -424,7 +434,9 @@ type AppendResult struct {
 	// Appends beyond the window only wait longer, or are refused with THROTTLED.
 	WindowBytes uint32 `protobuf:"varint,10,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	// With a stored append: the epoch of first_offset.
-	LogEpoch      uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	LogEpoch uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// Set if the request has asked for it, and this attempt has stored the append.
+	Trace         *AppendTrace `protobuf:"bytes,12,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +520,157 @@ func (x *AppendResult) GetLogEpoch() uint64 {
 	return 0
 }
 
+func (x *AppendResult) GetTrace() *AppendTrace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+// AppendTrace divides an append's time at its leader into consecutive phases, in microseconds.
+type AppendTrace struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LeaderNodeId uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// The last follower that acknowledged before the commit, or 0 if there was none.
+	FollowerNodeId uint32 `protobuf:"varint,2,opt,name=follower_node_id,json=followerNodeId,proto3" json:"follower_node_id,omitempty"`
+	// Decoding and hashing the message that carried the append.
+	DecodeUs uint32 `protobuf:"varint,3,opt,name=decode_us,json=decodeUs,proto3" json:"decode_us,omitempty"`
+	// The wait for the event loop.
+	LoopWaitUs uint32 `protobuf:"varint,4,opt,name=loop_wait_us,json=loopWaitUs,proto3" json:"loop_wait_us,omitempty"`
+	// The checks of the key, the streams and the predecessor, with their disk reads.
+	CheckUs uint32 `protobuf:"varint,5,opt,name=check_us,json=checkUs,proto3" json:"check_us,omitempty"`
+	// The wait for admission and for the next round of proposals.
+	AdmissionUs uint32 `protobuf:"varint,6,opt,name=admission_us,json=admissionUs,proto3" json:"admission_us,omitempty"`
+	// The entry's way to that follower and the acknowledgment's way back, with both nodes' queues.
+	ReplicationUs uint32 `protobuf:"varint,7,opt,name=replication_us,json=replicationUs,proto3" json:"replication_us,omitempty"`
+	// The time for which the follower held its acknowledgment until the entry was durable.
+	FollowerFlushUs uint32 `protobuf:"varint,8,opt,name=follower_flush_us,json=followerFlushUs,proto3" json:"follower_flush_us,omitempty"`
+	// The further wait for the leader's own disk, which works in parallel with the two phases above.
+	LeaderFlushUs uint32 `protobuf:"varint,9,opt,name=leader_flush_us,json=leaderFlushUs,proto3" json:"leader_flush_us,omitempty"`
+	// Applying the entry and those that committed with it.
+	ApplyUs uint32 `protobuf:"varint,10,opt,name=apply_us,json=applyUs,proto3" json:"apply_us,omitempty"`
+	// The wait for the stream's sender.
+	ResultUs uint32 `protobuf:"varint,11,opt,name=result_us,json=resultUs,proto3" json:"result_us,omitempty"`
+	// Whether admission queued the append as beyond its tenant's share.
+	OverShare     bool `protobuf:"varint,12,opt,name=over_share,json=overShare,proto3" json:"over_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendTrace) Reset() {
+	*x = AppendTrace{}
+	mi := &file_fairlog_v1_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendTrace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendTrace) ProtoMessage() {}
+
+func (x *AppendTrace) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendTrace.ProtoReflect.Descriptor instead.
+func (*AppendTrace) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AppendTrace) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetFollowerNodeId() uint32 {
+	if x != nil {
+		return x.FollowerNodeId
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetDecodeUs() uint32 {
+	if x != nil {
+		return x.DecodeUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetLoopWaitUs() uint32 {
+	if x != nil {
+		return x.LoopWaitUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetCheckUs() uint32 {
+	if x != nil {
+		return x.CheckUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetAdmissionUs() uint32 {
+	if x != nil {
+		return x.AdmissionUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetReplicationUs() uint32 {
+	if x != nil {
+		return x.ReplicationUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetFollowerFlushUs() uint32 {
+	if x != nil {
+		return x.FollowerFlushUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetLeaderFlushUs() uint32 {
+	if x != nil {
+		return x.LeaderFlushUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetApplyUs() uint32 {
+	if x != nil {
+		return x.ApplyUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetResultUs() uint32 {
+	if x != nil {
+		return x.ResultUs
+	}
+	return 0
+}
+
+func (x *AppendTrace) GetOverShare() bool {
+	if x != nil {
+		return x.OverShare
+	}
+	return false
+}
+
 type AppendResultBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*AppendResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -517,7 +680,7 @@ type AppendResultBatch struct {
 
 func (x *AppendResultBatch) Reset() {
 	*x = AppendResultBatch{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[4]
+	mi := &file_fairlog_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +692,7 @@ func (x *AppendResultBatch) String() string {
 func (*AppendResultBatch) ProtoMessage() {}
 
 func (x *AppendResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[4]
+	mi := &file_fairlog_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +705,7 @@ func (x *AppendResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResultBatch.ProtoReflect.Descriptor instead.
 func (*AppendResultBatch) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendResultBatch) GetResults() []*AppendResult {
@@ -567,7 +730,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[5]
+	mi := &file_fairlog_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +742,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[5]
+	mi := &file_fairlog_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +755,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UploadHeader) GetAppend() *AppendRequest {
@@ -634,7 +797,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[6]
+	mi := &file_fairlog_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +809,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[6]
+	mi := &file_fairlog_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +822,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UploadRequest) GetHeader() *UploadHeader {
@@ -688,7 +851,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[7]
+	mi := &file_fairlog_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +863,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[7]
+	mi := &file_fairlog_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +876,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UploadResponse) GetGrantedBytes() uint32 {
@@ -749,7 +912,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[8]
+	mi := &file_fairlog_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +924,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[8]
+	mi := &file_fairlog_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +937,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -871,7 +1034,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[9]
+	mi := &file_fairlog_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1046,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[9]
+	mi := &file_fairlog_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1059,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetTenant() string {
@@ -984,7 +1147,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[10]
+	mi := &file_fairlog_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1159,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[10]
+	mi := &file_fairlog_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1172,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetRecords() []*Record {
@@ -1099,7 +1262,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[11]
+	mi := &file_fairlog_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1274,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[11]
+	mi := &file_fairlog_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1287,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadStreamRequest) GetTenant() string {
@@ -1187,7 +1350,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[12]
+	mi := &file_fairlog_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1362,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[12]
+	mi := &file_fairlog_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1375,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadStreamResponse) GetRecords() []*Record {
@@ -1269,7 +1432,7 @@ type TailPosition struct {
 
 func (x *TailPosition) Reset() {
 	*x = TailPosition{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[13]
+	mi := &file_fairlog_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1444,7 @@ func (x *TailPosition) String() string {
 func (*TailPosition) ProtoMessage() {}
 
 func (x *TailPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[13]
+	mi := &file_fairlog_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1457,7 @@ func (x *TailPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailPosition.ProtoReflect.Descriptor instead.
 func (*TailPosition) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TailPosition) GetTenant() string {
@@ -1331,13 +1494,26 @@ type TailRequest struct {
 	MaxBytes  uint32                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Lets the node send a TailResponse with batch, which saves processor time on both sides.
 	AcceptsBatches bool `protobuf:"varint,3,opt,name=accepts_batches,json=acceptsBatches,proto3" json:"accepts_batches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A tenant starts at this consumer's position, or at its oldest retained record if it has none, unless positions has
+	// a tenant_id, log_epoch or offset for it. Tail does not change the consumer.
+	Consumer string `protobuf:"bytes,4,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	// Also follows each tenant of the token whose name starts with this, including new ones, up to 10,000. The empty prefix
+	// selects all. It is the default with consumer or part_count, if positions is empty.
+	TenantPrefix *string `protobuf:"bytes,5,opt,name=tenant_prefix,json=tenantPrefix,proto3,oneof" json:"tenant_prefix,omitempty"`
+	// Selects one part of those tenants, as in GetConsumerLagRequest.
+	PartIndex uint32 `protobuf:"varint,6,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount uint32 `protobuf:"varint,7,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Omits the records whose stream does not start with this. A response can then have only a next_offset.
+	StreamPrefix string `protobuf:"bytes,8,opt,name=stream_prefix,json=streamPrefix,proto3" json:"stream_prefix,omitempty"`
+	// 100 to 600,000. The default is 10,000 with consumer or tenant_prefix, and over HTTP. Otherwise it is no heartbeats.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,9,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[14]
+	mi := &file_fairlog_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1525,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[14]
+	mi := &file_fairlog_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1538,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TailRequest) GetPositions() []*TailPosition {
@@ -1386,6 +1562,48 @@ func (x *TailRequest) GetAcceptsBatches() bool {
 	return false
 }
 
+func (x *TailRequest) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *TailRequest) GetTenantPrefix() string {
+	if x != nil && x.TenantPrefix != nil {
+		return *x.TenantPrefix
+	}
+	return ""
+}
+
+func (x *TailRequest) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *TailRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *TailRequest) GetStreamPrefix() string {
+	if x != nil {
+		return x.StreamPrefix
+	}
+	return ""
+}
+
+func (x *TailRequest) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
+	}
+	return 0
+}
+
 // TailResponse has whole appends of one tenant, or the failure that ends that tenant's part of the stream.
 type TailResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1398,14 +1616,19 @@ type TailResponse struct {
 	LogEpoch uint64 `protobuf:"varint,6,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// Set instead of every other field, and only with accepts_batches: responses in order, of at most 1 MiB together.
 	// max_bytes applies to each, and none has a batch itself.
-	Batch         []*TailResponse `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
+	Batch []*TailResponse `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
+	// The log's end when the node took these records from it.
+	EndOffset uint64 `protobuf:"varint,8,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The tenant's leader has confirmed that next_offset is the log's end. An idle tenant has one at the start, and in each
+	// interval. A heartbeat without a tenant only shows that the node is up.
+	Heartbeat     bool `protobuf:"varint,9,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[15]
+	mi := &file_fairlog_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1640,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[15]
+	mi := &file_fairlog_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1653,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TailResponse) GetTenant() string {
@@ -1482,6 +1705,20 @@ func (x *TailResponse) GetBatch() []*TailResponse {
 	return nil
 }
 
+func (x *TailResponse) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *TailResponse) GetHeartbeat() bool {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return false
+}
+
 type TrimRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1494,7 +1731,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[16]
+	mi := &file_fairlog_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1743,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[16]
+	mi := &file_fairlog_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1756,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrimRequest) GetTenant() string {
@@ -1561,7 +1798,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[17]
+	mi := &file_fairlog_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1810,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[17]
+	mi := &file_fairlog_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1823,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimResponse) GetStartOffset() uint64 {
@@ -1616,7 +1853,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[18]
+	mi := &file_fairlog_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1865,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[18]
+	mi := &file_fairlog_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1878,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyRequest) GetTenant() string {
@@ -1691,7 +1928,7 @@ type KeyResponse struct {
 
 func (x *KeyResponse) Reset() {
 	*x = KeyResponse{}
-	mi := &file_fairlog_v1_log_proto_msgTypes[19]
+	mi := &file_fairlog_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1940,7 @@ func (x *KeyResponse) String() string {
 func (*KeyResponse) ProtoMessage() {}
 
 func (x *KeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_log_proto_msgTypes[19]
+	mi := &file_fairlog_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1953,7 @@ func (x *KeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyResponse.ProtoReflect.Descriptor instead.
 func (*KeyResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_fairlog_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyResponse) GetState() KeyResponse_State {
@@ -1752,7 +1989,7 @@ var File_fairlog_v1_log_proto protoreflect.FileDescriptor
 const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x14fairlog/v1/log.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xae\b\n" +
+	"fairlog.v1\x1a\x19fairlog/v1/consumer.proto\x1a\x18fairlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc4\b\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1779,7 +2016,8 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\x0fafter_log_epoch\x18\x13 \x01(\x04R\rafterLogEpoch\x12\x18\n" +
 	"\astreams\x18\x14 \x03(\tR\astreams\x12\\\n" +
 	"\x11expected_versions\x18\x15 \x03(\v2/.fairlog.v1.AppendRequest.ExpectedVersionsEntryR\x10expectedVersions\x124\n" +
-	"\x16stream_idempotency_key\x18\x16 \x01(\fR\x14streamIdempotencyKey\x1a:\n" +
+	"\x16stream_idempotency_key\x18\x16 \x01(\fR\x14streamIdempotencyKey\x12\x14\n" +
+	"\x05trace\x18\x17 \x01(\bR\x05trace\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
@@ -1792,7 +2030,7 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"B\n" +
 	"\vAppendBatch\x123\n" +
-	"\aappends\x18\x01 \x03(\v2\x19.fairlog.v1.AppendRequestR\aappends\"\x80\x02\n" +
+	"\aappends\x18\x01 \x03(\v2\x19.fairlog.v1.AppendRequestR\aappends\"\xaf\x02\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
@@ -1802,7 +2040,24 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12!\n" +
 	"\fwindow_bytes\x18\n" +
 	" \x01(\rR\vwindowBytes\x12\x1b\n" +
-	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch\"G\n" +
+	"\tlog_epoch\x18\v \x01(\x04R\blogEpoch\x12-\n" +
+	"\x05trace\x18\f \x01(\v2\x17.fairlog.v1.AppendTraceR\x05trace\"\xac\x03\n" +
+	"\vAppendTrace\x12$\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12(\n" +
+	"\x10follower_node_id\x18\x02 \x01(\rR\x0efollowerNodeId\x12\x1b\n" +
+	"\tdecode_us\x18\x03 \x01(\rR\bdecodeUs\x12 \n" +
+	"\floop_wait_us\x18\x04 \x01(\rR\n" +
+	"loopWaitUs\x12\x19\n" +
+	"\bcheck_us\x18\x05 \x01(\rR\acheckUs\x12!\n" +
+	"\fadmission_us\x18\x06 \x01(\rR\vadmissionUs\x12%\n" +
+	"\x0ereplication_us\x18\a \x01(\rR\rreplicationUs\x12*\n" +
+	"\x11follower_flush_us\x18\b \x01(\rR\x0ffollowerFlushUs\x12&\n" +
+	"\x0fleader_flush_us\x18\t \x01(\rR\rleaderFlushUs\x12\x19\n" +
+	"\bapply_us\x18\n" +
+	" \x01(\rR\aapplyUs\x12\x1b\n" +
+	"\tresult_us\x18\v \x01(\rR\bresultUs\x12\x1d\n" +
+	"\n" +
+	"over_share\x18\f \x01(\bR\toverShare\"G\n" +
 	"\x11AppendResultBatch\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.fairlog.v1.AppendResultR\aresults\"\x9b\x01\n" +
 	"\fUploadHeader\x121\n" +
@@ -1880,11 +2135,20 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
-	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpoch\"\x8b\x01\n" +
+	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpoch\"\xfa\x02\n" +
 	"\vTailRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.fairlog.v1.TailPositionR\tpositions\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12'\n" +
-	"\x0faccepts_batches\x18\x03 \x01(\bR\x0eacceptsBatches\"\x8e\x02\n" +
+	"\x0faccepts_batches\x18\x03 \x01(\bR\x0eacceptsBatches\x12\x1a\n" +
+	"\bconsumer\x18\x04 \x01(\tR\bconsumer\x12(\n" +
+	"\rtenant_prefix\x18\x05 \x01(\tH\x00R\ftenantPrefix\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x06 \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\a \x01(\rR\tpartCount\x12#\n" +
+	"\rstream_prefix\x18\b \x01(\tR\fstreamPrefix\x122\n" +
+	"\x15heartbeat_interval_ms\x18\t \x01(\rR\x13heartbeatIntervalMsB\x10\n" +
+	"\x0e_tenant_prefix\"\xcb\x02\n" +
 	"\fTailResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12,\n" +
 	"\arecords\x18\x02 \x03(\v2\x12.fairlog.v1.RecordR\arecords\x12\x1f\n" +
@@ -1893,7 +2157,10 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x1b\n" +
 	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x06 \x01(\x04R\blogEpoch\x12.\n" +
-	"\x05batch\x18\a \x03(\v2\x18.fairlog.v1.TailResponseR\x05batch\"w\n" +
+	"\x05batch\x18\a \x03(\v2\x18.fairlog.v1.TailResponseR\x05batch\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\b \x01(\x04R\tendOffset\x12\x1c\n" +
+	"\theartbeat\x18\t \x01(\bR\theartbeat\"w\n" +
 	"\vTrimRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1b\n" +
@@ -1923,7 +2190,7 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"NOT_STORED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\x12\r\n" +
-	"\tNOT_FOUND\x10\x042\xdb\x04\n" +
+	"\tNOT_FOUND\x10\x042\xc0\b\n" +
 	"\n" +
 	"LogService\x12?\n" +
 	"\x06Append\x12\x19.fairlog.v1.AppendRequest\x1a\x1a.fairlog.v1.AppendResponse\x12J\n" +
@@ -1936,7 +2203,13 @@ const file_fairlog_v1_log_proto_rawDesc = "" +
 	"\x04Trim\x12\x17.fairlog.v1.TrimRequest\x1a\x18.fairlog.v1.TrimResponse\x12=\n" +
 	"\n" +
 	"ResolveKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponse\x12<\n" +
-	"\tLookupKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponseBU\n" +
+	"\tLookupKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponse\x12C\n" +
+	"\vPutConsumer\x12\x1e.fairlog.v1.PutConsumerRequest\x1a\x14.fairlog.v1.Consumer\x12Q\n" +
+	"\fPutConsumers\x12\x1f.fairlog.v1.PutConsumersRequest\x1a .fairlog.v1.PutConsumersResponse\x12C\n" +
+	"\vGetConsumer\x12\x1e.fairlog.v1.GetConsumerRequest\x1a\x14.fairlog.v1.Consumer\x12T\n" +
+	"\rListConsumers\x12 .fairlog.v1.ListConsumersRequest\x1a!.fairlog.v1.ListConsumersResponse\x12W\n" +
+	"\x0eDeleteConsumer\x12!.fairlog.v1.DeleteConsumerRequest\x1a\".fairlog.v1.DeleteConsumerResponse\x12W\n" +
+	"\x0eGetConsumerLag\x12!.fairlog.v1.GetConsumerLagRequest\x1a\".fairlog.v1.GetConsumerLagResponseBU\n" +
 	"\x19com.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3"
 
 var (
@@ -1952,80 +2225,105 @@ func file_fairlog_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_fairlog_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fairlog_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fairlog_v1_log_proto_goTypes = []any{
-	(KeyResponse_State)(0),        // 0: fairlog.v1.KeyResponse.State
-	(*AppendRequest)(nil),         // 1: fairlog.v1.AppendRequest
-	(*AppendResponse)(nil),        // 2: fairlog.v1.AppendResponse
-	(*AppendBatch)(nil),           // 3: fairlog.v1.AppendBatch
-	(*AppendResult)(nil),          // 4: fairlog.v1.AppendResult
-	(*AppendResultBatch)(nil),     // 5: fairlog.v1.AppendResultBatch
-	(*UploadHeader)(nil),          // 6: fairlog.v1.UploadHeader
-	(*UploadRequest)(nil),         // 7: fairlog.v1.UploadRequest
-	(*UploadResponse)(nil),        // 8: fairlog.v1.UploadResponse
-	(*Record)(nil),                // 9: fairlog.v1.Record
-	(*ReadRequest)(nil),           // 10: fairlog.v1.ReadRequest
-	(*ReadResponse)(nil),          // 11: fairlog.v1.ReadResponse
-	(*ReadStreamRequest)(nil),     // 12: fairlog.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),    // 13: fairlog.v1.ReadStreamResponse
-	(*TailPosition)(nil),          // 14: fairlog.v1.TailPosition
-	(*TailRequest)(nil),           // 15: fairlog.v1.TailRequest
-	(*TailResponse)(nil),          // 16: fairlog.v1.TailResponse
-	(*TrimRequest)(nil),           // 17: fairlog.v1.TrimRequest
-	(*TrimResponse)(nil),          // 18: fairlog.v1.TrimResponse
-	(*KeyRequest)(nil),            // 19: fairlog.v1.KeyRequest
-	(*KeyResponse)(nil),           // 20: fairlog.v1.KeyResponse
-	nil,                           // 21: fairlog.v1.AppendRequest.HeadersEntry
-	nil,                           // 22: fairlog.v1.AppendRequest.ExpectedVersionsEntry
-	nil,                           // 23: fairlog.v1.Record.HeadersEntry
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*Failure)(nil),               // 25: fairlog.v1.Failure
+	(KeyResponse_State)(0),         // 0: fairlog.v1.KeyResponse.State
+	(*AppendRequest)(nil),          // 1: fairlog.v1.AppendRequest
+	(*AppendResponse)(nil),         // 2: fairlog.v1.AppendResponse
+	(*AppendBatch)(nil),            // 3: fairlog.v1.AppendBatch
+	(*AppendResult)(nil),           // 4: fairlog.v1.AppendResult
+	(*AppendTrace)(nil),            // 5: fairlog.v1.AppendTrace
+	(*AppendResultBatch)(nil),      // 6: fairlog.v1.AppendResultBatch
+	(*UploadHeader)(nil),           // 7: fairlog.v1.UploadHeader
+	(*UploadRequest)(nil),          // 8: fairlog.v1.UploadRequest
+	(*UploadResponse)(nil),         // 9: fairlog.v1.UploadResponse
+	(*Record)(nil),                 // 10: fairlog.v1.Record
+	(*ReadRequest)(nil),            // 11: fairlog.v1.ReadRequest
+	(*ReadResponse)(nil),           // 12: fairlog.v1.ReadResponse
+	(*ReadStreamRequest)(nil),      // 13: fairlog.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),     // 14: fairlog.v1.ReadStreamResponse
+	(*TailPosition)(nil),           // 15: fairlog.v1.TailPosition
+	(*TailRequest)(nil),            // 16: fairlog.v1.TailRequest
+	(*TailResponse)(nil),           // 17: fairlog.v1.TailResponse
+	(*TrimRequest)(nil),            // 18: fairlog.v1.TrimRequest
+	(*TrimResponse)(nil),           // 19: fairlog.v1.TrimResponse
+	(*KeyRequest)(nil),             // 20: fairlog.v1.KeyRequest
+	(*KeyResponse)(nil),            // 21: fairlog.v1.KeyResponse
+	nil,                            // 22: fairlog.v1.AppendRequest.HeadersEntry
+	nil,                            // 23: fairlog.v1.AppendRequest.ExpectedVersionsEntry
+	nil,                            // 24: fairlog.v1.Record.HeadersEntry
+	(*timestamppb.Timestamp)(nil),  // 25: google.protobuf.Timestamp
+	(*Failure)(nil),                // 26: fairlog.v1.Failure
+	(*PutConsumerRequest)(nil),     // 27: fairlog.v1.PutConsumerRequest
+	(*PutConsumersRequest)(nil),    // 28: fairlog.v1.PutConsumersRequest
+	(*GetConsumerRequest)(nil),     // 29: fairlog.v1.GetConsumerRequest
+	(*ListConsumersRequest)(nil),   // 30: fairlog.v1.ListConsumersRequest
+	(*DeleteConsumerRequest)(nil),  // 31: fairlog.v1.DeleteConsumerRequest
+	(*GetConsumerLagRequest)(nil),  // 32: fairlog.v1.GetConsumerLagRequest
+	(*Consumer)(nil),               // 33: fairlog.v1.Consumer
+	(*PutConsumersResponse)(nil),   // 34: fairlog.v1.PutConsumersResponse
+	(*ListConsumersResponse)(nil),  // 35: fairlog.v1.ListConsumersResponse
+	(*DeleteConsumerResponse)(nil), // 36: fairlog.v1.DeleteConsumerResponse
+	(*GetConsumerLagResponse)(nil), // 37: fairlog.v1.GetConsumerLagResponse
 }
 var file_fairlog_v1_log_proto_depIdxs = []int32{
-	24, // 0: fairlog.v1.AppendRequest.first_sent_time:type_name -> google.protobuf.Timestamp
-	21, // 1: fairlog.v1.AppendRequest.headers:type_name -> fairlog.v1.AppendRequest.HeadersEntry
-	22, // 2: fairlog.v1.AppendRequest.expected_versions:type_name -> fairlog.v1.AppendRequest.ExpectedVersionsEntry
+	25, // 0: fairlog.v1.AppendRequest.first_sent_time:type_name -> google.protobuf.Timestamp
+	22, // 1: fairlog.v1.AppendRequest.headers:type_name -> fairlog.v1.AppendRequest.HeadersEntry
+	23, // 2: fairlog.v1.AppendRequest.expected_versions:type_name -> fairlog.v1.AppendRequest.ExpectedVersionsEntry
 	1,  // 3: fairlog.v1.AppendBatch.appends:type_name -> fairlog.v1.AppendRequest
-	25, // 4: fairlog.v1.AppendResult.failure:type_name -> fairlog.v1.Failure
-	4,  // 5: fairlog.v1.AppendResultBatch.results:type_name -> fairlog.v1.AppendResult
-	1,  // 6: fairlog.v1.UploadHeader.append:type_name -> fairlog.v1.AppendRequest
-	6,  // 7: fairlog.v1.UploadRequest.header:type_name -> fairlog.v1.UploadHeader
-	4,  // 8: fairlog.v1.UploadResponse.result:type_name -> fairlog.v1.AppendResult
-	24, // 9: fairlog.v1.Record.commit_time:type_name -> google.protobuf.Timestamp
-	23, // 10: fairlog.v1.Record.headers:type_name -> fairlog.v1.Record.HeadersEntry
-	24, // 11: fairlog.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
-	12, // 12: fairlog.v1.ReadRequest.stream:type_name -> fairlog.v1.ReadStreamRequest
-	9,  // 13: fairlog.v1.ReadResponse.records:type_name -> fairlog.v1.Record
-	9,  // 14: fairlog.v1.ReadStreamResponse.records:type_name -> fairlog.v1.Record
-	14, // 15: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
-	9,  // 16: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
-	25, // 17: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
-	16, // 18: fairlog.v1.TailResponse.batch:type_name -> fairlog.v1.TailResponse
-	24, // 19: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
-	0,  // 20: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
-	1,  // 21: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
-	3,  // 22: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
-	7,  // 23: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
-	10, // 24: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
-	12, // 25: fairlog.v1.LogService.ReadStream:input_type -> fairlog.v1.ReadStreamRequest
-	15, // 26: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
-	17, // 27: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
-	19, // 28: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
-	19, // 29: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
-	2,  // 30: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
-	5,  // 31: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
-	8,  // 32: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
-	11, // 33: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
-	13, // 34: fairlog.v1.LogService.ReadStream:output_type -> fairlog.v1.ReadStreamResponse
-	16, // 35: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
-	18, // 36: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
-	20, // 37: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
-	20, // 38: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
-	30, // [30:39] is the sub-list for method output_type
-	21, // [21:30] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 4: fairlog.v1.AppendResult.failure:type_name -> fairlog.v1.Failure
+	5,  // 5: fairlog.v1.AppendResult.trace:type_name -> fairlog.v1.AppendTrace
+	4,  // 6: fairlog.v1.AppendResultBatch.results:type_name -> fairlog.v1.AppendResult
+	1,  // 7: fairlog.v1.UploadHeader.append:type_name -> fairlog.v1.AppendRequest
+	7,  // 8: fairlog.v1.UploadRequest.header:type_name -> fairlog.v1.UploadHeader
+	4,  // 9: fairlog.v1.UploadResponse.result:type_name -> fairlog.v1.AppendResult
+	25, // 10: fairlog.v1.Record.commit_time:type_name -> google.protobuf.Timestamp
+	24, // 11: fairlog.v1.Record.headers:type_name -> fairlog.v1.Record.HeadersEntry
+	25, // 12: fairlog.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	13, // 13: fairlog.v1.ReadRequest.stream:type_name -> fairlog.v1.ReadStreamRequest
+	10, // 14: fairlog.v1.ReadResponse.records:type_name -> fairlog.v1.Record
+	10, // 15: fairlog.v1.ReadStreamResponse.records:type_name -> fairlog.v1.Record
+	15, // 16: fairlog.v1.TailRequest.positions:type_name -> fairlog.v1.TailPosition
+	10, // 17: fairlog.v1.TailResponse.records:type_name -> fairlog.v1.Record
+	26, // 18: fairlog.v1.TailResponse.failure:type_name -> fairlog.v1.Failure
+	17, // 19: fairlog.v1.TailResponse.batch:type_name -> fairlog.v1.TailResponse
+	25, // 20: fairlog.v1.KeyRequest.first_sent_time:type_name -> google.protobuf.Timestamp
+	0,  // 21: fairlog.v1.KeyResponse.state:type_name -> fairlog.v1.KeyResponse.State
+	1,  // 22: fairlog.v1.LogService.Append:input_type -> fairlog.v1.AppendRequest
+	3,  // 23: fairlog.v1.LogService.AppendStream:input_type -> fairlog.v1.AppendBatch
+	8,  // 24: fairlog.v1.LogService.Upload:input_type -> fairlog.v1.UploadRequest
+	11, // 25: fairlog.v1.LogService.Read:input_type -> fairlog.v1.ReadRequest
+	13, // 26: fairlog.v1.LogService.ReadStream:input_type -> fairlog.v1.ReadStreamRequest
+	16, // 27: fairlog.v1.LogService.Tail:input_type -> fairlog.v1.TailRequest
+	18, // 28: fairlog.v1.LogService.Trim:input_type -> fairlog.v1.TrimRequest
+	20, // 29: fairlog.v1.LogService.ResolveKey:input_type -> fairlog.v1.KeyRequest
+	20, // 30: fairlog.v1.LogService.LookupKey:input_type -> fairlog.v1.KeyRequest
+	27, // 31: fairlog.v1.LogService.PutConsumer:input_type -> fairlog.v1.PutConsumerRequest
+	28, // 32: fairlog.v1.LogService.PutConsumers:input_type -> fairlog.v1.PutConsumersRequest
+	29, // 33: fairlog.v1.LogService.GetConsumer:input_type -> fairlog.v1.GetConsumerRequest
+	30, // 34: fairlog.v1.LogService.ListConsumers:input_type -> fairlog.v1.ListConsumersRequest
+	31, // 35: fairlog.v1.LogService.DeleteConsumer:input_type -> fairlog.v1.DeleteConsumerRequest
+	32, // 36: fairlog.v1.LogService.GetConsumerLag:input_type -> fairlog.v1.GetConsumerLagRequest
+	2,  // 37: fairlog.v1.LogService.Append:output_type -> fairlog.v1.AppendResponse
+	6,  // 38: fairlog.v1.LogService.AppendStream:output_type -> fairlog.v1.AppendResultBatch
+	9,  // 39: fairlog.v1.LogService.Upload:output_type -> fairlog.v1.UploadResponse
+	12, // 40: fairlog.v1.LogService.Read:output_type -> fairlog.v1.ReadResponse
+	14, // 41: fairlog.v1.LogService.ReadStream:output_type -> fairlog.v1.ReadStreamResponse
+	17, // 42: fairlog.v1.LogService.Tail:output_type -> fairlog.v1.TailResponse
+	19, // 43: fairlog.v1.LogService.Trim:output_type -> fairlog.v1.TrimResponse
+	21, // 44: fairlog.v1.LogService.ResolveKey:output_type -> fairlog.v1.KeyResponse
+	21, // 45: fairlog.v1.LogService.LookupKey:output_type -> fairlog.v1.KeyResponse
+	33, // 46: fairlog.v1.LogService.PutConsumer:output_type -> fairlog.v1.Consumer
+	34, // 47: fairlog.v1.LogService.PutConsumers:output_type -> fairlog.v1.PutConsumersResponse
+	33, // 48: fairlog.v1.LogService.GetConsumer:output_type -> fairlog.v1.Consumer
+	35, // 49: fairlog.v1.LogService.ListConsumers:output_type -> fairlog.v1.ListConsumersResponse
+	36, // 50: fairlog.v1.LogService.DeleteConsumer:output_type -> fairlog.v1.DeleteConsumerResponse
+	37, // 51: fairlog.v1.LogService.GetConsumerLag:output_type -> fairlog.v1.GetConsumerLagResponse
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_log_proto_init() }
@@ -2033,17 +2331,19 @@ func file_fairlog_v1_log_proto_init() {
 	if File_fairlog_v1_log_proto != nil {
 		return
 	}
+	file_fairlog_v1_consumer_proto_init()
 	file_fairlog_v1_failure_proto_init()
 	file_fairlog_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fairlog_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
-	file_fairlog_v1_log_proto_msgTypes[17].OneofWrappers = []any{}
+	file_fairlog_v1_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fairlog_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fairlog_v1_log_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_log_proto_rawDesc), len(file_fairlog_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	LogService_Append_FullMethodName       = "/fairlog.v1.LogService/Append"
-	LogService_AppendStream_FullMethodName = "/fairlog.v1.LogService/AppendStream"
-	LogService_Upload_FullMethodName       = "/fairlog.v1.LogService/Upload"
-	LogService_Read_FullMethodName         = "/fairlog.v1.LogService/Read"
-	LogService_ReadStream_FullMethodName   = "/fairlog.v1.LogService/ReadStream"
-	LogService_Tail_FullMethodName         = "/fairlog.v1.LogService/Tail"
-	LogService_Trim_FullMethodName         = "/fairlog.v1.LogService/Trim"
-	LogService_ResolveKey_FullMethodName   = "/fairlog.v1.LogService/ResolveKey"
-	LogService_LookupKey_FullMethodName    = "/fairlog.v1.LogService/LookupKey"
+	LogService_Append_FullMethodName         = "/fairlog.v1.LogService/Append"
+	LogService_AppendStream_FullMethodName   = "/fairlog.v1.LogService/AppendStream"
+	LogService_Upload_FullMethodName         = "/fairlog.v1.LogService/Upload"
+	LogService_Read_FullMethodName           = "/fairlog.v1.LogService/Read"
+	LogService_ReadStream_FullMethodName     = "/fairlog.v1.LogService/ReadStream"
+	LogService_Tail_FullMethodName           = "/fairlog.v1.LogService/Tail"
+	LogService_Trim_FullMethodName           = "/fairlog.v1.LogService/Trim"
+	LogService_ResolveKey_FullMethodName     = "/fairlog.v1.LogService/ResolveKey"
+	LogService_LookupKey_FullMethodName      = "/fairlog.v1.LogService/LookupKey"
+	LogService_PutConsumer_FullMethodName    = "/fairlog.v1.LogService/PutConsumer"
+	LogService_PutConsumers_FullMethodName   = "/fairlog.v1.LogService/PutConsumers"
+	LogService_GetConsumer_FullMethodName    = "/fairlog.v1.LogService/GetConsumer"
+	LogService_ListConsumers_FullMethodName  = "/fairlog.v1.LogService/ListConsumers"
+	LogService_DeleteConsumer_FullMethodName = "/fairlog.v1.LogService/DeleteConsumer"
+	LogService_GetConsumerLag_FullMethodName = "/fairlog.v1.LogService/GetConsumerLag"
 )
 
 // LogServiceClient is the client API for LogService service.
@@ -37,7 +43,8 @@ const (
 // LogService appends to and reads tenants' logs.
 //
 // Any node accepts a unary call or Tail and forwards it to the leader, unless the call has the
-// metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
+// metadata "fairlog-no-forward: 1", which PutConsumers and GetConsumerLag ignore.
+// AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 //
 // A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
 // binary_ field beside it instead.
@@ -65,6 +72,18 @@ type LogServiceClient interface {
 	ResolveKey(ctx context.Context, in *KeyRequest, opts ...grpc.CallOption) (*KeyResponse, error)
 	// LookupKey is the read-only query.
 	LookupKey(ctx context.Context, in *KeyRequest, opts ...grpc.CallOption) (*KeyResponse, error)
+	// PutConsumer stores a position if the consumer has the expected generation.
+	PutConsumer(ctx context.Context, in *PutConsumerRequest, opts ...grpc.CallOption) (*Consumer, error)
+	// PutConsumers makes one attempt for each of many puts, in any tenants. Repeat those with a temporary failure.
+	PutConsumers(ctx context.Context, in *PutConsumersRequest, opts ...grpc.CallOption) (*PutConsumersResponse, error)
+	// GetConsumer is linearizable. A missing consumer gets NOT_EXISTS.
+	GetConsumer(ctx context.Context, in *GetConsumerRequest, opts ...grpc.CallOption) (*Consumer, error)
+	// ListConsumers is linearizable.
+	ListConsumers(ctx context.Context, in *ListConsumersRequest, opts ...grpc.CallOption) (*ListConsumersResponse, error)
+	// DeleteConsumer fences the consumer's workers. A missing consumer gets NOT_EXISTS.
+	DeleteConsumer(ctx context.Context, in *DeleteConsumerRequest, opts ...grpc.CallOption) (*DeleteConsumerResponse, error)
+	// GetConsumerLag returns the consumers of one name in many tenants. Any node serves it.
+	GetConsumerLag(ctx context.Context, in *GetConsumerLagRequest, opts ...grpc.CallOption) (*GetConsumerLagResponse, error)
 }
 
 type logServiceClient struct {
@@ -180,6 +199,66 @@ func (c *logServiceClient) LookupKey(ctx context.Context, in *KeyRequest, opts .
 	return out, nil
 }
 
+func (c *logServiceClient) PutConsumer(ctx context.Context, in *PutConsumerRequest, opts ...grpc.CallOption) (*Consumer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Consumer)
+	err := c.cc.Invoke(ctx, LogService_PutConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logServiceClient) PutConsumers(ctx context.Context, in *PutConsumersRequest, opts ...grpc.CallOption) (*PutConsumersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutConsumersResponse)
+	err := c.cc.Invoke(ctx, LogService_PutConsumers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logServiceClient) GetConsumer(ctx context.Context, in *GetConsumerRequest, opts ...grpc.CallOption) (*Consumer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Consumer)
+	err := c.cc.Invoke(ctx, LogService_GetConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logServiceClient) ListConsumers(ctx context.Context, in *ListConsumersRequest, opts ...grpc.CallOption) (*ListConsumersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListConsumersResponse)
+	err := c.cc.Invoke(ctx, LogService_ListConsumers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logServiceClient) DeleteConsumer(ctx context.Context, in *DeleteConsumerRequest, opts ...grpc.CallOption) (*DeleteConsumerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteConsumerResponse)
+	err := c.cc.Invoke(ctx, LogService_DeleteConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *logServiceClient) GetConsumerLag(ctx context.Context, in *GetConsumerLagRequest, opts ...grpc.CallOption) (*GetConsumerLagResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetConsumerLagResponse)
+	err := c.cc.Invoke(ctx, LogService_GetConsumerLag_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServiceServer is the server API for LogService service.
 // All implementations must embed UnimplementedLogServiceServer
 // for forward compatibility.
@@ -187,7 +266,8 @@ func (c *logServiceClient) LookupKey(ctx context.Context, in *KeyRequest, opts .
 // LogService appends to and reads tenants' logs.
 //
 // Any node accepts a unary call or Tail and forwards it to the leader, unless the call has the
-// metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
+// metadata "fairlog-no-forward: 1", which PutConsumers and GetConsumerLag ignore.
+// AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 //
 // A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
 // binary_ field beside it instead.
@@ -215,6 +295,18 @@ type LogServiceServer interface {
 	ResolveKey(context.Context, *KeyRequest) (*KeyResponse, error)
 	// LookupKey is the read-only query.
 	LookupKey(context.Context, *KeyRequest) (*KeyResponse, error)
+	// PutConsumer stores a position if the consumer has the expected generation.
+	PutConsumer(context.Context, *PutConsumerRequest) (*Consumer, error)
+	// PutConsumers makes one attempt for each of many puts, in any tenants. Repeat those with a temporary failure.
+	PutConsumers(context.Context, *PutConsumersRequest) (*PutConsumersResponse, error)
+	// GetConsumer is linearizable. A missing consumer gets NOT_EXISTS.
+	GetConsumer(context.Context, *GetConsumerRequest) (*Consumer, error)
+	// ListConsumers is linearizable.
+	ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error)
+	// DeleteConsumer fences the consumer's workers. A missing consumer gets NOT_EXISTS.
+	DeleteConsumer(context.Context, *DeleteConsumerRequest) (*DeleteConsumerResponse, error)
+	// GetConsumerLag returns the consumers of one name in many tenants. Any node serves it.
+	GetConsumerLag(context.Context, *GetConsumerLagRequest) (*GetConsumerLagResponse, error)
 	mustEmbedUnimplementedLogServiceServer()
 }
 
@@ -251,6 +343,24 @@ func (UnimplementedLogServiceServer) ResolveKey(context.Context, *KeyRequest) (*
 }
 func (UnimplementedLogServiceServer) LookupKey(context.Context, *KeyRequest) (*KeyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupKey not implemented")
+}
+func (UnimplementedLogServiceServer) PutConsumer(context.Context, *PutConsumerRequest) (*Consumer, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutConsumer not implemented")
+}
+func (UnimplementedLogServiceServer) PutConsumers(context.Context, *PutConsumersRequest) (*PutConsumersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutConsumers not implemented")
+}
+func (UnimplementedLogServiceServer) GetConsumer(context.Context, *GetConsumerRequest) (*Consumer, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConsumer not implemented")
+}
+func (UnimplementedLogServiceServer) ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListConsumers not implemented")
+}
+func (UnimplementedLogServiceServer) DeleteConsumer(context.Context, *DeleteConsumerRequest) (*DeleteConsumerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteConsumer not implemented")
+}
+func (UnimplementedLogServiceServer) GetConsumerLag(context.Context, *GetConsumerLagRequest) (*GetConsumerLagResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConsumerLag not implemented")
 }
 func (UnimplementedLogServiceServer) mustEmbedUnimplementedLogServiceServer() {}
 func (UnimplementedLogServiceServer) testEmbeddedByValue()                    {}
@@ -406,6 +516,114 @@ func _LogService_LookupKey_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LogService_PutConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).PutConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_PutConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).PutConsumer(ctx, req.(*PutConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LogService_PutConsumers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutConsumersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).PutConsumers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_PutConsumers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).PutConsumers(ctx, req.(*PutConsumersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LogService_GetConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).GetConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_GetConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).GetConsumer(ctx, req.(*GetConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LogService_ListConsumers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListConsumersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).ListConsumers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_ListConsumers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).ListConsumers(ctx, req.(*ListConsumersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LogService_DeleteConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).DeleteConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_DeleteConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).DeleteConsumer(ctx, req.(*DeleteConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LogService_GetConsumerLag_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConsumerLagRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).GetConsumerLag(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_GetConsumerLag_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).GetConsumerLag(ctx, req.(*GetConsumerLagRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // LogService_ServiceDesc is the grpc.ServiceDesc for LogService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -436,6 +654,30 @@ var LogService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookupKey",
 			Handler:    _LogService_LookupKey_Handler,
+		},
+		{
+			MethodName: "PutConsumer",
+			Handler:    _LogService_PutConsumer_Handler,
+		},
+		{
+			MethodName: "PutConsumers",
+			Handler:    _LogService_PutConsumers_Handler,
+		},
+		{
+			MethodName: "GetConsumer",
+			Handler:    _LogService_GetConsumer_Handler,
+		},
+		{
+			MethodName: "ListConsumers",
+			Handler:    _LogService_ListConsumers_Handler,
+		},
+		{
+			MethodName: "DeleteConsumer",
+			Handler:    _LogService_DeleteConsumer_Handler,
+		},
+		{
+			MethodName: "GetConsumerLag",
+			Handler:    _LogService_GetConsumerLag_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -78,8 +78,12 @@ type NodeReport struct {
 	BalancePlan *BalancePlan `protobuf:"bytes,110,opt,name=balance_plan,json=balancePlan,proto3" json:"balance_plan,omitempty"`
 	// Unset if max_format_version is below 3.
 	MetadataChecksum *MetadataChecksum `protobuf:"bytes,120,opt,name=metadata_checksum,json=metadataChecksum,proto3" json:"metadata_checksum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The keys of the node's cluster key file, oldest first, without node_ids.
+	Keys []*ClusterKey `protobuf:"bytes,150,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Set while the node cannot use that file, and keeps the keys that it has read earlier.
+	KeyFileError  string `protobuf:"bytes,151,opt,name=key_file_error,json=keyFileError,proto3" json:"key_file_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -341,6 +345,20 @@ func (x *NodeReport) GetMetadataChecksum() *MetadataChecksum {
 		return x.MetadataChecksum
 	}
 	return nil
+}
+
+func (x *NodeReport) GetKeys() []*ClusterKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *NodeReport) GetKeyFileError() string {
+	if x != nil {
+		return x.KeyFileError
+	}
+	return ""
 }
 
 // MetadataChecksum identifies a node's copy of the metadata. Copies with equal versions must have equal values.
@@ -1006,7 +1024,7 @@ func (x *DiskReport) GetBudget() *DiskBudgetReport {
 // DiskBudgetReport is the I/O that a node allows itself, and its use over about the last 500 ms.
 type DiskBudgetReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "declared", or "unknown" without a budget.
+	// "measured" if any limit is, otherwise "declared", or "unknown" without a budget.
 	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// The budget. 0 is no limit.
 	BytesPerSecond      uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
@@ -1260,7 +1278,9 @@ type ReplicaReport struct {
 	// The replica's disk has lost writes, and it has not caught up. It counts toward no quorum.
 	RolledBack bool `protobuf:"varint,24,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// A recovery has made the replica the only voter, and it serves only reads until there is a second.
-	ReadOnly      bool `protobuf:"varint,25,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	ReadOnly bool `protobuf:"varint,25,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The complete logs whose IDs the node's metadata has not allocated yet.
+	UnlistedLogs  []*ReplicaReport_UnlistedLog `protobuf:"bytes,26,rep,name=unlisted_logs,json=unlistedLogs,proto3" json:"unlisted_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1411,13 @@ func (x *ReplicaReport) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetUnlistedLogs() []*ReplicaReport_UnlistedLog {
+	if x != nil {
+		return x.UnlistedLogs
+	}
+	return nil
 }
 
 type ProgressReport struct {
@@ -2178,7 +2205,7 @@ type BalancePlan_NodeLoad struct {
 	Rate uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
 	// The part of the disk that retained records take.
 	DiskFraction float64 `protobuf:"fixed64,3,opt,name=disk_fraction,json=diskFraction,proto3" json:"disk_fraction,omitempty"`
-	// The node is healthy, and each of its groups has been measured. Other nodes take part in no new move.
+	// The node is healthy and has space, and each of its groups has been measured. Other nodes receive no tenant.
 	Eligible      bool `protobuf:"varint,4,opt,name=eligible,proto3" json:"eligible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2242,12 +2269,64 @@ func (x *BalancePlan_NodeLoad) GetEligible() bool {
 	return false
 }
 
+type ReplicaReport_UnlistedLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogId         uint64                 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReport_UnlistedLog) Reset() {
+	*x = ReplicaReport_UnlistedLog{}
+	mi := &file_fairlog_v1_status_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReport_UnlistedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReport_UnlistedLog) ProtoMessage() {}
+
+func (x *ReplicaReport_UnlistedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_status_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReport_UnlistedLog.ProtoReflect.Descriptor instead.
+func (*ReplicaReport_UnlistedLog) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_status_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *ReplicaReport_UnlistedLog) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *ReplicaReport_UnlistedLog) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 var File_fairlog_v1_status_proto protoreflect.FileDescriptor
 
 const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x17fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf6\f\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x15fairlog/v1/keys.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\r\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -2286,7 +2365,9 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x12clock_skew_seconds\x182 \x01(\x01R\x10clockSkewSeconds\x123\n" +
 	"\aarchive\x18( \x01(\v2\x19.fairlog.v1.ArchiveReportR\aarchive\x12:\n" +
 	"\fbalance_plan\x18n \x01(\v2\x17.fairlog.v1.BalancePlanR\vbalancePlan\x12I\n" +
-	"\x11metadata_checksum\x18x \x01(\v2\x1c.fairlog.v1.MetadataChecksumR\x10metadataChecksum\x1a@\n" +
+	"\x11metadata_checksum\x18x \x01(\v2\x1c.fairlog.v1.MetadataChecksumR\x10metadataChecksum\x12+\n" +
+	"\x04keys\x18\x96\x01 \x03(\v2\x16.fairlog.v1.ClusterKeyR\x04keys\x12%\n" +
+	"\x0ekey_file_error\x18\x97\x01 \x01(\tR\fkeyFileError\x1a@\n" +
 	"\x12RefusalCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"B\n" +
@@ -2384,7 +2465,7 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x11shard_pause_count\x18\n" +
 	" \x01(\x04R\x0fshardPauseCount\x127\n" +
 	"\x18shard_pause_wait_seconds\x18\v \x01(\x01R\x15shardPauseWaitSeconds\x12.\n" +
-	"\x13shard_pause_seconds\x18\f \x01(\x01R\x11shardPauseSeconds\"\xdc\x03\n" +
+	"\x13shard_pause_seconds\x18\f \x01(\x01R\x11shardPauseSeconds\"\xeb\x04\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -2402,7 +2483,11 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x17 \x03(\x04R\x0eoutgoingVoters\x12\x1f\n" +
 	"\vrolled_back\x18\x18 \x01(\bR\n" +
 	"rolledBack\x12\x1b\n" +
-	"\tread_only\x18\x19 \x01(\bR\breadOnly\"\x94\x01\n" +
+	"\tread_only\x18\x19 \x01(\bR\breadOnly\x12J\n" +
+	"\runlisted_logs\x18\x1a \x03(\v2%.fairlog.v1.ReplicaReport.UnlistedLogR\funlistedLogs\x1aA\n" +
+	"\vUnlistedLog\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x94\x01\n" +
 	"\x0eProgressReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1c\n" +
@@ -2490,34 +2575,36 @@ func file_fairlog_v1_status_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_status_proto_rawDescData
 }
 
-var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_fairlog_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fairlog_v1_status_proto_goTypes = []any{
-	(*NodeReport)(nil),            // 0: fairlog.v1.NodeReport
-	(*MetadataChecksum)(nil),      // 1: fairlog.v1.MetadataChecksum
-	(*BalancePlan)(nil),           // 2: fairlog.v1.BalancePlan
-	(*TenantMove)(nil),            // 3: fairlog.v1.TenantMove
-	(*PoolReport)(nil),            // 4: fairlog.v1.PoolReport
-	(*TenantCounts)(nil),          // 5: fairlog.v1.TenantCounts
-	(*LatencyHistogram)(nil),      // 6: fairlog.v1.LatencyHistogram
-	(*ExpiringToken)(nil),         // 7: fairlog.v1.ExpiringToken
-	(*DiskReport)(nil),            // 8: fairlog.v1.DiskReport
-	(*DiskBudgetReport)(nil),      // 9: fairlog.v1.DiskBudgetReport
-	(*ProcessReport)(nil),         // 10: fairlog.v1.ProcessReport
-	(*ReplicaReport)(nil),         // 11: fairlog.v1.ReplicaReport
-	(*ProgressReport)(nil),        // 12: fairlog.v1.ProgressReport
-	(*WindowReport)(nil),          // 13: fairlog.v1.WindowReport
-	(*TenantUsage)(nil),           // 14: fairlog.v1.TenantUsage
-	(*NodeStatus)(nil),            // 15: fairlog.v1.NodeStatus
-	(*GroupStatus)(nil),           // 16: fairlog.v1.GroupStatus
-	(*GetStatusRequest)(nil),      // 17: fairlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 18: fairlog.v1.GetStatusResponse
-	(*Problem)(nil),               // 19: fairlog.v1.Problem
-	(*GetNodeReportRequest)(nil),  // 20: fairlog.v1.GetNodeReportRequest
-	nil,                           // 21: fairlog.v1.NodeReport.RefusalCountsEntry
-	(*BalancePlan_NodeLoad)(nil),  // 22: fairlog.v1.BalancePlan.NodeLoad
-	nil,                           // 23: fairlog.v1.TenantUsage.RefusalCountsEntry
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*ArchiveReport)(nil),         // 25: fairlog.v1.ArchiveReport
+	(*NodeReport)(nil),                // 0: fairlog.v1.NodeReport
+	(*MetadataChecksum)(nil),          // 1: fairlog.v1.MetadataChecksum
+	(*BalancePlan)(nil),               // 2: fairlog.v1.BalancePlan
+	(*TenantMove)(nil),                // 3: fairlog.v1.TenantMove
+	(*PoolReport)(nil),                // 4: fairlog.v1.PoolReport
+	(*TenantCounts)(nil),              // 5: fairlog.v1.TenantCounts
+	(*LatencyHistogram)(nil),          // 6: fairlog.v1.LatencyHistogram
+	(*ExpiringToken)(nil),             // 7: fairlog.v1.ExpiringToken
+	(*DiskReport)(nil),                // 8: fairlog.v1.DiskReport
+	(*DiskBudgetReport)(nil),          // 9: fairlog.v1.DiskBudgetReport
+	(*ProcessReport)(nil),             // 10: fairlog.v1.ProcessReport
+	(*ReplicaReport)(nil),             // 11: fairlog.v1.ReplicaReport
+	(*ProgressReport)(nil),            // 12: fairlog.v1.ProgressReport
+	(*WindowReport)(nil),              // 13: fairlog.v1.WindowReport
+	(*TenantUsage)(nil),               // 14: fairlog.v1.TenantUsage
+	(*NodeStatus)(nil),                // 15: fairlog.v1.NodeStatus
+	(*GroupStatus)(nil),               // 16: fairlog.v1.GroupStatus
+	(*GetStatusRequest)(nil),          // 17: fairlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 18: fairlog.v1.GetStatusResponse
+	(*Problem)(nil),                   // 19: fairlog.v1.Problem
+	(*GetNodeReportRequest)(nil),      // 20: fairlog.v1.GetNodeReportRequest
+	nil,                               // 21: fairlog.v1.NodeReport.RefusalCountsEntry
+	(*BalancePlan_NodeLoad)(nil),      // 22: fairlog.v1.BalancePlan.NodeLoad
+	(*ReplicaReport_UnlistedLog)(nil), // 23: fairlog.v1.ReplicaReport.UnlistedLog
+	nil,                               // 24: fairlog.v1.TenantUsage.RefusalCountsEntry
+	(*timestamppb.Timestamp)(nil),     // 25: google.protobuf.Timestamp
+	(*ArchiveReport)(nil),             // 26: fairlog.v1.ArchiveReport
+	(*ClusterKey)(nil),                // 27: fairlog.v1.ClusterKey
 }
 var file_fairlog_v1_status_proto_depIdxs = []int32{
 	8,  // 0: fairlog.v1.NodeReport.disk:type_name -> fairlog.v1.DiskReport
@@ -2531,29 +2618,31 @@ var file_fairlog_v1_status_proto_depIdxs = []int32{
 	5,  // 8: fairlog.v1.NodeReport.tenant_counts:type_name -> fairlog.v1.TenantCounts
 	6,  // 9: fairlog.v1.NodeReport.in_share_latency:type_name -> fairlog.v1.LatencyHistogram
 	6,  // 10: fairlog.v1.NodeReport.over_share_latency:type_name -> fairlog.v1.LatencyHistogram
-	24, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	25, // 11: fairlog.v1.NodeReport.certificate_expire_time:type_name -> google.protobuf.Timestamp
 	7,  // 12: fairlog.v1.NodeReport.expiring_tokens:type_name -> fairlog.v1.ExpiringToken
-	25, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
+	26, // 13: fairlog.v1.NodeReport.archive:type_name -> fairlog.v1.ArchiveReport
 	2,  // 14: fairlog.v1.NodeReport.balance_plan:type_name -> fairlog.v1.BalancePlan
 	1,  // 15: fairlog.v1.NodeReport.metadata_checksum:type_name -> fairlog.v1.MetadataChecksum
-	22, // 16: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
-	3,  // 17: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
-	24, // 18: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
-	9,  // 19: fairlog.v1.DiskReport.budget:type_name -> fairlog.v1.DiskBudgetReport
-	12, // 20: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
-	23, // 21: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
-	0,  // 22: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
-	15, // 23: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
-	16, // 24: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
-	16, // 25: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
-	19, // 26: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
-	2,  // 27: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
-	3,  // 28: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	27, // 16: fairlog.v1.NodeReport.keys:type_name -> fairlog.v1.ClusterKey
+	22, // 17: fairlog.v1.BalancePlan.nodes:type_name -> fairlog.v1.BalancePlan.NodeLoad
+	3,  // 18: fairlog.v1.BalancePlan.moves:type_name -> fairlog.v1.TenantMove
+	25, // 19: fairlog.v1.ExpiringToken.expire_time:type_name -> google.protobuf.Timestamp
+	9,  // 20: fairlog.v1.DiskReport.budget:type_name -> fairlog.v1.DiskBudgetReport
+	12, // 21: fairlog.v1.ReplicaReport.progress:type_name -> fairlog.v1.ProgressReport
+	23, // 22: fairlog.v1.ReplicaReport.unlisted_logs:type_name -> fairlog.v1.ReplicaReport.UnlistedLog
+	24, // 23: fairlog.v1.TenantUsage.refusal_counts:type_name -> fairlog.v1.TenantUsage.RefusalCountsEntry
+	0,  // 24: fairlog.v1.NodeStatus.report:type_name -> fairlog.v1.NodeReport
+	15, // 25: fairlog.v1.GetStatusResponse.nodes:type_name -> fairlog.v1.NodeStatus
+	16, // 26: fairlog.v1.GetStatusResponse.groups:type_name -> fairlog.v1.GroupStatus
+	16, // 27: fairlog.v1.GetStatusResponse.metadata_group:type_name -> fairlog.v1.GroupStatus
+	19, // 28: fairlog.v1.GetStatusResponse.problem_details:type_name -> fairlog.v1.Problem
+	2,  // 29: fairlog.v1.GetStatusResponse.balance_plan:type_name -> fairlog.v1.BalancePlan
+	3,  // 30: fairlog.v1.GetStatusResponse.running_moves:type_name -> fairlog.v1.TenantMove
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_status_proto_init() }
@@ -2562,13 +2651,14 @@ func file_fairlog_v1_status_proto_init() {
 		return
 	}
 	file_fairlog_v1_archive_proto_init()
+	file_fairlog_v1_keys_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_status_proto_rawDesc), len(file_fairlog_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

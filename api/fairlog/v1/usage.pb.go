@@ -606,7 +606,7 @@ type GetNodeUsageResponse struct {
 	CopiedSources []*UsageSource `protobuf:"bytes,5,rep,name=copied_sources,json=copiedSources,proto3" json:"copied_sources,omitempty"`
 	// The blocks that made it incomplete. records has nothing of them. Release 77f9a9b leaves it empty.
 	UnreadableBlockIds []uint64 `protobuf:"fixed64,6,rep,packed,name=unreadable_block_ids,json=unreadableBlockIds,proto3" json:"unreadable_block_ids,omitempty"`
-	// Of the minutes of records and of those between them. Without copied_source, also of the minute before first_minute.
+	// Of the minutes of records and of those between them. Without copied_source, also of the minutes before first_minute and after last_minute.
 	Coverage      *UsageCoverage `protobuf:"bytes,7,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -693,8 +693,14 @@ func (x *GetNodeUsageResponse) GetCoverage() *UsageCoverage {
 
 // UsageCoverage has the times at which a node's leaders were able to commit.
 type UsageCoverage struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Intervals     []*UsageCoverage_Interval `protobuf:"bytes,1,rep,name=intervals,proto3" json:"intervals,omitempty"`
+	state     protoimpl.MessageState    `protogen:"open.v1"`
+	Intervals []*UsageCoverage_Interval `protobuf:"bytes,1,rep,name=intervals,proto3" json:"intervals,omitempty"`
+	// The leaderships that have ended. Their counts are stored with this message, or before it.
+	EndedTerms []*UsageCoverage_TermEvent `protobuf:"bytes,2,rep,name=ended_terms,json=endedTerms,proto3" json:"ended_terms,omitempty"`
+	// The terms after which a leadership has started. One that no node lists in ended_terms can have lost counts.
+	ReplacedTerms []*UsageCoverage_TermEvent `protobuf:"bytes,3,rep,name=replaced_terms,json=replacedTerms,proto3" json:"replaced_terms,omitempty"`
+	// A gap in either group can have lost counts of the tenant.
+	Moves         []*UsageCoverage_MoveEvent `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +738,27 @@ func (*UsageCoverage) Descriptor() ([]byte, []int) {
 func (x *UsageCoverage) GetIntervals() []*UsageCoverage_Interval {
 	if x != nil {
 		return x.Intervals
+	}
+	return nil
+}
+
+func (x *UsageCoverage) GetEndedTerms() []*UsageCoverage_TermEvent {
+	if x != nil {
+		return x.EndedTerms
+	}
+	return nil
+}
+
+func (x *UsageCoverage) GetReplacedTerms() []*UsageCoverage_TermEvent {
+	if x != nil {
+		return x.ReplacedTerms
+	}
+	return nil
+}
+
+func (x *UsageCoverage) GetMoves() []*UsageCoverage_MoveEvent {
+	if x != nil {
+		return x.Moves
 	}
 	return nil
 }
@@ -1196,6 +1223,136 @@ func (x *UsageCoverage_Interval) GetEndTimeMs() int64 {
 	return 0
 }
 
+// TermEvent is an event of a group's Raft term, in milliseconds since the Unix epoch.
+type UsageCoverage_TermEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCoverage_TermEvent) Reset() {
+	*x = UsageCoverage_TermEvent{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCoverage_TermEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCoverage_TermEvent) ProtoMessage() {}
+
+func (x *UsageCoverage_TermEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCoverage_TermEvent.ProtoReflect.Descriptor instead.
+func (*UsageCoverage_TermEvent) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *UsageCoverage_TermEvent) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_TermEvent) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *UsageCoverage_TermEvent) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// MoveEvent is the seal of a move's source or the activation of its target, in milliseconds since the Unix epoch.
+type UsageCoverage_MoveEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	SourceGroupId uint32                 `protobuf:"varint,2,opt,name=source_group_id,json=sourceGroupId,proto3" json:"source_group_id,omitempty"`
+	TargetGroupId uint32                 `protobuf:"varint,3,opt,name=target_group_id,json=targetGroupId,proto3" json:"target_group_id,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCoverage_MoveEvent) Reset() {
+	*x = UsageCoverage_MoveEvent{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCoverage_MoveEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCoverage_MoveEvent) ProtoMessage() {}
+
+func (x *UsageCoverage_MoveEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCoverage_MoveEvent.ProtoReflect.Descriptor instead.
+func (*UsageCoverage_MoveEvent) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6, 2}
+}
+
+func (x *UsageCoverage_MoveEvent) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_MoveEvent) GetSourceGroupId() uint32 {
+	if x != nil {
+		return x.SourceGroupId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_MoveEvent) GetTargetGroupId() uint32 {
+	if x != nil {
+		return x.TargetGroupId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_MoveEvent) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // GroupSpan has the first and the last minute in which a group had attempts of the tenant. A history file omits both.
 type UsageRecord_GroupSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1208,7 +1365,7 @@ type UsageRecord_GroupSpan struct {
 
 func (x *UsageRecord_GroupSpan) Reset() {
 	*x = UsageRecord_GroupSpan{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[15]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1377,7 @@ func (x *UsageRecord_GroupSpan) String() string {
 func (*UsageRecord_GroupSpan) ProtoMessage() {}
 
 func (x *UsageRecord_GroupSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[15]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,13 +1494,26 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
 	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\x120\n" +
 	"\x14unreadable_block_ids\x18\x06 \x03(\x06R\x12unreadableBlockIds\x125\n" +
-	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\xbc\x01\n" +
+	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\xf2\x04\n" +
 	"\rUsageCoverage\x12@\n" +
-	"\tintervals\x18\x01 \x03(\v2\".fairlog.v1.UsageCoverage.IntervalR\tintervals\x1ai\n" +
+	"\tintervals\x18\x01 \x03(\v2\".fairlog.v1.UsageCoverage.IntervalR\tintervals\x12D\n" +
+	"\vended_terms\x18\x02 \x03(\v2#.fairlog.v1.UsageCoverage.TermEventR\n" +
+	"endedTerms\x12J\n" +
+	"\x0ereplaced_terms\x18\x03 \x03(\v2#.fairlog.v1.UsageCoverage.TermEventR\rreplacedTerms\x129\n" +
+	"\x05moves\x18\x04 \x03(\v2#.fairlog.v1.UsageCoverage.MoveEventR\x05moves\x1ai\n" +
 	"\bInterval\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
 	"\rstart_time_ms\x18\x02 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
-	"\vend_time_ms\x18\x03 \x01(\x03R\tendTimeMs\"r\n" +
+	"\vend_time_ms\x18\x03 \x01(\x03R\tendTimeMs\x1aS\n" +
+	"\tTermEvent\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x1a\x91\x01\n" +
+	"\tMoveEvent\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12&\n" +
+	"\x0fsource_group_id\x18\x02 \x01(\rR\rsourceGroupId\x12&\n" +
+	"\x0ftarget_group_id\x18\x03 \x01(\rR\rtargetGroupId\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"r\n" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +
@@ -1409,7 +1579,7 @@ func file_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
@@ -1424,20 +1594,22 @@ var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*UsageRecord)(nil),             // 10: fairlog.v1.UsageRecord
 	nil,                             // 11: fairlog.v1.UsageRow.RefusalCountsEntry
 	(*UsageCoverage_Interval)(nil),  // 12: fairlog.v1.UsageCoverage.Interval
-	nil,                             // 13: fairlog.v1.UsageRecord.RefusalCountsEntry
-	nil,                             // 14: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	(*UsageRecord_GroupSpan)(nil),   // 15: fairlog.v1.UsageRecord.GroupSpan
-	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
+	(*UsageCoverage_TermEvent)(nil), // 13: fairlog.v1.UsageCoverage.TermEvent
+	(*UsageCoverage_MoveEvent)(nil), // 14: fairlog.v1.UsageCoverage.MoveEvent
+	nil,                             // 15: fairlog.v1.UsageRecord.RefusalCountsEntry
+	nil,                             // 16: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*UsageRecord_GroupSpan)(nil),   // 17: fairlog.v1.UsageRecord.GroupSpan
+	(*timestamppb.Timestamp)(nil),   // 18: google.protobuf.Timestamp
 }
 var file_fairlog_v1_usage_proto_depIdxs = []int32{
-	16, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	16, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	18, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	3,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
 	2,  // 3: fairlog.v1.GetUsageHistoryResponse.incomplete_intervals:type_name -> fairlog.v1.UsageInterval
-	16, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
-	16, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
-	16, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	16, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	18, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
+	18, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
+	18, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	18, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
 	11, // 8: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
 	7,  // 9: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
 	10, // 10: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
@@ -1445,15 +1617,18 @@ var file_fairlog_v1_usage_proto_depIdxs = []int32{
 	7,  // 12: fairlog.v1.GetNodeUsageResponse.copied_sources:type_name -> fairlog.v1.UsageSource
 	6,  // 13: fairlog.v1.GetNodeUsageResponse.coverage:type_name -> fairlog.v1.UsageCoverage
 	12, // 14: fairlog.v1.UsageCoverage.intervals:type_name -> fairlog.v1.UsageCoverage.Interval
-	8,  // 15: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
-	13, // 16: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	14, // 17: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	15, // 18: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 15: fairlog.v1.UsageCoverage.ended_terms:type_name -> fairlog.v1.UsageCoverage.TermEvent
+	13, // 16: fairlog.v1.UsageCoverage.replaced_terms:type_name -> fairlog.v1.UsageCoverage.TermEvent
+	14, // 17: fairlog.v1.UsageCoverage.moves:type_name -> fairlog.v1.UsageCoverage.MoveEvent
+	8,  // 18: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
+	15, // 19: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	16, // 20: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	17, // 21: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_usage_proto_init() }
@@ -1467,7 +1642,7 @@ func file_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -21,6 +22,8 @@ class MockNode(log_pb2_grpc.LogServiceServicer, cluster_pb2_grpc.ClusterServiceS
 
     def __init__(self, address: str, executor: ThreadPoolExecutor) -> None:
         self.address = address
+        self.other_address = ""  # Of node 2, which is this server too.
+        self.half_closed = threading.Event()
         self.executor = executor
         self.client = fairlog.Client([address], token="t")
         self.requests: queue.Queue[log_pb2.AppendRequest] = queue.Queue()
@@ -28,7 +31,7 @@ class MockNode(log_pb2_grpc.LogServiceServicer, cluster_pb2_grpc.ClusterServiceS
 
     def GetRoutes(self, request: cluster_pb2.GetRoutesRequest, _: object) -> cluster_pb2.GetRoutesResponse:  # noqa: N802
         return cluster_pb2.GetRoutesResponse(
-            nodes=[{"id": 1, "grpc_address": self.address}],
+            nodes=[{"id": 1, "grpc_address": self.address}, {"id": 2, "grpc_address": self.other_address}],
             groups=[{"id": 1, "leader_node_id": 1, "replica_node_ids": [1]}],
             routes=[{"tenant": tenant, "tenant_id": 7, "group_id": 1} for tenant in request.tenants],
         )
@@ -41,6 +44,7 @@ class MockNode(log_pb2_grpc.LogServiceServicer, cluster_pb2_grpc.ClusterServiceS
                 for batch in batches:
                     for request in batch.appends:
                         self.requests.put(request)
+                self.half_closed.set()
 
         context.send_initial_metadata(())
         self.executor.submit(receive_batches)
@@ -71,6 +75,7 @@ def node() -> Iterator[MockNode]:
     with ThreadPoolExecutor(32) as executor:
         server = grpc.server(executor)
         mock = MockNode(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}", executor)
+        mock.other_address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
         log_pb2_grpc.add_LogServiceServicer_to_server(mock, server)
         cluster_pb2_grpc.add_ClusterServiceServicer_to_server(mock, server)
         server.start()
@@ -78,6 +83,28 @@ def node() -> Iterator[MockNode]:
             yield mock
         mock.results.put(None)
         server.stop(None).wait()
+
+
+def test_call_that_ends_before_it_uses_a_new_token_is_unavailable(node: MockNode) -> None:
+    token = "old"
+    with fairlog.Client([node.address], token=lambda: token) as client:
+        outcome = node.executor.submit(client.append, "t", [b"a"])
+        request, token = node.receive_append(), "new"
+        refusal = Failure(outcome=NOT_STORED, reason=Reason.UNAUTHENTICATED, retry_after={"seconds": 3600})
+        node.fail_append(request, refusal)
+        with pytest.raises(fairlog.NotStoredError, match="UNAVAILABLE"):
+            outcome.result(TIMEOUT)
+
+
+def test_stream_to_a_former_leader_is_closed(node: MockNode) -> None:
+    node.executor.submit(node.client.append, "t", [b"a"])
+    first = node.receive_append()
+    node.fail_append(first, Failure(outcome=NOT_STORED, reason=Reason.NOT_LEADER, leader_node_id=2))
+    assert node.receive_append().idempotency_key == first.idempotency_key
+    is_half_closed = node.half_closed.wait(TIMEOUT)
+    node.results.put(None)  # The fixture ends only one stream.
+    node.results.put(None)
+    assert is_half_closed
 
 
 @pytest.mark.parametrize(

@@ -171,6 +171,30 @@ def test_single_attempts_continue_with_a_rotated_token(cluster: LocalCluster, te
             next(batches)
 
 
+def test_open_streams_leave_the_previous_cluster_key() -> None:
+    with start_cluster("--nodes", "1", "--groups", "1") as cluster:
+        cluster.run_command("tenant", "create", "payments")
+        token, retry = cluster.admin_token, fairlog.RetryPolicy(max_attempts=1)
+        with fairlog.Client(cluster.endpoints, token=lambda: token, retry=retry) as client:
+            batches = client.tail({"payments": 0})
+
+            def append_and_list_keys() -> list[dict[str, str]]:
+                assert client.append("payments", [b"a"]).next_position == next(batches).next_position
+                return list(cluster.run_command("key", "list", "--token", token)["keys"])
+
+            cluster.run_command("key", "add", cluster.key_file)
+            while len(append_and_list_keys()) < 2:
+                pass
+            flags = ("--all-tenants", "--scopes", "admin", "--cluster-key-file", cluster.key_file)
+            token = cluster.run_command("token", "create", *flags)["token"]
+            deadline = datetime.now(UTC) + timedelta(seconds=30)
+            while True:
+                old_time, new_time = (datetime.fromisoformat(key["lastUseTime"]) for key in append_and_list_keys())
+                if new_time - old_time > timedelta(seconds=2):
+                    break
+                assert old_time < deadline
+
+
 def test_untrusted_certificate_is_named_as_the_cause(cluster: LocalCluster, tenant: str) -> None:
     retry = fairlog.RetryPolicy(timeout=2)
     with (

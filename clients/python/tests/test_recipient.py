@@ -15,6 +15,21 @@ async def relay_bytes(source: asyncio.StreamReader, destination: asyncio.StreamW
             destination.write(data)
 
 
+async def create_refused_client(cluster: LocalCluster, expected_text: str) -> fairlog.AsyncClient:
+    """Return a client whose first append has failed with `expected_text`.
+
+    On a busy machine, that append can end before the wrong node has answered.
+    """
+    for _ in range(30):
+        client = fairlog.AsyncClient(cluster.endpoints[:1], token=cluster.admin_token)
+        with pytest.raises(fairlog.FairlogError) as raised:
+            await client.append("payments", [b"first"], retry=fairlog.RetryPolicy(timeout=0.7))
+        if expected_text in str(raised.value):
+            return client
+        await client.close()
+    pytest.fail(f"last error = {raised.value}, expected {expected_text!r}")
+
+
 async def append_through_stale_name(cluster: LocalCluster) -> None:
     target = cluster.endpoints[1]
 
@@ -27,9 +42,7 @@ async def append_through_stale_name(cluster: LocalCluster) -> None:
     with contextlib.closing(await asyncio.start_server(relay_connection, "127.0.0.1")) as proxy:
         address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
         await asyncio.to_thread(cluster.run_command, "node", "update", "1", "--grpc-address", address)
-        async with fairlog.AsyncClient(cluster.endpoints[:1], token=cluster.admin_token) as client:
-            with pytest.raises(fairlog.FairlogError, match="leads to node 2, expected node 1"):
-                await client.append("payments", [b"first"], retry=fairlog.RetryPolicy(timeout=0.7))
+        async with await create_refused_client(cluster, "leads to node 2, expected node 1") as client:
             target = cluster.endpoints[0]
             await client.append("payments", [b"second"])
             assert [record.data for record in (await client.read("payments")).records] == [b"second"]

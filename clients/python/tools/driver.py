@@ -6,13 +6,14 @@ import os
 import sys
 from collections.abc import Awaitable, Iterable
 from datetime import UTC
+from pathlib import Path
 from typing import Any
 
 from google.protobuf.json_format import MessageToDict, ParseDict
 from google.protobuf.message import Message
 
 import fairlog
-from fairlog.v1 import failure_pb2, log_pb2
+from fairlog.v1 import consumer_pb2, failure_pb2, log_pb2
 
 MAX_LINE_BYTES = 256 << 20
 
@@ -99,6 +100,8 @@ class DriverCall:
                 await self.write_outcome(self.trim_log())
             case "ResolveKey" | "LookupKey":
                 await self.write_outcome(self.query_key())
+            case "PutConsumer" | "GetConsumer" | "DeleteConsumer":
+                await self.write_outcome(self.call_consumer())
             case "Write":
                 await self.write_in_order()
             case "Tail":
@@ -158,6 +161,27 @@ class DriverCall:
             fence_token=result.fence_token,
         )
 
+    async def call_consumer(self) -> Message:
+        request = ParseDict(self.line["request"], consumer_pb2.PutConsumerRequest())  # It has the fields of all three.
+        tenant, name, generation = request.tenant, request.name, request.expected_generation
+        if self.line["method"] == "DeleteConsumer":
+            await self.client.delete_consumer(tenant, name, expected_generation=generation, retry=self.retry)
+            return consumer_pb2.DeleteConsumerResponse()
+        if self.line["method"] == "GetConsumer":
+            consumer = await self.client.get_consumer(tenant, name, retry=self.retry)
+        else:
+            position = fairlog.Position(log_epoch=request.log_epoch, offset=request.offset)
+            consumer = await self.client.put_consumer(
+                tenant, name, position, expected_generation=generation, key=request.idempotency_key, retry=self.retry
+            )
+        return consumer_pb2.Consumer(
+            offset=consumer.position.offset,
+            generation=consumer.generation,
+            lag=consumer.lag,
+            end_offset=consumer.end_offset,
+            discarded_offset=consumer.discarded_offset,
+        )
+
     async def write_in_order(self) -> None:
         requests = ParseDict(self.line["request"], log_pb2.AppendBatch()).appends
         limit = self.line["maxPendingAppends"]
@@ -197,11 +221,18 @@ def exit_on_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> 
     os._exit(1)
 
 
+def read_token() -> str:
+    """Returns the admin token, which changes when the checker rotates the key of its local cluster."""
+    if not os.environ.get("FAIRLOG_CLUSTER_FILE"):
+        return os.environ["FAIRLOG_TOKEN"]
+    return str(json.loads(Path(os.environ["FAIRLOG_CLUSTER_FILE"]).read_bytes())["admin_token"])
+
+
 async def serve_requests() -> None:
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(MAX_LINE_BYTES)
     loop.set_exception_handler(exit_on_exception)
     await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
-    client = fairlog.AsyncClient(os.environ["FAIRLOG_ENDPOINTS"].split(","), token=os.environ["FAIRLOG_TOKEN"])
+    client = fairlog.AsyncClient(os.environ["FAIRLOG_ENDPOINTS"].split(","), token=read_token)
     async with asyncio.TaskGroup() as calls, client:
         async for line in reader:
             calls.create_task(DriverCall(client, json.loads(line)).run_method())

@@ -18,6 +18,7 @@ class LocalCluster:
     def __init__(self, cluster_file: Path) -> None:
         description = json.loads(cluster_file.read_text())
         self._cluster_file = cluster_file
+        self.key_file = str(cluster_file.with_name("cluster.key"))
         self._process_ids: dict[int, int] = {node["id"]: node["pid"] for node in description["nodes"]}
         self.endpoints: list[str] = [node["grpc_address"] for node in description["nodes"]]
         self.admin_token: str = description["admin_token"]

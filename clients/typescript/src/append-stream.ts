@@ -19,6 +19,7 @@ const MAX_OVERHEAD_BYTES = 768; // Of an append's tenant, keys and other fields,
 
 const PREDECESSOR_NOT_SENT = createRefusal(Reason.PREDECESSOR_MISSING, "the writer's previous append was not stored");
 const TOKEN_REPLACED = createRefusal(Reason.UNAUTHENTICATED, "the stream's token is no longer valid");
+const LEADER_REPLACED = createRefusal(Reason.NOT_LEADER, "the stream's node is no longer a leader");
 const WINDOW_FULL = createRefusal(Reason.THROTTLED, "the tenant is over its share, and its appends wait in the client");
 WINDOW_FULL.retryAfter = durationFromMs(100);
 
@@ -100,8 +101,14 @@ export class AppendStream {
     return send;
   }
 
+  /** Redirects the unsent appends. */
+  leaveNode(): void {
+    this.replaceStream(LEADER_REPLACED);
+  }
+
   private async startRpc(): Promise<void> {
     await this.node.connectChannel("main");
+    if (!this.isOpen) return;
     this.token = this.node.session.fetchToken();
     this.rpc = this.node.openStream(
       "main",
@@ -111,6 +118,7 @@ export class AppendStream {
       (failure) => this.endStream(failure),
     );
     this.rpc.on("metadata", this.writeBatch);
+    this.node.session.watchTokenKey(this.rpc, this.token, () => this.replaceStream());
   }
 
   private scheduleWindow(window: Window): void {
@@ -184,10 +192,13 @@ export class AppendStream {
       send.answer.resolve(failure);
       if (window.queue.size > 0) this.scheduleWindow(window);
     }
-    if (dependsOnToken && this.isOpen && this.node.session.isTokenReplaced(this.token)) {
-      this.closeQueues(TOKEN_REPLACED);
-      this.rpc?.end(); // The node answers the appends in flight, and then ends the stream.
-    }
+    if (dependsOnToken && this.node.session.isTokenReplaced(this.token)) this.replaceStream();
+  }
+
+  private replaceStream(unsentFailure = TOKEN_REPLACED): void {
+    if (!this.isOpen) return;
+    this.closeQueues(unsentFailure);
+    this.rpc?.end(); // The node answers the appends in flight, and then ends the stream.
   }
 
   private endStream(failure: Failure): void {

@@ -10,6 +10,9 @@ const MAX_TENANT_BYTES = 128;
 const RETRY_OPTION_NAMES = ["timeoutMs", "attemptTimeoutMs", "maxAttempts"] as const;
 export const DEFAULT_TIMEOUTS = { timeoutMs: 30_000, attemptTimeoutMs: 5000 };
 
+/** Replaces the tenant of a call that any node serves. */
+export const ANY_NODE = Symbol("any node");
+
 /** The node that was asked cannot serve the call. */
 export const ROUTING_REASONS = new Set([
   Reason.NOT_LEADER,
@@ -58,6 +61,8 @@ export function mergeOptions(defaults: CallOptions, options: CallOptions): CallO
 
 /** One request of the user. Times are those of `performance.now()`. */
 export class Call {
+  /** Empty if the call goes to any node. */
+  readonly tenant: string;
   readonly timeoutMs: number;
   readonly attemptTimeoutMs: number;
   readonly maxAttempts: number;
@@ -78,13 +83,14 @@ export class Call {
 
   /** `tenantId` is fixed at the first send, so that a retry cannot reach a new tenant of the same name. */
   constructor(
-    readonly tenant: string,
+    tenant: string | typeof ANY_NODE,
     public tenantId: bigint,
     options: CallOptions,
     defaults = DEFAULT_TIMEOUTS,
   ) {
-    const tenantBytes = measureText(tenant, "tenant");
-    if (tenantBytes === 0 || tenantBytes > MAX_TENANT_BYTES) {
+    this.tenant = tenant === ANY_NODE ? "" : tenant;
+    const tenantBytes = measureText(this.tenant, "tenant");
+    if ((tenantBytes === 0 && tenant !== ANY_NODE) || tenantBytes > MAX_TENANT_BYTES) {
       throw createArgumentError(`tenant has ${tenantBytes} bytes, expected 1 to ${MAX_TENANT_BYTES}`);
     }
     this.hasGivenTenantId = this.isPinned = tenantId !== 0n;

@@ -2,6 +2,8 @@ import { createSecureContext, type SecureContextOptions } from "node:tls";
 import { isDate, isMap } from "node:util/types";
 import { Append } from "./append.js";
 import { Call, DEFAULT_TIMEOUTS, mergeOptions } from "./call.js";
+import { Worker } from "./consume.js";
+import { convertConsumer, fetchLag, putConsumer } from "./consumers.js";
 import { Dispatcher, sendUnary } from "./dispatcher.js";
 import { KeyResponse_State, LogService } from "./generated/fairlog/v1/log_pb.js";
 import { convertDate, normalizeKey, splitKey } from "./keys.js";
@@ -148,7 +150,7 @@ export class Client {
   }
 
   /**
-   * Follows tenants from their `positions`, with no gap or repeat, until no tenant is left.
+   * Follows tenants from their `positions`, and those that `options` select, with no gap or repeat, until no tenant is left.
    * Once it has reached a leader, it resumes after any node failure, leader change or move, with no time limit.
    */
   tail(
@@ -162,6 +164,83 @@ export class Client {
       ? (positions as ReadonlyMap<string, Position | Offset>)
       : Object.entries(positions);
     return new Tail(this.#dispatcher, entries, options).generateBatches(this.#defaults);
+  }
+
+  /**
+   * Awaits `handler` for the records from the consumer's positions on, and commits the position after each batch.
+   * Each record is handled at least once, and a tenant's records in order.
+   *
+   * The call first takes each tenant over, which fences the previous worker. It resolves after `signal` is aborted, and
+   * rejects with an error of `handler`, both after a last commit. Without `onError`, it also rejects with the error
+   * that ends a tenant, such as `GenerationMismatchError`, except that of a deleted one which `tenants` lacks.
+   */
+  async consume(
+    consumer: string,
+    handler: (batch: types.TailBatch) => unknown,
+    options: types.ConsumeOptions = {},
+  ): Promise<void> {
+    await new Worker(this.#dispatcher, consumer, options, this.#defaults).run(handler);
+  }
+
+  /**
+   * Stores `position` if the consumer has `expectedGeneration`, and returns the consumer with its next one.
+   *
+   * @throws {GenerationMismatchError} Another writer has changed the consumer. If an earlier attempt may have been
+   * stored before that, the error is an `OutcomeUnknownError` with the reason "GENERATION_MISMATCH".
+   */
+  async putConsumer(
+    tenant: string,
+    name: string,
+    position: Position | Offset,
+    options: types.PutConsumerOptions,
+  ): Promise<types.Consumer> {
+    const generation = convertUint64(options?.expectedGeneration, "expectedGeneration");
+    const consumer = { tenant, name, position: convertPosition(position), generation };
+    return await putConsumer(
+      this.#dispatcher,
+      consumer,
+      mergeOptions(this.#defaults, options),
+      options.key || undefined,
+    );
+  }
+
+  /** Returns a consumer's position, generation and lag, or throws `ConsumerNotFoundError`. It is linearizable. */
+  async getConsumer(tenant: string, name: string, options: types.CallOptions = {}): Promise<types.Consumer> {
+    const call = new Call(tenant, 0n, mergeOptions(this.#defaults, options));
+    const response = await this.#dispatcher.runCall(call, (_, node) =>
+      sendUnary(call, node, LogService.method.getConsumer, { tenant, name, tenantId: call.tenantId }),
+    );
+    return convertConsumer(response);
+  }
+
+  /** Returns all consumers of `tenant`, sorted by name. It is linearizable. */
+  async listConsumers(tenant: string, options: types.CallOptions = {}): Promise<types.Consumer[]> {
+    const call = new Call(tenant, 0n, mergeOptions(this.#defaults, options));
+    const response = await this.#dispatcher.runCall(call, (_, node) =>
+      sendUnary(call, node, LogService.method.listConsumers, { tenant, tenantId: call.tenantId }),
+    );
+    return response.consumers.map(convertConsumer);
+  }
+
+  /** Deletes a consumer, which fences its workers. */
+  async deleteConsumer(tenant: string, name: string, options: types.DeleteConsumerOptions = {}): Promise<void> {
+    const expectedGeneration = convertUint64(options.expectedGeneration ?? 0n, "expectedGeneration");
+    const call = new Call(tenant, 0n, mergeOptions(this.#defaults, options));
+    await this.#dispatcher.runCall(call, (_, node) =>
+      sendUnary(call, node, LogService.method.deleteConsumer, {
+        tenant,
+        name,
+        tenantId: call.tenantId,
+        expectedGeneration,
+      }),
+    );
+  }
+
+  /** Returns a consumer in all tenants of the token, or in those that `options` select. */
+  async getConsumerLag(name: string, options: types.ConsumerLagOptions = {}): Promise<types.ConsumerLag> {
+    const merged = { ...options, ...mergeOptions(this.#defaults, options) };
+    const { consumers, errors } = await fetchLag(this.#dispatcher, name, merged);
+    return { consumers, errors };
   }
 
   /** Fails every unfinished call with its true outcome, and closes the connections, which keep the process alive. */

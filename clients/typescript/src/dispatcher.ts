@@ -56,6 +56,10 @@ export class Dispatcher {
         }, attemptDeadline - now);
         try {
           if (delayMs) await delayCall(call, delayMs);
+          if (!call.tenant) {
+            node = this.router.getPreferredNode();
+            return await send(call, node);
+          }
           node = this.router.findCachedLeader(call) ?? (await this.router.locateLeader(call));
           call.tenantId ||= call.route.tenantId;
           this.router.watchCall(call, node);
@@ -69,13 +73,15 @@ export class Dispatcher {
         }
         if (call.finalFailure) break;
 
-        const { failure, token } = error;
+        let { failure, token } = error;
         lastFailure = failure;
         now = Math.max(now, performance.now());
         if (now - startTime - delayMs > HEALTHY_SEND_DURATION_MS) redirectCount = tokenCount = 0;
         let isRedirect = this.updateRoute(call, node, failure, redirectCount < MAX_HINT_COUNT);
         if (!isRedirect && TOKEN_REASONS.has(failure.reason) && this.session.isTokenReplaced(token)) {
           isRedirect = ++tokenCount <= MAX_TOKEN_COUNT;
+          // The call can end before its next send, and no node has refused the current token.
+          if (isRedirect) lastFailure = failure = { ...failure, reason: Reason.UNAVAILABLE };
         }
         if (!isRedirect && !TRANSIENT_REASONS.has(failure.reason)) throw call.createError(failure);
 
@@ -99,6 +105,10 @@ export class Dispatcher {
   openStream(node: Node): AppendStream {
     let stream = this.streams.get(node);
     if (!stream?.isOpen) {
+      const leaders = this.router.listLeaders();
+      for (const other of this.streams.values()) {
+        if (!leaders.has(other.node)) other.leaveNode(); // Its connection can then become idle.
+      }
       stream = new AppendStream(node);
       this.streams.set(node, stream);
     }
@@ -118,7 +128,9 @@ export class Dispatcher {
 
   /** Applies the failure of `call` at `node` to its route, and reports whether it is a redirect. */
   private updateRoute(call: Call, node: Node | undefined, failure: Failure, followsHint: boolean): boolean {
-    if (node && ROUTING_REASONS.has(failure.reason)) {
+    if (!call.tenant) {
+      if (node && TRANSIENT_REASONS.has(failure.reason)) this.router.skipNode(node);
+    } else if (node && ROUTING_REASONS.has(failure.reason)) {
       this.router.applyFailure(call.route, node, failure, followsHint);
     } else if (node && failure.reason === Reason.TIMEOUT) {
       void this.router.startSearch(call.route); // A short attempt ends before a silent node is probed.
@@ -142,7 +154,7 @@ export async function sendUnary<Input extends DescMessage, Output extends DescMe
   request: MessageInitShape<Input>,
 ): Promise<MessageShape<Output>> {
   const isRead = method.name === LogService.method.read.name || method.name === LogService.method.readStream.name;
-  const hasEffect = !isRead && method.name !== LogService.method.lookupKey.name;
+  const hasEffect = !isRead && !/^(Lookup|Get|List)/.test(method.name);
   const lane = isRead ? "read" : "main";
   await call.waitFor(node.connectChannel(lane));
   const rpc = node.invokeMethod(lane, method, request, call.getRemainingMs(performance.now()));

@@ -94,6 +94,19 @@ export class VersionMismatchError extends NotStoredError {
   }
 }
 
+/** A consumer's generation differs from `expectedGeneration`. */
+export class GenerationMismatchError extends NotStoredError {
+  /** 0 if the consumer does not exist. */
+  get currentGeneration(): bigint {
+    return this.failure.currentGeneration ?? 0n;
+  }
+}
+
+/** The tenant has no consumer of that name. */
+export class ConsumerNotFoundError extends NotStoredError {
+  declare readonly reason: "NOT_EXISTS";
+}
+
 /** A read began below the start of the log, or at a trimmed version of a stream. */
 export class OffsetTrimmedError extends NotStoredError {
   /** The position of the first retained record. */
@@ -111,8 +124,10 @@ export class PositionDiscardedError extends NotStoredError {
 }
 
 const REFUSAL_TYPES: { [reason in Reason]?: new (failure: Failure, options?: { cause?: unknown }) => FairlogError } = {
+  [Reason.GENERATION_MISMATCH]: GenerationMismatchError,
   [Reason.INVALID_ARGUMENT]: InvalidArgumentError,
   [Reason.KEY_CONFLICT]: KeyConflictError,
+  [Reason.NOT_EXISTS]: ConsumerNotFoundError,
   [Reason.OFFSET_MISMATCH]: OffsetMismatchError,
   [Reason.OFFSET_TRIMMED]: OffsetTrimmedError,
   [Reason.POSITION_DISCARDED]: PositionDiscardedError,

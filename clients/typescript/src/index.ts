@@ -1,6 +1,8 @@
 export { Client, type ClientOptions } from "./client.js";
 export {
+  ConsumerNotFoundError,
   FairlogError,
+  GenerationMismatchError,
   InvalidArgumentError,
   KeyConflictError,
   NotStoredError,

@@ -23,6 +23,7 @@ import { type Failure, FailureSchema, Reason } from "./generated/fairlog/v1/fail
 
 const CONNECT_POLL_INTERVAL_MS = 5;
 const LOOKUP_TIMEOUT_MS = 5000;
+const TOKEN_KEY_CHECK_INTERVAL_MS = 5000;
 const MAX_RPC_TIMEOUT_MS = 86_400_000;
 const STATUS_DETAILS_FIELD = 3;
 
@@ -36,6 +37,7 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.initial_reconnect_backoff_ms": 100,
   "grpc.max_reconnect_backoff_ms": 500,
   "grpc.dns_min_time_between_resolutions_ms": 500, // The default keeps a node's previous IP address for 30 s.
+  "grpc.client_idle_timeout_ms": 30_000, // A search connects to every replica, and nodes limit their connections.
   "grpc.keepalive_time_ms": 5000, // Pings replace a half-open connection.
   "grpc.keepalive_timeout_ms": 10_000,
 };
@@ -88,6 +90,28 @@ export class Session {
   isTokenReplaced(token: string | undefined): boolean {
     try {
       return token !== undefined && this.fetchToken() !== token;
+    } catch {
+      return false;
+    }
+  }
+
+  /**
+   * Calls `replaceStream` once the current token has another cluster key than `streamToken`, unless `rpc` ends first.
+   * An open stream would otherwise keep its key in use, and `fairlog key retire` would refuse that key.
+   */
+  watchTokenKey(rpc: grpc.Call, streamToken: string, replaceStream: () => void): void {
+    const timer = setInterval(() => {
+      if (!this.isTokenKeyReplaced(streamToken)) return;
+      clearInterval(timer);
+      replaceStream();
+    }, TOKEN_KEY_CHECK_INTERVAL_MS).unref();
+    rpc.on("status", () => clearInterval(timer));
+  }
+
+  private isTokenKeyReplaced(streamToken: string): boolean {
+    try {
+      const token = this.fetchToken();
+      return !streamToken.startsWith(token.slice(0, token.indexOf(".") + 1)); // The header of a JWT names its key.
     } catch {
       return false;
     }

@@ -52,6 +52,20 @@ export class Router {
     [this.preferredNode] = endpoints.map((address) => this.addNode(address));
   }
 
+  getPreferredNode(): Node {
+    return this.preferredNode as Node;
+  }
+
+  listLeaders(): Set<Node | undefined> {
+    return new Set(Array.from(this.groups.values(), (group) => group.leader));
+  }
+
+  /** Prefers the node after one that has failed. */
+  skipNode(node: Node): void {
+    const nodes = [...this.nodes.values()];
+    if (node === this.preferredNode) this.preferredNode = nodes[(nodes.indexOf(node) + 1) % nodes.length];
+  }
+
   /** Sets the route of `call` and returns its leader, if both are known. */
   findCachedLeader(call: Call): Node | undefined {
     const route = this.routes.get(call.tenant);

@@ -7,7 +7,7 @@ import { measureText } from "./keys.js";
 import { convertUint64 } from "./position.js";
 import type { AppendOptions } from "./types.js";
 
-const MAX_NAME_BYTES = 255;
+export const MAX_NAME_BYTES = 255;
 const MAX_STREAM_COUNT = 100;
 const MAX_RECORD_COUNT = 1000;
 const MAX_TOTAL_NAME_BYTES = 64 << 10;

@@ -1,16 +1,19 @@
 /** Follows the logs of many tenants. */
 
-import { Deferred } from "./async.js";
-import { AttemptError, Call, TRANSIENT_REASONS } from "./call.js";
+import { Deferred, subscribeToAbort } from "./async.js";
+import { ANY_NODE, AttemptError, Call, TRANSIENT_REASONS } from "./call.js";
+import { Discovery } from "./discovery.js";
 import { ABORTED, type Dispatcher, sendUnary } from "./dispatcher.js";
-import { createArgumentError, createRefusal, FairlogError } from "./errors.js";
+import { createArgumentError, createRefusal, FairlogError, OffsetTrimmedError } from "./errors.js";
 import { type Failure, Reason } from "./generated/fairlog/v1/failure_pb.js";
 import { LogService, type TailResponse } from "./generated/fairlog/v1/log_pb.js";
+import { measureText } from "./keys.js";
 import { CLOSED, type Node, requireAttemptError } from "./node.js";
 import { convertPosition, type Offset, Position } from "./position.js";
 import { Queue } from "./queue.js";
 import { convertRecords, validateMaxBytes } from "./records.js";
-import type { RetryOptions, TailBatch, TailOptions } from "./types.js";
+import { MAX_NAME_BYTES } from "./streams.js";
+import type { Consumer, RetryOptions, TailBatch, TailOptions } from "./types.js";
 
 const MAX_STREAM_TENANTS = 10_000;
 const MAX_CONCURRENT_LOOKUPS = 64;
@@ -18,12 +21,21 @@ const MAX_CONCURRENT_LOOKUPS = 64;
 // A restart costs time for each tenant that the node has already.
 const RESTART_DELAY_MS = 5;
 const RESTART_DELAY_PER_TENANT_MS = 0.1;
+const MIN_HEARTBEAT_INTERVAL_MS = 100;
+const MAX_HEARTBEAT_INTERVAL_MS = 600_000;
 
 /** One tenant of a tail. An attempt lasts as long as one node streams the tenant. */
 class Cursor extends Call {
   interruption?: Deferred<AttemptError>;
   /** The only stream whose responses count. */
   stream?: Stream;
+  /**
+   * The log's end when it was found without the consumer, and 0 from the first batch on.
+   * `position` follows a trim up to there, because it stands for the oldest retained record.
+   */
+  maxStartOffset = 0n;
+  /** A later tenant of the same name, which starts once this one has ended. */
+  successor?: Consumer;
 
   /** `position` is that after the last batch that the consumer has taken. */
   constructor(
@@ -53,53 +65,99 @@ interface NodeState {
   restartTimer?: NodeJS.Timeout;
 }
 
-type TailEvent = FairlogError | { stream: Stream; response: TailResponse } | { stream: Stream; failure: Failure };
+type TailEvent =
+  | { tenantError: FairlogError; cursor?: Cursor }
+  | { isSearchEnded: true; error?: unknown }
+  | { stream: Stream; response: TailResponse }
+  | { stream: Stream; failure: Failure };
 
 /**
  * Responses and failures reach the consumer through one queue, and only the consumer advances a position.
  * A stream that is replaced therefore causes no gap or repeat: its queued responses are dropped and fetched again.
  */
 export class Tail {
-  private readonly cursors: Cursor[];
+  private readonly cursors = new Map<string, Cursor>();
+  private readonly discovery: Discovery;
   private readonly maxBytes: number;
   private readonly nodes = new Map<Node, NodeState>();
   /** Has at most one response of each stream, which is paused until the consumer has taken it. */
   private readonly events = new Queue<TailEvent>();
   private wakeup = new Deferred();
 
+  /** `takeOver` runs before a found tenant is followed, and returns its current consumer. */
   constructor(
     private readonly dispatcher: Dispatcher,
     positions: Iterable<[string, Position | Offset]>,
     private readonly options: TailOptions,
+    private readonly takeOver = async (found: Consumer): Promise<Consumer> => found,
   ) {
     this.maxBytes = validateMaxBytes(options.maxBytes);
-    this.cursors = [...positions].map(([tenant, start]) => new Cursor(tenant, convertPosition(start), options.signal));
+    const { consumer, streamPrefix, heartbeatIntervalMs: interval = MIN_HEARTBEAT_INTERVAL_MS } = options;
+    if (streamPrefix && measureText(streamPrefix, "streamPrefix") > MAX_NAME_BYTES) {
+      throw createArgumentError(`streamPrefix is too long, expected at most ${MAX_NAME_BYTES} bytes`);
+    }
+    if (
+      !(Number.isInteger(interval) && interval >= MIN_HEARTBEAT_INTERVAL_MS && interval <= MAX_HEARTBEAT_INTERVAL_MS)
+    ) {
+      const limits = `${MIN_HEARTBEAT_INTERVAL_MS} to ${MAX_HEARTBEAT_INTERVAL_MS}`;
+      throw createArgumentError(`heartbeatIntervalMs is ${interval}, expected an integer from ${limits}`);
+    }
+    const [statedIds, namedTenants] = [new Map<string, bigint>(), [] as string[]];
+    for (const [tenant, start] of positions) {
+      const cursor = new Cursor(tenant, convertPosition(start), options.signal);
+      statedIds.set(tenant, cursor.tenantId);
+      if (consumer && typeof start === "object" && `${cursor.position}` === "0:0:0") namedTenants.push(tenant);
+      else this.cursors.set(tenant, cursor);
+    }
+    this.discovery = new Discovery(dispatcher, options, statedIds, namedTenants);
+  }
+
+  /** Stops following the tenant of `error`, which becomes its last event. Returns false if it has ended already. */
+  endTenant(error: FairlogError): boolean {
+    const cursor = this.cursors.get(error.tenant);
+    if (cursor?.tenantId !== error.tenantId) return false;
+    cursor.stream = undefined;
+    this.pushEvent({ tenantError: error, cursor });
+    cursor.abortCall(ABORTED);
+    return true;
   }
 
   async *generateBatches(retry: RetryOptions): AsyncGenerator<TailBatch, void, undefined> {
-    const [first] = this.cursors;
-    if (!first) throw createArgumentError("positions has 0 tenants, expected at least 1");
-    await this.checkCluster(first.tenant, retry);
+    const { signal } = this.options;
+    const [firstCursor] = this.cursors.values();
+    let isSearching = this.discovery.hasWork();
+    if (!firstCursor && !isSearching) throw createArgumentError("positions has 0 tenants, expected at least 1");
+    if (firstCursor) await this.checkCluster(firstCursor.tenant, retry);
+    const first = firstCursor ?? new Call(ANY_NODE, 0n, { signal });
+    const search = new AbortController();
+    const unsubscribe = signal && subscribeToAbort(signal, () => search.abort());
     try {
       this.startFollowers();
-      for (let activeCount = this.cursors.length; activeCount > 0;) {
+      if (isSearching) void this.searchTenants({ ...retry, signal: search.signal });
+      while (this.cursors.size > 0 || isSearching) {
         while (this.events.length === 0) {
           this.wakeup = new Deferred();
           await this.wakeup.promise;
         }
         this.throwIfStopped(first);
         const event = this.events.shift() as TailEvent;
-        if (event instanceof FairlogError) {
-          if (!this.options.onError || event.reason === "UNAUTHENTICATED") throw event;
-          activeCount--;
-          this.options.onError(event);
+        if ("isSearchEnded" in event) {
+          if (event.error) throw event.error;
+          isSearching = false;
+        } else if ("tenantError" in event) {
+          if (event.cursor && event.tenantError.reason === "TENANT_NOT_FOUND") {
+            this.discovery.forgetTenant(event.cursor.tenant, event.cursor.tenantId);
+          }
+          if (event.cursor && !this.removeCursor(event.cursor)) continue;
+          if (!this.options.onError || event.tenantError.reason === "UNAUTHENTICATED") throw event.tenantError;
+          this.options.onError(event.tenantError);
         } else if ("failure" in event) {
           for (const cursor of event.stream.cursors.values()) {
             if (cursor.stream === event.stream) cursor.interruptAttempt(event.failure, event.stream.token);
           }
         } else {
           for (const response of event.response.batch.length > 0 ? event.response.batch : [event.response]) {
-            const batch = applyResponse(event.stream, response);
+            const batch = applyResponse(event.stream, response, this.options.streamPrefix);
             if (batch) yield batch;
             this.throwIfStopped(first);
           }
@@ -107,11 +165,13 @@ export class Tail {
         }
       }
     } finally {
-      for (const cursor of this.cursors) cursor.abortCall(ABORTED);
+      unsubscribe?.();
+      search.abort();
+      for (const cursor of this.cursors.values()) cursor.abortCall(ABORTED);
     }
   }
 
-  private throwIfStopped(cursor: Cursor): void {
+  private throwIfStopped(cursor: Call): void {
     if (this.dispatcher.session.isClosed) throw cursor.createError(CLOSED);
     if (this.options.signal?.aborted) throw cursor.createError(ABORTED);
   }
@@ -130,22 +190,66 @@ export class Tail {
     this.wakeup.resolve();
   }
 
+  private reportError(cursor: Cursor, error: unknown): void {
+    if (!(error instanceof FairlogError)) throw error;
+    this.pushEvent({ tenantError: error, cursor });
+  }
+
+  private followTenant(cursor: Cursor): void {
+    this.dispatcher.runCall(cursor, this.followAtNode).catch((error) => {
+      const followsTrim = error instanceof OffsetTrimmedError && error.startPosition.offset <= cursor.maxStartOffset;
+      if (!followsTrim) return this.reportError(cursor, error);
+      cursor.position = error.startPosition;
+      this.followTenant(cursor);
+    });
+  }
+
   private startFollowers(): void {
-    const reportError = (error: unknown): void => {
-      if (!(error instanceof FairlogError)) throw error;
-      this.pushEvent(error);
-    };
-    const followTenant = (cursor: Cursor): void => {
-      this.dispatcher.runCall(cursor, this.followAtNode).catch(reportError);
-    };
-    const unconfirmed = this.cursors.filter((cursor) => !cursor.tenantId).reverse();
+    const unconfirmed = [...this.cursors.values()].filter((cursor) => !cursor.tenantId).reverse();
     const confirmTenants = async (): Promise<void> => {
-      for (let cursor = unconfirmed.pop(); cursor; cursor = unconfirmed.pop()) {
-        await this.dispatcher.runCall(cursor, confirmTenantId).then(followTenant, reportError);
+      while (unconfirmed.length > 0) {
+        const cursor = unconfirmed.pop() as Cursor;
+        await this.dispatcher.runCall(cursor, confirmTenantId).then(
+          () => this.followTenant(cursor),
+          (error) => this.reportError(cursor, error),
+        );
       }
     };
-    for (const cursor of this.cursors) if (cursor.tenantId) followTenant(cursor);
+    for (const cursor of this.cursors.values()) if (cursor.tenantId) this.followTenant(cursor);
     for (let index = 0; index < MAX_CONCURRENT_LOOKUPS; index++) void confirmTenants();
+  }
+
+  private async searchTenants(limits: RetryOptions & { signal: AbortSignal }): Promise<void> {
+    try {
+      for await (const found of this.discovery.generateTenants(limits)) {
+        if (limits.signal.aborted) break;
+        const earlier = this.cursors.get(found.tenant);
+        if (found instanceof FairlogError) this.pushEvent({ tenantError: found });
+        else if (earlier) earlier.successor = found;
+        else this.addCursor(found);
+      }
+      this.pushEvent({ isSearchEnded: true });
+    } catch (error) {
+      this.pushEvent({ isSearchEnded: true, error });
+    }
+  }
+
+  private addCursor(found: Consumer): void {
+    const cursor = new Cursor(found.tenant, found.position, this.options.signal);
+    this.cursors.set(cursor.tenant, cursor);
+    const follow = ({ position, generation, endOffset }: Consumer): void => {
+      [cursor.position, cursor.maxStartOffset] = [position, generation === 0n ? endOffset : 0n];
+      this.followTenant(cursor);
+    };
+    this.takeOver(found).then(follow, (error) => this.reportError(cursor, error));
+  }
+
+  /** Reports whether `cursor` was still followed. */
+  private removeCursor(cursor: Cursor): boolean {
+    if (this.cursors.get(cursor.tenant) !== cursor) return false;
+    this.cursors.delete(cursor.tenant);
+    if (cursor.successor) this.addCursor(cursor.successor);
+    return true;
   }
 
   private readonly followAtNode = async (cursor: Cursor, node: Node): Promise<never> => {
@@ -179,13 +283,13 @@ export class Tail {
         cursor.stream = stream;
       }
       state.streams.push(stream);
-      this.startRpc(node, stream).catch((error) =>
+      this.startRpc(node, state, stream).catch((error) =>
         this.pushEvent({ stream, failure: requireAttemptError(error).failure }),
       );
     }
   }
 
-  private async startRpc(node: Node, stream: Stream): Promise<void> {
+  private async startRpc(node: Node, state: NodeState, stream: Stream): Promise<void> {
     await node.connectChannel("tail");
     if (stream.isCanceled) return;
     stream.token = node.session.fetchToken();
@@ -196,23 +300,30 @@ export class Tail {
     const pushFailure = (failure: Failure): void => this.pushEvent({ stream, failure });
     const rpc = node.openStream("tail", LogService.method.tail, stream.token, pushResponse, pushFailure);
     const positions = [...stream.cursors.values()].map(({ tenant, position }) => ({ tenant, ...position }));
-    rpc.end({ positions, maxBytes: this.maxBytes, acceptsBatches: true });
+    const { streamPrefix, heartbeatIntervalMs } = this.options;
+    rpc.end({ positions, maxBytes: this.maxBytes, acceptsBatches: true, streamPrefix, heartbeatIntervalMs });
     stream.rpc = rpc;
+    node.session.watchTokenKey(rpc, stream.token, () => stream.isCanceled || this.restartStreams(node, state));
   }
 }
 
-function applyResponse(stream: Stream, response: TailResponse): TailBatch | undefined {
+function applyResponse(stream: Stream, response: TailResponse, streamPrefix?: string): TailBatch | undefined {
   const { tenant, records, failure, logEpoch, nextOffset } = response;
   const cursor = stream.cursors.get(tenant);
   if (cursor?.stream !== stream) return undefined;
   if (failure) cursor.interruptAttempt(failure, stream.token);
-  if (!records[0]) return undefined;
-  if (records[0].offset !== cursor.position.offset) {
-    const message = `tail of tenant ${tenant} received offset ${records[0].offset}, expected ${cursor.position.offset}`;
+  if (failure || !(records[0] || response.heartbeat || streamPrefix)) return undefined;
+  const [offset, expected] = [records[0]?.offset ?? nextOffset, cursor.position.offset];
+  if (offset < expected || (offset > expected && !streamPrefix)) {
+    const message = `tail of tenant ${tenant} received offset ${offset}, expected ${expected}`;
     throw cursor.createError(createRefusal(Reason.INTERNAL, message));
   }
   cursor.position = new Position({ tenantId: cursor.tenantId, logEpoch, offset: nextOffset });
-  return { tenant, records: convertRecords(records), nextPosition: cursor.position };
+  cursor.maxStartOffset = 0n;
+  // A node of an earlier release does not filter, and has no end offset.
+  const selected = streamPrefix ? records.filter((record) => record.stream.startsWith(streamPrefix)) : records;
+  const endOffset = response.endOffset || nextOffset;
+  return { tenant, records: convertRecords(selected), nextPosition: cursor.position, endOffset };
 }
 
 /** Has the leader accept the routed ID, which may be that of a tenant that was deleted before the tail began. */

@@ -146,7 +146,25 @@ export interface StreamPage {
   endPosition: Position;
 }
 
-export interface TailOptions extends Pick<ReadOptions, "maxBytes" | "signal"> {
+/** Selects tenants of the token. */
+export interface TenantSelection {
+  /** Selects those whose names start with it. The empty prefix selects all. */
+  tenantPrefix?: string;
+  /** Selects part `index`, from 0, of `count` parts. A tenant's part depends only on its name and `count`. */
+  part?: { index: number; count: number };
+}
+
+/**
+ * A tail follows the selected tenants, including new ones, beside its positions.
+ * With `consumer` or `part`, and without positions, it selects all tenants by default.
+ */
+export interface TailOptions extends TenantSelection, Pick<ReadOptions, "maxBytes" | "signal"> {
+  /** Gives the position of each selected tenant, and of each with `new Position()`. The tail does not change it. */
+  consumer?: string;
+  /** Omits the records whose stream does not start with it. A batch can then have only a `nextPosition`. */
+  streamPrefix?: string;
+  /** 100 to 600,000. An idle tenant then has a batch without records at the start and in each interval. */
+  heartbeatIntervalMs?: number;
   /** Receives an error that ends one tenant while the others go on. Without it, the iterator throws that error. */
   onError?: (error: FairlogError) => void;
 }
@@ -156,6 +174,59 @@ export interface TailBatch {
   tenant: string;
   records: LogRecord[];
   nextPosition: Position;
+  /** The log's end when the node took the records from it. */
+  endOffset: bigint;
+}
+
+/** By default, `consume` processes every tenant of the token, including new ones. */
+export interface ConsumeOptions extends Omit<TailOptions, "consumer" | "heartbeatIntervalMs"> {
+  /** Replaces `tenantPrefix` and `part`. */
+  tenants?: readonly string[];
+  /** The shortest time between two commits of one tenant. The default is 1,000. */
+  commitIntervalMs?: number;
+}
+
+/** A named position in one tenant's log. */
+export interface Consumer {
+  tenant: string;
+  name: string;
+  /** That of the next record to process. */
+  position: Position;
+  /** It rises with each put, and never repeats for a name, even after a deletion. */
+  generation: bigint;
+  /** The number of records from `position` to `endOffset`. */
+  lag: bigint;
+  startOffset: bigint;
+  endOffset: bigint;
+  /** Set if a recovery or a restore has discarded the records from this offset to `position`. */
+  discardedOffset?: bigint;
+}
+
+export interface PutConsumerOptions extends CallOptions {
+  /** The consumer's generation, or 0 to create it. */
+  expectedGeneration: bigint | number;
+  /** Identifies the put in its retries. The default is random. */
+  key?: string;
+}
+
+export interface DeleteConsumerOptions extends CallOptions {
+  /** If set and not 0, it must be the consumer's generation. */
+  expectedGeneration?: bigint | number;
+}
+
+export interface ConsumerLagOptions extends TenantSelection, CallOptions {
+  /** Replaces `tenantPrefix` and `part`. */
+  tenants?: readonly string[];
+  /** Also selects the tenants without the consumer, with generation 0 and their oldest retained record. */
+  includeMissing?: boolean;
+}
+
+/** A consumer in many tenants. */
+export interface ConsumerLag {
+  /** Sorted by tenant. */
+  consumers: Consumer[];
+  /** The selected tenants that could not be read, such as those of a group without a leader. */
+  errors: Map<string, FairlogError>;
 }
 
 /** An append's limits start once its predecessor is stored. `signal` fails the first pending append. */

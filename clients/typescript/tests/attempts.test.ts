@@ -1,7 +1,7 @@
 /** Tests against a scripted node, for sequences of answers that a cluster gives only by chance. */
 
 import assert from "node:assert/strict";
-import { getEventListeners } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { test } from "node:test";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { Position } from "fairlog";
@@ -35,6 +35,26 @@ for (const [firstFailure, lastReason, name] of refusedRetries) {
     assert.deepEqual({ ...second, requestId: first.requestId, timeoutMs: first.timeoutMs }, first);
   });
 }
+
+test("a call that ends before it uses a new token is unavailable", async () => {
+  await using node = await MockNode.start();
+  const outcome = node.client.append("t", ["a"]);
+  const request = await node.receiveAppend();
+  node.token = "new";
+  node.failAppend(request, { outcome: NOT_STORED, reason: Reason.UNAUTHENTICATED, retryAfter: { seconds: 3600n } });
+  await assert.rejects(outcome, { name: "NotStoredError", reason: "UNAVAILABLE" });
+});
+
+test("the stream to a former leader is closed", async () => {
+  await using node = await MockNode.start();
+  const outcome = node.client.append("t", ["a"]);
+  const first = await node.receiveAppend();
+  const halfClose = once(node.stream, "end", { signal: AbortSignal.timeout(20_000) });
+  node.failAppend(first, { outcome: NOT_STORED, reason: Reason.NOT_LEADER, leaderNodeId: 5 });
+  node.storeAppend(await node.receiveAppend(), 6n);
+  assert.equal((await outcome).firstOffset, 6n);
+  await halfClose;
+});
 
 test("a node without streams finds no key", async () => {
   await using node = await MockNode.start();

@@ -175,6 +175,30 @@ test("single attempts continue with a rotated token", async () => {
   await assert.rejects(batches.next(), { reason: "UNAUTHENTICATED" });
 });
 
+test("open streams leave the previous cluster key", async (context) => {
+  const own = await LocalCluster.start("--nodes", "1", "--groups", "1");
+  context.after(() => own.stop());
+  const name = await own.createTenant();
+  let token = String(own.clientOptions.token);
+  await using other = new Client({ ...own.clientOptions, token: () => token, maxAttempts: 1 });
+  const batches = other.tail({ [name]: 0 });
+  const appendAndListKeys = async (): Promise<{ lastUseTime: string }[]> => {
+    const result = await other.append(name, ["a"]);
+    assert.deepEqual((await receiveBatch(batches)).nextPosition, result.nextPosition);
+    return (await own.runCommand("key", "list", "--token", token)).keys;
+  };
+  await own.runCommand("key", "add", own.keyFile);
+  while ((await appendAndListKeys()).length < 2);
+  const flags = ["--all-tenants", "--scopes", "admin", "--cluster-key-file", own.keyFile];
+  token = (await own.runCommand("token", "create", ...flags)).token;
+  const deadline = Date.now() + 30_000;
+  for (;;) {
+    const [oldTime = 0, newTime = 0] = (await appendAndListKeys()).map((key) => Date.parse(key.lastUseTime));
+    if (newTime - oldTime > 2000) break;
+    assert.ok(oldTime < deadline, "the previous key is still in use after 30 s");
+  }
+});
+
 test("an untrusted certificate is named as the cause", async () => {
   await using other = new Client({ ...cluster.clientOptions, tls: {}, timeoutMs: 1500 });
   const expected = { name: "NotStoredError", message: /certificate/ };

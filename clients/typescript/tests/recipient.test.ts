@@ -5,8 +5,26 @@ import { once } from "node:events";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
-import { Client } from "fairlog";
+import { Client, type ClientOptions } from "fairlog";
 import { LocalCluster } from "../tools/local-cluster.js";
+
+/**
+ * Returns a client whose first append has failed with `expectedMessage`.
+ * On a busy machine, that append can end before the wrong node has answered.
+ */
+async function createRefusedClient(options: ClientOptions, tenant: string, expectedMessage: RegExp): Promise<Client> {
+  let message = "";
+  for (let clientCount = 0; clientCount < 30; clientCount++) {
+    const client = new Client(options);
+    message = await client.append(tenant, ["first"], { timeoutMs: 700 }).then(
+      () => assert.fail("the append through the wrong address succeeded"),
+      (error: unknown) => String(error),
+    );
+    if (expectedMessage.test(message)) return client;
+    await client.close();
+  }
+  assert.fail(`last error = ${message}, expected ${expectedMessage}`);
+}
 
 test("a connection to the wrong node is replaced", async (context) => {
   const cluster = await LocalCluster.start("--groups", "1");
@@ -29,8 +47,8 @@ test("a connection to the wrong node is replaced", async (context) => {
     `127.0.0.1:${(proxy.address() as AddressInfo).port}`,
   );
 
-  await using client = new Client({ ...cluster.clientOptions, endpoints: endpoints.slice(0, 1) });
-  await assert.rejects(client.append(tenant, ["first"], { timeoutMs: 700 }), /leads to node 2, expected node 1/);
+  const options = { ...cluster.clientOptions, endpoints: endpoints.slice(0, 1) };
+  await using client = await createRefusedClient(options, tenant, /leads to node 2, expected node 1/);
   targetIndex = 0;
   await client.append(tenant, ["second"]);
   assert.deepEqual(

@@ -1,9 +1,11 @@
 /** Performs the calls of `fairlog check --client-command` with this SDK. docs/testing.md specifies the protocol. */
 
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { create, type DescMessage, fromJson, type JsonValue, type MessageInitShape, toJson } from "@bufbuild/protobuf";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import * as fairlog from "fairlog";
+import { ConsumerSchema, DeleteConsumerResponseSchema, PutConsumerRequestSchema } from "fairlog/v1/consumer_pb";
 import { type Failure, FailureSchema, Outcome } from "fairlog/v1/failure_pb";
 import * as log from "fairlog/v1/log_pb";
 
@@ -94,6 +96,23 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
         writeReply(log.KeyResponseSchema, { ...result, state: log.KeyResponse_State[result.state] });
         break;
       }
+      case "PutConsumer":
+      case "GetConsumer":
+      case "DeleteConsumer": {
+        const request = fromJson(PutConsumerRequestSchema, line.request); // It has the fields of all three.
+        const { tenant, name, expectedGeneration } = request;
+        const options = { ...retry, expectedGeneration, key: request.idempotencyKey };
+        if (line.method === "DeleteConsumer") {
+          await client.deleteConsumer(tenant, name, options);
+          writeReply(DeleteConsumerResponseSchema, {});
+          break;
+        }
+        const consumer = await (line.method === "GetConsumer"
+          ? client.getConsumer(tenant, name, retry)
+          : client.putConsumer(tenant, name, new fairlog.Position(request), options));
+        writeReply(ConsumerSchema, { ...consumer, offset: consumer.position.offset });
+        break;
+      }
       case "Write": {
         const { appends } = fromJson(log.AppendBatchSchema, line.request);
         const options = { ...retry, maxPendingAppends: line.maxPendingAppends };
@@ -127,8 +146,14 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
   }
 }
 
-const { FAIRLOG_ENDPOINTS = "", FAIRLOG_TOKEN = "" } = process.env;
-const client = new fairlog.Client({ endpoints: FAIRLOG_ENDPOINTS.split(","), token: FAIRLOG_TOKEN });
+const { FAIRLOG_ENDPOINTS = "", FAIRLOG_TOKEN = "", FAIRLOG_CLUSTER_FILE } = process.env;
+
+/** Returns the admin token, which changes when the checker rotates the key of its local cluster. */
+function readToken(): string {
+  return FAIRLOG_CLUSTER_FILE ? JSON.parse(readFileSync(FAIRLOG_CLUSTER_FILE, "utf8")).admin_token : FAIRLOG_TOKEN;
+}
+
+const client = new fairlog.Client({ endpoints: FAIRLOG_ENDPOINTS.split(","), token: readToken });
 createInterface(process.stdin)
   .on("line", (text) => void runMethod(client, JSON.parse(text)))
   .on("close", () => void client.close());

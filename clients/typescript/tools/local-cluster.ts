@@ -13,6 +13,7 @@ import type { ClientOptions } from "fairlog";
 export class LocalCluster {
   /** With the administrator's token. */
   readonly clientOptions: ClientOptions;
+  readonly keyFile: string;
   private readonly nodes: { id: number; pid: number; grpc_address: string }[];
 
   private constructor(
@@ -20,6 +21,7 @@ export class LocalCluster {
     private readonly child: ChildProcess,
   ) {
     const description = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
+    this.keyFile = join(directory, "cluster.key");
     this.nodes = description.nodes;
     this.clientOptions = {
       endpoints: this.nodes.map((node) => node.grpc_address),

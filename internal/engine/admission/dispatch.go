@@ -37,6 +37,7 @@ func (s *Scheduler) StartRound(now time.Duration) {
 func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 	for _, p := range s.paths {
 		p.groupCount, p.commitLag, p.isCatchingUp, p.unappliedBytes, p.hasQueuedChunks = 0, 0, false, 0, false
+		p.inShare.hasOverloadedDisk = false
 		for _, replica := range p.replicas {
 			replica.laggingBytes = 0
 		}
@@ -77,10 +78,14 @@ func (s *Scheduler) DequeueItem() *Item {
 	}
 	for kind := inShareQueue; kind <= promotionQueue; kind++ {
 		if t := s.findNextTenant(kind); t != nil {
-			if kind == inShareQueue && t.hasInShareRoom() {
+			if t.mayUseInShareBand(kind) {
 				return t.dequeueWaitingPoint(InShare)
 			}
-			return t.dequeueWaitingPoint(t.group.chooseWindow(kind))
+			item := t.dequeueWaitingPoint(t.group.chooseWindow(kind))
+			if t.group.path.inShare.hasOverloadedDisk {
+				item.grantBand = OverShare
+			}
+			return item
 		}
 	}
 	if item := s.dequeueInFairOrder(); item != nil {

@@ -20,7 +20,11 @@ type Demand struct {
 }
 
 // Grant is the elastic cost per second that one scheduler's leaders may write to one disk. The zero value is no limit.
-type Grant struct{ PointRate, BulkRate float64 }
+type Grant struct {
+	PointRate, BulkRate float64
+	// IsOverloaded is set while the work within the shares alone makes the disk stall at its limit.
+	IsOverloaded bool
+}
 
 // DivideGrant divides a disk's cost per second for elastic work by weight, and returns the part of each of demands.
 // A totalRate of 0 is no limit.
@@ -62,6 +66,8 @@ func DivideNodeGrant(now time.Duration, grant Grant, windows []*Window) {
 		w.Grant = Grant{
 			PointRate: grant.PointRate * getFraction(demand.PointWeight, total.PointWeight),
 			BulkRate:  grant.BulkRate * getFraction(demand.BulkWeight, total.BulkWeight),
+
+			IsOverloaded: grant.IsOverloaded,
 		}
 	}
 }
@@ -109,29 +115,47 @@ func (g *Group) chargeGrants(band Band, cost int) {
 		if member.State == Current {
 			pacer.admittedRate.Add(g.scheduler.now, cost)
 		}
-		if member.isLimitedByGrant(band) {
+		if g.isLimitedByGrant(member, band) {
 			pacer.bucket.refill(g.scheduler.now, rate)
 			pacer.bucket.spent += float64(cost)
 		}
 	}
 }
 
-// isLimitedByGrant is false for a disk that is slow or does not answer, so that none can stop the others.
-func (m Member) isLimitedByGrant(band Band) bool {
-	return m.Window.getGrantedRate(band) > 0 && !m.Window.Slow && m.State != Unreachable
+// isLimitedByGrant is false for a disk that does not answer, or is slow and not needed, so that none can stop the others.
+func (g *Group) isLimitedByGrant(member Member, band Band) bool {
+	return member.Window.getGrantedRate(band) > 0 && (!member.Window.Slow || g.needsSlowDisk) && member.State != Unreachable
 }
 
 // getGrantTime returns the time from which the grants of the group's disks pay for an item from the queue of kind.
 func (g *Group) getGrantTime(kind queueKind) (grantTime time.Duration) {
-	if kind < pointQueue { // It is within its tenant's share.
+	if kind < pointQueue && !g.path.inShare.hasOverloadedDisk { // It is within its tenant's share.
 		return 0
 	}
 	for _, member := range g.members {
-		if band := kind.getBand(); member.isLimitedByGrant(band) {
+		if band := kind.getBand(); g.isLimitedByGrant(member, band) {
 			bucket := &member.Window.pacers[band].bucket
 			debtTime := time.Duration(bucket.spent / member.Window.getGrantedRate(band) * float64(time.Second))
 			grantTime = max(grantTime, bucket.updatedAt+debtTime-g.scheduler.getTime(shortDelay))
 		}
 	}
 	return grantTime
+}
+
+// getGrantedFairRate returns the lowest cost per second and unit of weight that a disk grants to waiting point appends,
+// and whether the shares overload a disk. The rate is unlimitedRate unless they do, or point appends mostly wait.
+func (s *Scheduler) getGrantedFairRate(now time.Duration) (rate float64, isOverloaded bool) {
+	rate = unlimitedRate
+	for _, g := range s.groups {
+		for _, member := range g.members {
+			w := member.Window
+			if !g.isLimitedByGrant(member, OverShare) {
+				continue
+			}
+			if weight := w.GetDemand(now).PointWeight; weight >= 0.5 || w.Grant.IsOverloaded {
+				rate, isOverloaded = min(rate, w.Grant.PointRate/max(weight, 1)), isOverloaded || w.Grant.IsOverloaded
+			}
+		}
+	}
+	return rate, isOverloaded
 }

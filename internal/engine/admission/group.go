@@ -55,6 +55,8 @@ type Group struct {
 	limitedTenants   tenantQueue          // Over their limit_rate, by the time at which they no longer are.
 	queuedChunkBytes int
 	interruptedTime  time.Duration // The total time for which it was blocked or lagged by maxLagTime, or its node ran no round.
+	outageTime       time.Duration // The total time for which it was blocked, or its entries waited without any commit.
+	lastCommitAt     time.Duration
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	inShareBytes   int            // Of the next entry.
@@ -63,12 +65,12 @@ type Group struct {
 	committedCount int            // Those that the leader has also applied.
 
 	// As of the last Scheduler.StartRound.
-	members        []Member
-	path           *path
-	isBlocked      bool
-	needsSlowDisk  bool // Every majority has a slow disk.
-	starvesCatchUp bool // A reachable member has Window.IsCatchUpStarved.
-	isStalled      bool // Its oldest uncommitted entry has reached stallTime.
+	members           []Member
+	path              *path
+	isBlocked         bool
+	needsSlowDisk     bool // Every majority has a slow disk.
+	starvesBackground bool // A reachable member has Window.IsBackgroundStarved.
+	isStalled         bool // Its oldest uncommitted entry has reached stallTime.
 	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
 	memberLag, unusualMemberLag time.Duration
 }
@@ -76,7 +78,7 @@ type Group struct {
 // RecordAdmission states that a dequeued item has joined the group's next entry.
 func (g *Group) RecordAdmission(item *Item) {
 	g.cumulative[item.band] += item.Cost
-	if item.isInShare {
+	if item.isInShare || item.band == InShare {
 		g.inShareBytes += item.Cost
 	}
 	if item.grantBand != InShare {
@@ -111,9 +113,14 @@ func (g *Group) RecordCommit(now time.Duration, index uint64) {
 // releaseCredit refills the windows by the entries up to index, which a majority has flushed, and samples their delay.
 func (g *Group) releaseCredit(now time.Duration, index uint64) {
 	for ; g.flushedCount < len(g.ledger) && g.ledger[g.flushedCount].index <= index; g.flushedCount++ {
-		if g.path != nil {
-			g.path.recordCommit(g.scheduler, now, &g.ledger[g.flushedCount])
+		if entry := &g.ledger[g.flushedCount]; g.path != nil {
+			if gap := now - max(g.lastCommitAt, entry.proposedAt); gap > g.scheduler.getTime(minInterruptionTime)+g.path.baseline {
+				g.outageTime += gap
+				g.path.inShare.endOutage(now)
+			}
+			g.path.recordCommit(g.scheduler, now, entry)
 		}
+		g.lastCommitAt = now
 	}
 }
 
@@ -197,14 +204,17 @@ func (g *Group) readSource(elapsed time.Duration) {
 	if g.isBlocked || g.isStalled || commitLag > s.getTime(maxLagTime) || elapsed > s.getTime(stallTime) {
 		g.interruptedTime += elapsed
 	}
+	if g.isBlocked {
+		g.outageTime += elapsed
+	}
 	g.readMembers(commitLag)
 }
 
 func (g *Group) readMembers(commitLag time.Duration) {
 	s, slowMargin := g.scheduler, 0
-	g.memberLag, g.unusualMemberLag, g.starvesCatchUp = 0, 0, false
+	g.memberLag, g.unusualMemberLag, g.starvesBackground = 0, 0, false
 	for index, member := range g.members {
-		g.starvesCatchUp = g.starvesCatchUp || member.Window.IsCatchUpStarved && member.State != Unreachable
+		g.starvesBackground = g.starvesBackground || member.Window.IsBackgroundStarved && member.State != Unreachable
 		if member.IsVoter && member.Window.Slow {
 			slowMargin++
 		} else if member.IsVoter {
@@ -226,6 +236,9 @@ func (g *Group) readMembers(commitLag time.Duration) {
 		}
 	}
 	g.needsSlowDisk = slowMargin >= 0
+	for _, member := range g.members {
+		g.path.inShare.hasOverloadedDisk = g.path.inShare.hasOverloadedDisk || member.Window.Grant.IsOverloaded && g.isLimitedByGrant(member, OverShare)
+	}
 }
 
 // countLaggingBytes returns the over-share and bulk cost after position in the ledger that a majority has flushed.
@@ -236,7 +249,7 @@ func (g *Group) countLaggingBytes(position int) int {
 
 // isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
 func (g *Group) isGivingWay() bool {
-	return g.needsSlowDisk || g.starvesCatchUp || g.path != nil && g.path.isCatchingUp
+	return g.needsSlowDisk || g.starvesBackground || g.path != nil && g.path.isCatchingUp
 }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
@@ -247,10 +260,10 @@ func (g *Group) canServe(kind queueKind) bool {
 		return false
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
-	case g.getGrantTime(kind) > g.scheduler.now:
-		return false
+	case queue[0].tenant.mayUseInShareBand(kind):
+		return true
 	default:
-		return kind == inShareQueue && queue[0].tenant.hasInShareRoom() || g.hasWindowRoom(kind, kind.getBand()) || g.canDisplaceChunks(kind)
+		return g.getGrantTime(kind) <= g.scheduler.now && (g.hasWindowRoom(kind, kind.getBand()) || g.canDisplaceChunks(kind))
 	}
 }
 
@@ -288,7 +301,7 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 		return w.sizeBytes
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes / float64(g.scheduler.shardCount)
-	case g.starvesCatchUp: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
+	case g.starvesBackground: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
 		return min(minWindowBytes/float64(g.scheduler.shardCount), w.minBytes)
 	case g.path.isCatchingUp:
 		return w.minBytes
@@ -314,10 +327,10 @@ func (g *Group) hasLateMember(kind queueKind) bool {
 // become the baseline and excuse late commits. Floods and imports then only supply the samples of an idle path.
 func (g *Group) getProbeWindowBytes(kind queueKind) float64 {
 	isBackground := kind == chunkQueue || kind != inShareQueue && g.scheduler.hasLastingBacklog()
-	if isBackground && g.path.commitLag > 0 && g.path.isSlow(g.scheduler.timing) {
+	if isBackground && (g.path.commitLag > 0 && g.path.isSlow(g.scheduler.timing) || !g.path.hasProbeTurn(g.scheduler)) {
 		return 0
 	}
-	return minWindowBytes
+	return minWindowBytes * g.path.siblings.getFraction(kind.getBand())
 }
 
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.

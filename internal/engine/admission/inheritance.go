@@ -57,10 +57,11 @@ func (s *Scheduler) GetAnnouncedShareRate(tenantID uint64) uint64 {
 // An older share than memoryTime serves only the backlog of the time since.
 func (t *Tenant) inheritShare() {
 	s := t.group.scheduler
-	t.groupInterruptedTime = t.group.interruptedTime
+	t.groupInterruptedTime, t.groupOutageTime = t.group.interruptedTime, t.group.outageTime
 	share := s.announcedShares[t.id]
 	age := max(s.now-share.recordedAt, 0)
 	t.retainShare(share.rate, age+announcementPeriod) // The tenant's last append can precede the announcement by a period.
+	t.recoveringUntil = t.retained.endTime
 	if age < memoryTime && share.rate > t.guaranteedRate {
 		t.keptShareRate, t.isAnnounced = share.rate, true
 		cost := int(share.rate / establishedRateFactor * rateTimeConstant.Seconds())

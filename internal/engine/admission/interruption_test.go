@@ -156,3 +156,25 @@ func TestStalledGroupDoesNotStopTheSharesOfOtherBacklogs(t *testing.T) {
 		t.Errorf("the healthy group's tenant got %d appends in a second, expected 500", actual)
 	}
 }
+
+// The payers exceed point_capacity, a zone is slow, and the one fast follower pauses, which also sets its slow flag.
+func TestBacklogOfAnOutageDrainsBesideTheFloodsOfAnotherLeader(t *testing.T) {
+	runSeeds(t, nil, func(t *testing.T, seed uint64) {
+		c := newSeededCluster(seed, admission.Fair, hardware{
+			flushLatency: 2 * time.Millisecond, bandwidth: 170e6, linkDelay: 2 * time.Millisecond, jitter: time.Millisecond, stealFraction: 0.1,
+		})
+		delayCauses["slow replica"](c)
+		payments := c.addPopulation(load{tenantCount: 200, weight: 4, rate: 20_000, skew: 0.75, cost: 5000, windowCount: 50})
+		c.runFor(4 * time.Second)
+		c.addPopulation(load{tenantCount: 25, concurrency: 32, cost: 8000, isOneGroup: true, firstGroup: 1})
+		for range 4 {
+			c.nodes[1].spendTime(400 * time.Millisecond)
+			c.nodes[1].isSlow = true
+			c.runFor(3 * time.Second)
+			payments.expectLatency(t, admission.MaxQueueTime)
+			c.nodes[1].isSlow = false
+			c.runFor(time.Second)
+		}
+		payments.expectLatency(t, 5*latencyTarget)
+	})
+}

@@ -181,6 +181,18 @@ func TestFloodsShareByWeightAndLeaveRoomForImports(t *testing.T) {
 	payments.expectLatency(t, maxP99)
 }
 
+// At this depth, the heavy floods have 15% more outstanding than their part needs at the delay limit of the window.
+func TestShallowFloodsShareByWeight(t *testing.T) {
+	t.Parallel()
+	c, _ := startSeededPayments(1, smallDisk)
+	light := c.addPopulation(load{tenantCount: 36, concurrency: 12})
+	heavy := c.addPopulation(load{tenantCount: 36, concurrency: 12, weight: 3})
+	c.runFor(3 * time.Second)
+	c.runFor(time.Second)
+	actual := heavy.getGoodput() / light.getGoodput()
+	knownissue.ExpectFailure(t, "shallow-floods-ignore-weights", actual < 2.55, "ratio of goodputs = %.2f, expected 3 within 15%%", actual)
+}
+
 func TestFloodsOfDifferentLeadersGetEqualRates(t *testing.T) {
 	t.Parallel()
 	c, _ := startPayments(smallDisk)
@@ -453,7 +465,7 @@ func TestFloodsAndImportsOfAllLeadersGiveWayToAStarvedCatchUp(t *testing.T) {
 	runCases(t, map[string]load{"floods": largeFloodLoad, "imports": importLoad}, func(t *testing.T, background load) {
 		c, payments := startPayments(smallDisk)
 		others := c.addPopulation(background)
-		c.nodes[0].isCatchUpStarved = true
+		c.nodes[0].isBackgroundStarved = true
 		c.runFor(2 * time.Second)
 		c.runFor(time.Second)
 		payments.expectLatency(t, maxP99)

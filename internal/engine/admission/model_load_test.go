@@ -30,6 +30,7 @@ type load struct {
 	isBulk                  bool
 	cost                    int     // paymentCost if 0.
 	rate                    float64 // Poisson arrivals per second of all tenants, with a Zipf skew of 0.6.
+	skew                    float64 // Replaces that exponent, if it is not 0.
 	burstCount              int     // Appends that each tenant sends every 300 ms.
 	concurrency             int     // Of each tenant's closed loop, if rate is 0.
 	windowCount             int     // If it is not 0, a client buffers the appends beyond this many unanswered ones.
@@ -84,7 +85,7 @@ func (c *cluster) addPopulation(description load) *population {
 		} else {
 			t.joinGroup(c.groups[(p.firstGroup+index)%groupCount])
 		}
-		totalWeight += math.Pow(float64(index+1), -0.6)
+		totalWeight += math.Pow(float64(index+1), -cmp.Or(p.skew, 0.6))
 		p.tenants, p.cumulativeWeights = append(p.tenants, t), append(p.cumulativeWeights, totalWeight)
 	}
 	c.populations = append(c.populations, p)

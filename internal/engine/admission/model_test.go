@@ -34,6 +34,7 @@ type hardware struct {
 	receiveTime, leadTime, followTime time.Duration
 	entryTime                         time.Duration // CPU time per entry, on each replica.
 	stealFraction                     float64       // Of the time, the event loop is paused, for 5 ms on average.
+	isBusy                            bool          // The node finds its processors busy, and so makes its rounds three times as long.
 }
 
 type cluster struct {
@@ -54,9 +55,9 @@ type node struct {
 	windows     [nodeCount]*admission.Window
 	fairRates   [nodeCount]float64 // From the last status of each neighbor.
 	bulkRates   [nodeCount]float64
-	// state, isSlow and isCatchUpStarved are what the leaders know of the node.
-	state                    admission.MemberState
-	isSlow, isCatchUpStarved bool
+	// state, isSlow and isBackgroundStarved are what the leaders know of the node.
+	state                       admission.MemberState
+	isSlow, isBackgroundStarved bool
 
 	inbox                  []*request
 	links                  [nodeCount][]message // To this node, by sender.
@@ -114,7 +115,7 @@ func (g *group) AppendMembers(members []admission.Member) []admission.Member {
 	for offset := range nodeCount {
 		index := (g.leader.index + offset) % nodeCount
 		replica, window := g.leader.cluster.nodes[index], g.leader.windows[index]
-		window.Slow, window.IsCatchUpStarved = replica.isSlow, replica.isCatchUpStarved
+		window.Slow, window.IsBackgroundStarved = replica.isSlow, replica.isBackgroundStarved
 		members = append(members, admission.Member{
 			Window: window, State: replica.state, IsVoter: true, DurableIndex: g.durableIndexes[index],
 		})
@@ -181,7 +182,11 @@ func (n *node) advance() {
 		n.spendTime(n.receiveTime)
 		r.enqueue(n)
 	}
-	if c.now-n.lastRoundAt >= proposalInterval && n.scheduler.HasQueuedItems() {
+	roundInterval := proposalInterval
+	if n.scheduler.SetProcessorsBusy(n.isBusy); n.isBusy {
+		roundInterval *= 3
+	}
+	if c.now-n.lastRoundAt >= roundInterval && n.scheduler.HasQueuedItems() {
 		n.runRound()
 	}
 }

@@ -12,9 +12,11 @@ type path struct {
 	PathDelay
 	replicas []*Window
 
-	inShare inSharePacer
-	windows [bandCount]window // Of OverShare and Bulk.
-	floor   windowFloor
+	inShare  inSharePacer
+	windows  [bandCount]window // Of OverShare and Bulk.
+	floor    windowFloor
+	siblings siblingPaths
+	uses     [bandCount]windowUse // As of the last ExchangeWindowUse.
 	// bulkBandRate is the cost that the bulk window admits, and displacedRate that of the point appends in it.
 	bulkBandRate, displacedRate Rate
 	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
@@ -36,10 +38,12 @@ type path struct {
 // Window is what a node knows of one replica's disk.
 type Window struct {
 	PathDelay
+	// NodeID identifies the disk among the schedulers of a node, each of which has its own Window for it.
+	NodeID uint32
 	// Slow is set while the disk's fsync service time is far above normal.
 	Slow bool
-	// IsCatchUpStarved is set while the disk is too congested for the reads of another replica's catch-up.
-	IsCatchUpStarved bool
+	// IsBackgroundStarved is set while the node's reads for a catch-up, or its work that frees disk space, are behind.
+	IsBackgroundStarved bool
 	// Grant is this node's part of the disk.
 	Grant Grant
 
@@ -61,7 +65,7 @@ func (s *Scheduler) getPath(members []Member) *path {
 	if index := slices.IndexFunc(s.paths, func(p *path) bool { return p.hasMembers(members) }); index >= 0 {
 		return s.paths[index]
 	}
-	idle := window{sizeBytes: initialWindowBytes, minBytes: minWindowBytes, maxBytes: maxWindowBytes}
+	idle := window{sizeBytes: initialWindowBytes / float64(s.shardCount), minBytes: minWindowBytes, maxBytes: maxWindowBytes}
 	p := &path{windows: [bandCount]window{OverShare: idle, Bulk: idle}, floor: windowFloor{fraction: 1}}
 	for _, member := range members {
 		p.replicas = append(p.replicas, member.Window)
@@ -88,6 +92,10 @@ func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
 	}
 	p.startProbe(s.timing, probeStart)
 	p.extendProbe(s.now, s.now-p.commitLag)
+	// The pacing stops while the path waits for its turn, or all shards would send a chunk at the end of the probe.
+	if bulk := &p.windows[Bulk]; s.now < p.probeEnd && bulk.pacedUntil > max(s.now-elapsed, 0) && !p.hasProbeTurn(s) {
+		bulk.pacedUntil += min(elapsed, s.now-p.probeStart)
+	}
 	if p.inShare.isFullProbe {
 		p.repeatSamples(s.timing, s.now, p.commitLag)
 	}
@@ -116,6 +124,7 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	if roundTime == 0 {
 		return
 	}
+	p.inShare.lowestDelay = p.rounds[0].lowest
 	p.adjustBounds(s, p.rounds[0].highest-max(p.longestPause, now-s.now), roundTime)
 	p.longestPause = 0
 	if !isProbeRound {
@@ -142,7 +151,11 @@ func (p *path) isSlow(t timing) bool {
 }
 
 func (p *path) getLateDelay(t timing) time.Duration {
-	return max(t.getTime(lateCommitTime), scaleDuration(p.peakDelay, lateFactor))
+	multiple := lateCommitTime
+	if p.baseline > t.getTime(shortDelay) {
+		multiple = longPathLateCommitTime
+	}
+	return max(t.getTime(multiple), scaleDuration(p.peakDelay, lateFactor))
 }
 
 // adjustBounds makes floods, and the imports beside them, give way after a late commit. delay is the highest of the
@@ -172,9 +185,10 @@ func (p *path) resizeWindows(s *Scheduler) {
 	// However noisy the delay, tenants whose load fits must be able to grow.
 	minBytes := p.inShare.getGrowthRate(s) * min(max(p.baseline, s.getTime(minBaseline)), s.getTime(maxLagTime)).Seconds()
 	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), p.floor.fraction*minBytes)
-	bulk.floorReduction, overShare.floorReduction = 1-p.floor.fraction, 0
+	bulk.floorReduction, overShare.floorReduction = 1-p.floor.fraction*p.siblings.getFraction(Bulk), 0
 	if hasFloods {
-		minBytes, overShare.floorReduction = p.floor.fraction*minBytes, bulk.floorReduction
+		minBytes, overShare.floorReduction = p.floor.fraction*minBytes, 1-p.floor.fraction*p.siblings.getFraction(OverShare)
+		minBulkBytes = (minBulkBytes + bulkToOverShareRatio*p.siblings.uses[OverShare].sizeBytes) * p.siblings.getFraction(Bulk)
 	}
 	// A large bulk window may add less delay, or it would starve a leader whose path is slightly longer.
 	sizeFactor := math.Sqrt(math.Sqrt(min(maxGrantBytes/bulk.sizeBytes, 1)))
@@ -189,8 +203,20 @@ func (p *path) resizeWindows(s *Scheduler) {
 	bulk.resize(s.timing, &p.PathDelay, bulkLimit, minBulkBytes)
 	// The baseline takes three probes to follow a step. Until then the backlogs get what the in-share band leaves of its rate.
 	// They get no more than that band commits, since on a slow disk its rate is not capacity, and the delay may be a queue.
-	if delay := min(p.inShare.provenDelay, p.getStandingDelay()); delay > s.latencyTarget {
+	// Beside floods it is one, and they would take that rate too.
+	if delay := min(p.inShare.provenDelay, p.getStandingDelay()); delay > s.latencyTarget && !hasFloods {
 		minBytes = max(minBytes, min(p.inShare.rate-p.inShare.usualRate, p.inShare.usualRate)*delay.Seconds())
 	}
-	overShare.resize(s.timing, &p.PathDelay, s.getDelayLimit(p.baseline, overShareDelay*s.getNeighborFactor()), minBytes)
+	// The delay of busy processors is far above the baseline, at which they are idle. A step in load keeps its least rate.
+	if s.hasBusyProcessors && !hasFloods && s.now >= p.inShare.queuedUntil {
+		minBytes = max(minBytes, p.inShare.getGrowthRate(s)*min(p.getHighestMean(), s.getTime(maxLagTime)).Seconds())
+	}
+	// Where the shares use most of a path, a probe drains only a part of the floods' queue. If their allowance grew
+	// with the baseline without bound, each would raise the other.
+	scaledBaseline := p.baseline
+	if hasFloods {
+		scaledBaseline = min(scaledBaseline, s.getTime(lateCommitTime))
+	}
+	delayLimit := s.getDelayLimit(scaledBaseline, overShareDelay*s.getNeighborFactor()) + p.baseline - scaledBaseline
+	overShare.resize(s.timing, &p.PathDelay, delayLimit, minBytes)
 }

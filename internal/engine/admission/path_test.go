@@ -49,6 +49,32 @@ func TestStallDoesNotLowerTheInShareRate(t *testing.T) {
 	}
 }
 
+func TestOnlyAStandingQueueStopsTheGrowthOfTheInShareRate(t *testing.T) {
+	for lowestDelay, expected := range map[time.Duration]float64{ms: 150e6, 10 * ms: 100e6} {
+		s, p := newTestPath()
+		p.inShare.usualRate, p.inShare.lowestDelay = 100e6, lowestDelay
+		if p.inShare.refillTokens(s, 15*ms, false); p.inShare.rate != expected {
+			t.Errorf("rate after a round trip whose lowest delay is %v = %.0f, expected %.0f", lowestDelay, p.inShare.rate, expected)
+		}
+	}
+}
+
+func TestOutageDoesNotLowerTheInShareRate(t *testing.T) {
+	s, p := newTestPath()
+	g := s.AddGroup(nil, 0)
+	g.path = p
+	p.inShare.commitRate.Add(s.now, 50e6)
+	g.RecordProposal(s.now, 1)
+	s.now += time.Second
+	g.RecordCommit(s.now, 1)
+	for range 2 {
+		p.inShare.refillTokens(s, 0, false)
+	}
+	if actual, expected := p.inShare.rate, 150e6; actual != expected {
+		t.Errorf("rate after a second without a commit = %.0f, expected %.0f", actual, expected)
+	}
+}
+
 func TestStallInAFullProbeIsForgottenAtTheNextProbe(t *testing.T) {
 	s, p := newTestPath()
 	p.inShare.provenDelay = 40 * ms
@@ -79,10 +105,40 @@ func TestWindowsOfOneDiskConverge(t *testing.T) {
 		delays.recordDelay(now, now-delay)
 		for index := range windows {
 			windows[index].peakBytes = int(windows[index].sizeBytes)
-			windows[index].resize(timing{20 * ms}, &delays, 5*ms, 0)
+			windows[index].resize(timing{latencyTarget: 20 * ms}, &delays, 5*ms, 0)
 		}
 	}
 	if ratio := windows[1].sizeBytes / windows[0].sizeBytes; ratio > 1.2 {
 		t.Errorf("ratio of the windows after 3s = %.2f, expected at most 1.2", ratio)
+	}
+}
+
+func TestFloodsGetNoAllowanceInProportionToALongQueue(t *testing.T) {
+	s, p := newTestPath()
+	s.uncontendedAt = s.now - 2*MaxQueueTime
+	p.baseline, p.inShare.provenDelay, p.inShare.usualRate, p.inShare.rate = 100*ms, 40*ms, 80e6, 120e6
+	p.floor.fraction = minFloorFraction
+	for index := range p.rounds {
+		p.rounds[index].addSample(130 * ms)
+	}
+	overShare := &p.windows[OverShare]
+	overShare.sizeBytes, overShare.peakBytes = 1e6, 1e6
+	if p.resizeWindows(s); overShare.sizeBytes >= 1e6 {
+		t.Errorf("over-share window at 30ms above the baseline = %.0f, expected under 1000000", overShare.sizeBytes)
+	}
+}
+
+func TestCommitsAreLateSoonerOnALongBaseline(t *testing.T) {
+	const millisecond = time.Millisecond
+	for _, c := range []struct{ baseline, peakDelay, expected time.Duration }{
+		{3 * millisecond, 4 * millisecond, 14 * millisecond},
+		{5 * millisecond, 6 * millisecond, 10 * millisecond},
+		{5 * millisecond, 8 * millisecond, 12 * millisecond},
+	} {
+		s, p := newTestPath()
+		p.baseline, p.peakDelay, p.floor.fraction = c.baseline, c.peakDelay, 1
+		if actual := p.getLateDelay(s.timing); actual != c.expected || p.isSlow(s.timing) {
+			t.Errorf("%+v: late delay = %v and isSlow = %t, expected a path that is not slow", c, actual, p.isSlow(s.timing))
+		}
 	}
 }

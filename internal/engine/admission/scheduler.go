@@ -81,6 +81,7 @@ type Scheduler struct {
 	fairRate         fairRateMeter
 	neighborFairRate float64
 	lowestFairRate   float64       // Of this scheduler and its neighbors; unlimitedRate if none has a backlog.
+	grantedFairRate  float64       // As of the last Tick. See getGrantedFairRate.
 	uncontendedAt    time.Duration // When lowestFairRate was last unlimitedRate.
 	bulkRate         bulkRateMeter
 	probeClockOffset time.Duration
@@ -108,15 +109,18 @@ type fairRateMeter struct {
 // NewScheduler returns a scheduler without groups.
 func NewScheduler(policy Policy, latencyTarget time.Duration) *Scheduler {
 	return &Scheduler{
-		policy: policy, shardCount: 1, timing: timing{latencyTarget}, lowestFairRate: unlimitedRate, bulkRate: bulkRateMeter{factor: 1},
-		announcedShares: map[uint64]announcedShare{},
+		policy: policy, shardCount: 1, timing: timing{latencyTarget: latencyTarget}, bulkRate: bulkRateMeter{factor: 1},
+		lowestFairRate: unlimitedRate, grantedFairRate: unlimitedRate, announcedShares: map[uint64]announcedShare{},
 	}
 }
 
 // SetLatencyTarget changes the commit latency from which the delay limits and the other times derive.
 func (s *Scheduler) SetLatencyTarget(latencyTarget time.Duration) { s.latencyTarget = latencyTarget }
 
-// SetShardCount makes the scheduler one of shardCount that share the memory of a node's queues and uploads.
+// SetProcessorsBusy states whether the node's event loops wait for processors.
+func (s *Scheduler) SetProcessorsBusy(isBusy bool) { s.hasBusyProcessors = isBusy }
+
+// SetShardCount makes the scheduler one of shardCount that share a node's least rates and the memory of its queues and uploads.
 func (s *Scheduler) SetShardCount(shardCount int) { s.shardCount = shardCount }
 
 // AddGroup adds a group whose log is committed up to its last index.
@@ -168,6 +172,12 @@ func (s *Scheduler) Tick(now time.Duration, neighborFairRate float64) {
 	latest := sample
 	if meter.hasDrained || !s.hasWaitingPoints() {
 		sample, latest = max(sample, meter.highestRate), 0
+	}
+	grantedRate, isOverloaded := s.getGrantedFairRate(now)
+	if s.grantedFairRate = grantedRate; isOverloaded {
+		sample, latest, meter.average = grantedRate, grantedRate, min(meter.average, grantedRate)
+	} else if latest > 0 { // The service at the shares also advances pointTime.
+		sample = min(sample, grantedRate)
 	}
 	if slices.ContainsFunc(s.groups, (*Group).isGivingWay) { // No competitor would gain from smaller shares.
 		sample = max(sample, meter.average)

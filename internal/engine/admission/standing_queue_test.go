@@ -3,13 +3,10 @@ package admission_test
 import (
 	"testing"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestQueueOfGrownSharesDrainsOnALongPath(t *testing.T) {
-	const expectedFailureSeed = 124
-	runSeeds(t, []uint64{9, 10, 23, expectedFailureSeed}, func(t *testing.T, seed uint64) {
+	runSeeds(t, []uint64{9, 10, 23, 124}, func(t *testing.T, seed uint64) {
 		const flushLatency = 2 * time.Millisecond
 		c, payments := startSeededPayments(seed, hardware{flushLatency: flushLatency, bandwidth: 80e6, linkDelay: 6 * time.Millisecond})
 		payments.rate = 300
@@ -28,12 +25,8 @@ func TestQueueOfGrownSharesDrainsOnALongPath(t *testing.T) {
 		slowTwoDisks(time.Second, 10*time.Millisecond)
 		slowTwoDisks(42*time.Millisecond, 5*time.Second)
 		c.runFor(8 * time.Second)
-		const format = "fraction of payments over 100 ms = %.2f, expected at most 0.05"
-		actual := payments.getFractionAbove(100 * time.Millisecond)
-		if isQueued := actual > 0.05; seed == expectedFailureSeed {
-			knownissue.AllowFailure(t, "standing-queue-on-long-path", isQueued, format, actual)
-		} else if isQueued {
-			t.Errorf(format, actual)
+		if actual := payments.getFractionAbove(100 * time.Millisecond); actual > 0.05 {
+			t.Errorf("fraction of payments over 100 ms = %.2f, expected at most 0.05", actual)
 		}
 	})
 }

@@ -36,7 +36,9 @@ type Tenant struct {
 
 	retained             retainedShare
 	resumingUntil        time.Duration // At most MaxQueueTime after the end of its last idle time.
+	recoveringUntil      time.Duration // The time by which the backlog of its last outage has drained.
 	groupInterruptedTime time.Duration // Group.interruptedTime at the last refillBuckets.
+	groupOutageTime      time.Duration // The same of Group.outageTime.
 	wasBacklogged        bool          // At its last dequeued point append.
 	// promotionStart is the promotion time up to which the share has been used. It outlasts an empty queue within the
 	// round at promotionStartedAt, because an append with after_key is queued only when its predecessor has left.
@@ -87,8 +89,10 @@ func (t *Tenant) GetShareRate(now time.Duration) float64 {
 	if rate <= t.guaranteedRate {
 		return t.guaranteedRate
 	}
-	fairRate := max(t.guaranteedRate, t.weight*t.group.scheduler.lowestFairRate)
-	return min(rate, max(fairRate, min(t.keptShareRate, fairRateFactor*fairRate)))
+	s := t.group.scheduler
+	fairRate := max(t.guaranteedRate, t.weight*s.lowestFairRate)
+	keptRate := min(t.keptShareRate, fairRateFactor*fairRate)
+	return min(rate, max(t.guaranteedRate, min(fairRate, t.weight*s.grantedFairRate), keptRate))
 }
 
 // GetLastShare returns the share as of the tenant's last round, or 0 before its first, and whether its last append exceeded it.
@@ -114,7 +118,7 @@ func (t *Tenant) refillBuckets() {
 	}
 	t.establishedRate.Add(now, 0)
 	t.shareRate = t.GetShareRate(now)
-	if t.group.scheduler.lowestFairRate == unlimitedRate || t.shareRate > t.keptShareRate {
+	if s := t.group.scheduler; min(s.lowestFairRate, s.grantedFairRate) == unlimitedRate || t.shareRate > t.keptShareRate {
 		t.keptShareRate = t.shareRate
 	}
 	if t.shareEntry.queue != nil { // A tenant that waits earns no tokens, so a lasting queue becomes a backlog.
@@ -169,6 +173,11 @@ func (t *Tenant) hasInShareRoom() bool {
 	return !g.isBlocked && !g.isStalled && g.path.inShare.tokens >= float64(t.points.GetFirst().Cost)
 }
 
+// mayUseInShareBand reports whether that band may serve the tenant from the queue of kind.
+func (t *Tenant) mayUseInShareBand(kind queueKind) bool {
+	return (kind == inShareQueue || kind == promotionQueue && t.isRecovering()) && t.hasInShareRoom()
+}
+
 func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
 
 // dequeuePoint removes and charges the oldest point append. The buckets must have been refilled in this round.
@@ -183,7 +192,7 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if s.now-item.ArrivedAt <= s.getTime(shortDelay) {
+	if s.now-item.ArrivedAt <= s.getShortWait() {
 		t.establishedRate.Add(s.now, item.Cost)
 		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}

@@ -272,3 +272,65 @@ func TestPaymentsThatFitAreNotThrottledOnANoisyHost(t *testing.T) {
 		payments.expectLatency(t, referenceP99*5/4)
 	})
 }
+
+// startBusyProcessors returns payers without load, and a rate at which they need 60% of the processors in the largest batches.
+func startBusyProcessors(seed uint64) (c *cluster, payments *population, rate float64) {
+	machine := fastDisk
+	machine.receiveTime, machine.leadTime, machine.followTime = 8*time.Microsecond, 16*time.Microsecond, 8*time.Microsecond
+	machine.entryTime, machine.stealFraction, machine.jitter, machine.isBusy = 40*time.Microsecond, 0.3, 1200*time.Microsecond, true
+	c = newSeededCluster(seed, admission.Fair, machine)
+	c.runFor(time.Second)
+	return c, c.addPopulation(load{tenantCount: 1000, cost: 4000}), 31_500
+}
+
+func TestPaymentsThatBusyProcessorsCanStoreAreNotRefused(t *testing.T) {
+	runSeeds(t, nil, func(t *testing.T, seed uint64) {
+		const stepCount = 20
+		c, payments, rate := startBusyProcessors(seed)
+		for range stepCount {
+			payments.rate += rate / stepCount
+			c.runFor(200 * time.Millisecond)
+		}
+		c.runFor(6 * time.Second)
+		payments.expectLatency(t, admission.MaxQueueTime)
+		payments.expectGoodput(t, 0.97*rate*float64(payments.cost))
+	})
+}
+
+func TestStepThatBusyProcessorsCanStoreIsNotRefused(t *testing.T) {
+	t.Parallel()
+	c, payments, rate := startBusyProcessors(1)
+	payments.rate = rate
+	c.runFor(3 * time.Second)
+	payments.expectLatency(t, admission.MaxQueueTime/2)
+}
+
+func TestStepOnBusyProcessorsIsMostlyStored(t *testing.T) {
+	runSeeds(t, []uint64{2, 3}, func(t *testing.T, seed uint64) {
+		c, payments, rate := startBusyProcessors(seed)
+		payments.rate = rate
+		c.runFor(4 * time.Second)
+		payments.expectGoodput(t, 0.9*rate*float64(payments.cost))
+	})
+}
+
+func TestStepToNearTheCapacityOfBusyProcessorsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	c, payments, rate := startBusyProcessors(1)
+	payments.rate = 1.3 * rate
+	c.runFor(3 * time.Second)
+	actual := payments.measured.refusalCount
+	knownissue.ExpectFailure(t, "step-on-busy-processors-is-throttled", actual > 0, "%d payments were refused, expected none", actual)
+}
+
+func TestEstablishedTenantsGiveWayToSlowDisksBesideBusyProcessors(t *testing.T) {
+	t.Parallel()
+	c, payments := startSeededPayments(2, hardware{flushLatency: time.Millisecond, bandwidth: 300e6, isBusy: true})
+	c.addPopulation(load{tenantCount: 200, rate: 20_000, cost: 10_000})
+	c.runFor(3 * time.Second)
+	c.changeHardware(func(machine *hardware) { machine.bandwidth = 100e6 })
+	c.runFor(3 * time.Second)
+	c.runFor(2 * time.Second)
+	payments.expectLatency(t, 10*latencyTarget)
+	payments.expectLatencyMiss(t, "saturated-processors-miss-latency", latencyTarget)
+}

@@ -16,6 +16,9 @@ const (
 	minBaseline = 0.125
 	// lateCommitTime leaves the rest of the target to the client and its network.
 	lateCommitTime = 0.7
+	// longPathLateCommitTime replaces it on a baseline above shortDelay. The windows add more to such a baseline, so late
+	// commits exceed the limit by more, and pauses of processors cause fewer of them. See journal/imports-with-shards.md.
+	longPathLateCommitTime = 0.5
 	// maxBulkDelay is the lag of a replica, and the delay of one commit on a fast path, from which imports give way.
 	maxBulkDelay = 0.5
 	// minFloorDelay is the mean delay up to which the least sizes of the windows do not give way.
@@ -100,7 +103,19 @@ const (
 )
 
 // timing converts multiples of the latency target.
-type timing struct{ latencyTarget time.Duration }
+type timing struct {
+	latencyTarget time.Duration
+	// Busy processors need a deep pipeline for their batches, so less work in flight would lower their capacity.
+	hasBusyProcessors bool
+}
+
+// getShortWait returns the longest wait of an append that still establishes its tenant's rate.
+func (t timing) getShortWait() time.Duration {
+	if t.hasBusyProcessors { // Their rounds are longer.
+		return t.getTime(2 * shortDelay)
+	}
+	return t.getTime(shortDelay)
+}
 
 func (t timing) getTime(multiple float64) time.Duration {
 	return scaleDuration(t.latencyTarget, multiple)

@@ -38,8 +38,9 @@ type Successor struct {
 
 // Group describes a group that has a replica on this node.
 type Group struct {
-	ID     uint32
-	Voters []*Node
+	ID         uint32
+	ShardIndex int
+	Voters     []*Node
 	// The other fields are set only if this node leads the group and could start a transfer.
 	Successors []Successor
 	IsLeaving  bool
@@ -251,7 +252,7 @@ func (l *Leaders) canTakeLoad(view *View, group Group, s Successor) bool {
 func (l *Leaders) planByLoad(view *View) {
 	var groups []placement.GroupLoad
 	for _, group := range view.Groups {
-		load := placement.GroupLoad{GroupID: group.ID, Load: group.Load}
+		load := placement.GroupLoad{GroupID: group.ID, Load: group.Load, ShardIndex: group.ShardIndex}
 		for _, s := range group.Successors {
 			if l.canTakeLoad(view, group, s) {
 				load.Candidates = append(load.Candidates, s.NodeLoad)

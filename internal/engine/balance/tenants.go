@@ -51,9 +51,10 @@ type NodeUsage struct {
 	ID       uint32
 	Capacity Amounts
 	Used     Amounts // Set by AddGroup.
-	// IsEligible means that the node is healthy, and that Used is complete.
+	// IsEligible means that the node has answered, and that Used is complete.
 	IsEligible bool
-	HasSpace   bool
+	// CanReceive means that the node is healthy and has space. A source need not be, since its load may be what makes it slow.
+	CanReceive bool
 
 	groups    []*GroupUsage
 	moveCount int
@@ -264,12 +265,12 @@ func listCommonNodes(groups []*GroupUsage) (common []*NodeUsage) {
 	return common
 }
 
-// describeTarget leaves out commonNodes, which hold the tenant already. It returns the zero value if a node lacks space.
+// describeTarget leaves out commonNodes, which hold the tenant already. It returns the zero value if a node cannot receive.
 func (p *planner) describeTarget(group *GroupUsage, commonNodes []*NodeUsage) target {
 	to, other := target{group: group, otherRoom: math.Inf(1)}, p.getOtherResource()
 	otherLimit := max(minUtilizations[other], stopRatio*p.meanUtilizations[other])
 	for _, node := range group.Nodes {
-		if !node.HasSpace {
+		if !node.CanReceive {
 			return target{}
 		}
 		if slices.Contains(commonNodes, node) {

@@ -54,7 +54,7 @@ func (m *model) scaleCell(cellIndex int, resource Resource, factor float64) {
 func (m *model) measureCluster() *Cluster {
 	cluster := &Cluster{}
 	for nodeID := range uint32(3 * m.cellCount) {
-		cluster.Nodes = append(cluster.Nodes, &NodeUsage{ID: nodeID, Capacity: Amounts{nodeRate, diskBytes}, IsEligible: true, HasSpace: true})
+		cluster.Nodes = append(cluster.Nodes, &NodeUsage{ID: nodeID, Capacity: Amounts{nodeRate, diskBytes}, IsEligible: true, CanReceive: true})
 	}
 	for index, tenants := range m.groups {
 		group := &GroupUsage{ID: uint32(index), Nodes: cluster.Nodes[index%m.cellCount*3:][:3], TenantCount: len(tenants)}
@@ -151,7 +151,7 @@ func TestConditionsThatCauseNoMove(t *testing.T) {
 		"one flood beside quiet tenants": func(m *model) { m.groups[0][0].Used[Rate] = nodeRate / 2 },
 		"unhealthy source":               heatWith(func(c *Cluster) { c.Nodes[0].IsEligible = false }),
 		"unhealthy target":               heatWith(func(c *Cluster) { c.Nodes[3].IsEligible = false }),
-		"target without space":           heatWith(func(c *Cluster) { c.Nodes[3].HasSpace = false }),
+		"target without space":           heatWith(func(c *Cluster) { c.Nodes[3].CanReceive = false }),
 		"target with the fuller disk":    heatWith(func(c *Cluster) { c.Nodes[3].Used[Disk] *= 2 }),
 	} {
 		m := newModel(2, 8, 200)
@@ -193,7 +193,7 @@ func TestTenantMovesOncePerCooldown(t *testing.T) {
 func TestNodesOfOneZoneAreBalancedBesideZonesOfOneNode(t *testing.T) {
 	cluster := &Cluster{}
 	for nodeID := range uint32(4) {
-		cluster.Nodes = append(cluster.Nodes, &NodeUsage{ID: nodeID, Capacity: Amounts{10, 10}, IsEligible: true, HasSpace: true})
+		cluster.Nodes = append(cluster.Nodes, &NodeUsage{ID: nodeID, Capacity: Amounts{10, 10}, IsEligible: true, CanReceive: true})
 	}
 	tenants := []*TenantUsage{{ID: 1, Used: Amounts{Rate: 2}}, {ID: 2, Used: Amounts{Rate: 2}}}
 	cluster.AddGroup(&GroupUsage{ID: 1, Nodes: cluster.Nodes[:3], Used: Amounts{Rate: 4}, TenantCount: 2, Tenants: tenants})

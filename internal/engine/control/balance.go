@@ -71,7 +71,7 @@ func (n *Node) updateView(now time.Duration) {
 	view.Self = s.AddToView(now, view, n.id)
 	view.IsFallingBehind, view.IsBacklogged = s.IsDiskFallingBehind(), slices.ContainsFunc(n.shards, (*shard.Shard).IsWriteBacklogged)
 	for _, g := range n.groups {
-		g.AddToView(now, view)
+		g.AddToView(now, view, n.GetShardIndex(g.ID))
 	}
 	for _, other := range n.shards { // The shard that has added a node can lack samples of the path.
 		other.RaisePathDelays(now, view)

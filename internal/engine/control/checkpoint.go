@@ -34,18 +34,34 @@ func (n *Node) CaptureState() storage.Capture {
 			checkpoint.RemovedGroups = append(checkpoint.RemovedGroups, &checkpointpb.Group{Id: groupID, ShardIndex: uint32(shardIndex)})
 		}
 	}
+	var sectionBuilders []func() *checkpointpb.Shard
 	for _, s := range n.shards[:capture.ShardCount] {
-		section, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
-		checkpoint.Shards = append(checkpoint.Shards, section)
+		buildSection, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
+		sectionBuilders = append(sectionBuilders, buildSection)
 		capture.ReplayPosition, capture.RetainPosition = min(capture.ReplayPosition, replayPosition), min(capture.RetainPosition, retainPosition)
 	}
-	capture.State, n.persistence.checkpointPosition = append(codec.AppendUvarints(nil, stateVersion), codec.MustMarshal(checkpoint)...), position
+	if n.persistence.checkpointPosition = position; n.serialWorkCount > 0 {
+		n.endCaptures()
+	}
+	capture.State = func() []byte {
+		for _, buildSection := range sectionBuilders {
+			checkpoint.Shards = append(checkpoint.Shards, buildSection())
+		}
+		return codec.AppendMessage(codec.AppendUvarints(nil, stateVersion), checkpoint)
+	}
 	if n.isMetadataUnsaved() {
 		n.persistence.metadataVersion = n.metadata.GetVersion()
-		cluster := n.metadata.Snapshot()
-		capture.Metadata = func() []byte { return codec.MustMarshal(cluster) }
+		buildCluster := n.metadata.Capture()
+		capture.Metadata = func() []byte { return codec.MustMarshal(buildCluster()) }
 	}
 	return capture
+}
+
+// endCaptures lets a recovery change the logs of any group without applying an entry.
+func (n *Node) endCaptures() {
+	for _, g := range n.groups {
+		g.State.EndCaptures()
+	}
 }
 
 // restoreCheckpoint returns an error that wraps vfs.ErrCorrupt only if state is malformed. Another program can open the others.

@@ -67,6 +67,12 @@ func (n *Node) ConfirmDisk(acceptsDataLoss bool) ([]uint32, *fairlogv1.Failure) 
 	return n.clearance.ConfirmDisk(n.loop.Now(), acceptsDataLoss)
 }
 
+// ConfirmMovedDisk is rollback.Clearance.ConfirmMovedDisk. It runs on the control loop.
+func (n *Node) ConfirmMovedDisk() ([]uint32, *fairlogv1.Failure) {
+	n.loop.PauseSiblings()
+	return n.clearance.ConfirmMovedDisk(n.loop.Now())
+}
+
 // SetSeeds passes the value of --join, before the loop runs. Without it, a lone node never counts as standalone.
 func (n *Node) SetSeeds(addresses []string) {
 	ownAddress := n.metadata.GetNode(n.id).GetPeerAddress()

@@ -29,13 +29,16 @@ func (n *Node) findDroppedVersion() (version uint64) {
 	if running != nil && slices.ContainsFunc(running.ListLogIDs(), isUnlisted) {
 		return 0
 	}
-	hasUnlistedLog := map[uint64]bool{} // By tenant ID.
+	hasUnlistedLog := map[uint64]bool{} // By the ID of each deleted tenant.
+	for _, deletion := range deletions {
+		hasUnlistedLog[deletion.TenantId] = false
+	}
 	for _, g := range n.groups {
 		if g.Copies.IsReceiving() || slices.ContainsFunc(g.Copies.ListCopiedLogs(), isUnlisted) { // Those logs can be of any tenant.
 			return 0
 		}
 		for logID, log := range g.State.Logs {
-			if isUnlisted(logID) {
+			if _, isDeleted := hasUnlistedLog[log.TenantID]; isDeleted && isUnlisted(logID) {
 				hasUnlistedLog[log.TenantID] = true
 			}
 		}

@@ -31,6 +31,7 @@ func (n *Node) wrapExclusive(done func(*fairlogv1.Failure)) func(*fairlogv1.Fail
 func (n *Node) startSerialWork() {
 	n.serialWorkCount++
 	n.loop.SetSerial(true)
+	n.endCaptures()
 }
 
 func (n *Node) finishSerialWork() { n.serialWorkCount-- }

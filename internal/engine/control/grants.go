@@ -21,8 +21,11 @@ func (n *Node) divideGrant(now time.Duration) {
 			writers, demands, elasticRate = append(writers, p), append(demands, demand), elasticRate+demand.Rate
 		}
 	}
+	n.store.GetIOScheduler().SetElasticRate(elasticRate)
 	n.grantRate = n.store.GetIOScheduler().GetGrant(elasticRate)
+	n.isDiskOverloaded = n.store.GetIOScheduler().IsOverloaded(elasticRate, n.isDiskOverloaded)
 	for index, grant := range admission.DivideGrant(n.grantRate, demands) {
+		grant.IsOverloaded = n.isDiskOverloaded
 		writers[index].SetGrant(now, grant)
 	}
 }

@@ -14,11 +14,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
-// minDedicatedControlShardCount is the number of shards from which the first has no data groups. Every WAL flush starts
-// and ends on its loop, and would wait for their batches. With fewer shards, the others could not take its load.
-// See journal/shards.md.
-const minDedicatedControlShardCount = 5
-
 // groupTable has the groups of all shards. Only a shard.Reassignment changes a group's shard.
 type groupTable struct {
 	shards []*shard.Shard // The first has the metadata group.
@@ -101,7 +96,7 @@ func (n *Node) chooseShard(groupID uint32) int {
 
 // getFirstDataShard returns the lowest index of a shard that should have data groups.
 func (n *Node) getFirstDataShard() int {
-	if n.activeShardCount >= minDedicatedControlShardCount {
+	if n.activeShardCount >= placement.MinDedicatedControlShardCount {
 		return 1
 	}
 	return 0

@@ -7,9 +7,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-// maxDescribedLogCount is the number of logs after which serveLoad lets other events run.
-const maxDescribedLogCount = 1024
-
 // serveLoad answers GET_LOAD.
 func (n *Node) serveLoad(listsTenants bool, respond peers.Responder) {
 	space := n.store.GetSpace()
@@ -17,25 +14,19 @@ func (n *Node) serveLoad(listsTenants bool, respond peers.Responder) {
 		Stable: n.self.Status.Stable && !n.self.Status.Stopping, HasSpace: space.Level == storage.SpaceAvailable,
 		DiskTotalBytes: space.TotalBytes,
 	}
-	var describeFrom func(firstGroupID uint32)
-	describeFrom = func(firstGroupID uint32) {
-		n.loop.PauseSiblings()
-		logCount := uint32(0)
-		for _, g := range n.groups {
-			if g.ID < firstGroupID {
-				continue
-			}
-			if logCount >= maxDescribedLogCount {
-				n.loop.Post(func() { describeFrom(g.ID) })
-				return
-			}
-			if described := g.DescribeLoad(listsTenants); described != nil {
-				load.Groups, logCount = append(load.Groups, described), logCount+described.TenantCount
-			}
-		}
-		respond(&peerpb.Response{Load: load}, nil)
+	pendingCount := len(n.shards)
+	for _, s := range n.shards {
+		s.GetLoop().Post(func() {
+			s.DescribeLoads(listsTenants, func(groups []*peerpb.GroupLoad) {
+				n.loop.Post(func() {
+					load.Groups = append(load.Groups, groups...)
+					if pendingCount--; pendingCount == 0 {
+						respond(&peerpb.Response{Load: load}, nil)
+					}
+				})
+			})
+		})
 	}
-	describeFrom(0)
 }
 
 // getBalancePlan returns nil unless this node leads the metadata group.

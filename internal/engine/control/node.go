@@ -69,6 +69,7 @@ type Node struct {
 	receiveWindow      receiveWindow
 	receiveWindowBytes uint64
 	grantRate          float64 // Of the disk, for all leaders.
+	isDiskOverloaded   bool    // As of the last divideGrant.
 
 	groupTable
 	published publishedState

@@ -425,7 +425,7 @@ func (g *group) runSalvage(replicaID, metadataVersion uint64, lostTenants map[ui
 	}
 	salvage := recovery.Salvage{
 		Indexes: g.Shard.Indexes, State: g.State, Tenants: tenants, GetTenant: getTenant, CopiedLogIDs: g.Copies.ListCopiedLogs(),
-		Archive: g.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets,
+		Archive: g.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets, RequestCheckpoint: n.store.RequestCheckpoint,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
 			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(getTenant(tenantID))
 		},

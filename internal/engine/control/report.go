@@ -49,6 +49,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	for _, g := range n.groups {
 		replicaReport := g.DescribeReplica()
 		report.Replicas = append(report.Replicas, replicaReport)
+		replicaReport.UnlistedLogs = g.listUnlistedLogs()
 		report.MaxLogId = max(report.MaxLogId, g.findMaxLogID())
 		if replicaReport.LeaderNodeId == 0 {
 			replicaReport.RolledBack = n.clearance.IsRolledBack(g.ID)

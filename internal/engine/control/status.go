@@ -30,7 +30,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.
 // applyStatus passes the condition of a node's disk to its windows.
 func (n *Node) applyStatus(p *peers.Peer) {
 	for _, shardPeer := range p.ListShardPeers() {
-		shardPeer.Window.IsCatchUpStarved, shardPeer.Window.Slow = p.Status.CatchUpStarved, p.Status.Slow
+		shardPeer.Window.IsBackgroundStarved, shardPeer.Window.Slow = p.Status.BackgroundStarved, p.Status.Slow
 	}
 }
 
@@ -54,9 +54,9 @@ func (n *Node) tickPeers(now time.Duration) {
 	status := n.self.Status
 	status.SpaceLevel, status.SpaceNearlyLow = uint32(n.store.GetSpace().Level), n.store.GetSpace().IsNearlyLow
 	status.FairRate, status.BulkRate = shard.ExchangeRates(n.shards)
-	status.CatchUpStarved = false
+	status.BackgroundStarved = false
 	for _, s := range n.shards {
-		status.CatchUpStarved = s.DetectStarvedCatchUp(now) || status.CatchUpStarved
+		status.BackgroundStarved = s.DetectStarvedCatchUp(now) || status.BackgroundStarved || s.HasBacklog()
 	}
 	n.divideGrant(now)
 	feederCount := 0

@@ -38,6 +38,7 @@ func (n *Node) eraseFromUnlistedReplicas() {
 // Only the erasure's checkpoint makes that durable.
 func (g *group) detachLogs(metadataVersion uint64) {
 	n, state := g.node, groupstate.New()
+	g.State.EndCaptures() // The two states share logs.
 	state.LastTime, state.Elapsed, state.MetadataVersion = g.State.LastTime, g.State.Elapsed, metadataVersion
 	for logID, log := range g.State.Logs {
 		if !n.metadata.IsErasurePending(log.TenantID) {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,18 @@ func (g *group) listSalvagedTenants() []*metadatapb.Tenant {
 		}
 	}
 	return tenants
+}
+
+// listUnlistedLogs returns the complete logs that follow this node's metadata, by ascending ID.
+func (g *group) listUnlistedLogs() (logs []*fairlogv1.ReplicaReport_UnlistedLog) {
+	nextID := g.node.metadata.GetNextID()
+	for logID, log := range g.State.Logs {
+		if logID >= nextID && log.Phase != groupstate.Importing && recovery.StoresWholeLog(g.Shard.Indexes.Logs, logID, log) {
+			logs = append(logs, &fairlogv1.ReplicaReport_UnlistedLog{TenantId: log.TenantID, LogId: logID})
+		}
+	}
+	slices.SortFunc(logs, func(a, b *fairlogv1.ReplicaReport_UnlistedLog) int { return cmp.Compare(a.LogId, b.LogId) })
+	return logs
 }
 
 // reportUnlistedGroups tells recovered metadata, in which own is this node's record, of the groups that it has lost.

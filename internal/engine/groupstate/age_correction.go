@@ -44,6 +44,7 @@ type AgeCorrection struct {
 }
 
 func (s *State) correctAges(correction AgeCorrection) {
+	s.EndCaptures()
 	for _, log := range s.Logs {
 		log.Timeline.correctAges(correction, s.Elapsed)
 	}

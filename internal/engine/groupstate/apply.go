@@ -21,6 +21,8 @@ type Indexes struct {
 	ApplyMetadata func(index, term uint64, command []byte)
 	// ObserveAppend, if set, receives the envelope of each applied append.
 	ObserveAppend func(tenantID uint64, envelope record.Append)
+	// ObserveConsumers, if set, receives the states around each applied change of the consumer with name.
+	ObserveConsumers func(tenantID uint64, previous, next *Consumers, name string)
 	// Retained, unless it is nil, receives the complete logs that groups drop. The node frees them with DropLog.
 	Retained RetainedLogs
 
@@ -91,8 +93,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			delete(s.staged, subject)
 		case commandCreateLog:
 			indexes.DropRetainedLog(subject)
-			s.appliedLogs.Delete(subject)
-			s.Logs[subject] = &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())}
+			s.putLog(subject, &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())})
 		case commandDropLog:
 			if log := s.Logs[subject]; s.KeepsLogs && log != nil && log.Phase != Importing {
 				break
@@ -104,8 +105,7 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 				indexes.DropLog(subject)
 			}
 			droppedLog = indexes.Retained[subject]
-			s.appliedLogs.Delete(subject)
-			delete(s.Logs, subject)
+			s.putLog(subject, nil)
 		case commandRecordDeletion:
 			s.recordDrop(subject)
 		case commandSetElapsed:
@@ -163,7 +163,11 @@ func readEnvelope(reader *codec.Reader) (record.Append, int) {
 	return envelope, size
 }
 
+// getLog returns a log that the caller may change.
 func (s *State) getLog(logID uint64) *Log {
+	if s.capturedLogs != nil {
+		s.capturedLogs.PrepareChange(logID)
+	}
 	if log := s.appliedLogs.Get(logID); log != nil {
 		return log
 	}
@@ -268,6 +272,8 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		s.applySetDescriptor(indexes, logID, log, reader)
 	case commandRenewStreams:
 		s.applyRenewStreams(indexes, logID, log, reader)
+	case commandSetConsumer:
+		s.applySetConsumer(indexes, log, reader)
 	case commandSeal:
 		log.Phase = Sealed
 	case commandImportKeys:

@@ -43,6 +43,7 @@ const (
 	commandSetDescriptor = 27 // log ID: CopyPath, sized LogDescriptor
 	commandRenewStreams  = 28 // log ID: commit time, stream horizon, sized page of floors
 	commandLimitExpiry   = 29 // log ID: commit time
+	commandSetConsumer   = 30 // log ID: commit time, log epoch, offset, generation, hash of the put, sized name
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.

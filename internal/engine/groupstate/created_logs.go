@@ -57,6 +57,8 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 	case commandPublish:
 		skipUvarints(1)
 		_, isValid = skipEnvelope()
+	case commandSetConsumer:
+		readConsumerChange(reader)
 	case commandSetAges:
 		new(Log).decodeAges(reader, 0)
 	case commandAddSegment:

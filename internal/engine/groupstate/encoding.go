@@ -3,12 +3,14 @@ package groupstate
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate/groupstatepb"
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
@@ -26,20 +28,11 @@ type message interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-func appendMessage(buffer []byte, m message, sizeBytes int) []byte {
-	buffer = slices.Grow(buffer, sizeBytes)[:len(buffer)+sizeBytes]
-	if _, err := m.MarshalToSizedBufferVT(buffer); err != nil {
-		panic(fmt.Sprintf("encode %T: %v", m, err))
-	}
-	return buffer
-}
-
 func appendSizedMessage(buffer []byte, m message) []byte {
-	sizeBytes := m.SizeVT()
-	return appendMessage(protowire.AppendVarint(buffer, uint64(sizeBytes)), m, sizeBytes)
+	return codec.AppendMessage(protowire.AppendVarint(buffer, uint64(m.SizeVT())), m)
 }
 
-func encodeWithPrefix(m message) []byte { return appendMessage([]byte(messagePrefix), m, m.SizeVT()) }
+func encodeWithPrefix(m message) []byte { return codec.AppendMessage([]byte(messagePrefix), m) }
 
 // HasMessagePrefix reports whether data is in an encoding of DescriptorFormatVersion.
 func HasMessagePrefix(data []byte) bool { return bytes.HasPrefix(data, []byte(messagePrefix)) }
@@ -76,9 +69,25 @@ func decodeDescriptor(data []byte, elapsed int64) (*Log, error) {
 	return convertDescriptor(&d, elapsed)
 }
 
+// needsDescriptor reports whether a node that knows formatVersion passes the log on as a descriptor. Its consumers prove
+// that the cluster has DescriptorFormatVersion, even if the node's metadata is stale, as at the target of a move.
+func (l *Log) needsDescriptor(formatVersion uint32) bool {
+	return formatVersion >= DescriptorFormatVersion || l.Consumers != nil
+}
+
+// mayUseFormat3 reports whether none of logs needs a descriptor.
+func mayUseFormat3[T interface{ needsDescriptor(uint32) bool }](logs map[uint64]T, formatVersion uint32) bool {
+	for _, log := range logs {
+		if log.needsDescriptor(formatVersion) {
+			return false
+		}
+	}
+	return formatVersion < DescriptorFormatVersion
+}
+
 // Encode encodes a detached log for a cluster with formatVersion. ages is empty from DescriptorFormatVersion on.
 func (l *Log) Encode(formatVersion uint32) (description, ages []byte) {
-	if formatVersion < DescriptorFormatVersion {
+	if !l.needsDescriptor(formatVersion) {
 		return l.encodeFormat3()
 	}
 	return encodeWithPrefix(l.fillDescriptor(new(descriptor), 0, 0)), nil
@@ -112,6 +121,17 @@ func DecodeLog(description, ages []byte) (*Log, error) {
 
 // Encode returns the state for this node's files.
 func (s *State) Encode() []byte {
+	return encodeState(s.buildHeader(), len(s.Logs), func(yield func(uint64, *Log) bool) {
+		for _, logID := range s.sortLogIDs() {
+			if !yield(logID, s.Logs[logID]) {
+				return
+			}
+		}
+	})
+}
+
+// buildHeader returns the state without its logs.
+func (s *State) buildHeader() *groupstatepb.GroupState {
 	m := &groupstatepb.GroupState{
 		LastTime: s.LastTime, MetadataVersion: s.MetadataVersion, Elapsed: s.Elapsed,
 		StagedTerm: s.stagedTerm, UnrecordedVersion: s.unrecordedVersion,
@@ -126,13 +146,18 @@ func (s *State) Encode() []byte {
 	for _, d := range s.drops {
 		m.Drops = append(m.Drops, &groupstatepb.Drop{TenantId: d.tenantID, MetadataVersion: d.version})
 	}
-	buffer, reused := encodeWithPrefix(m), new(descriptor)
-	for index, logID := range s.ListLogIDs() {
+	return m
+}
+
+func encodeState(header *groupstatepb.GroupState, logCount int, logs iter.Seq2[uint64, *Log]) []byte {
+	buffer, reused := encodeWithPrefix(header), new(descriptor)
+	headerBytes := len(buffer)
+	for logID, log := range logs {
 		start := len(buffer)
 		buffer = protowire.AppendTag(buffer, logsFieldNumber, protowire.BytesType)
-		buffer = appendSizedMessage(buffer, s.Logs[logID].fillDescriptor(reused, logID, s.Elapsed))
-		if index == 0 { // The logs of a group have similar sizes.
-			buffer = slices.Grow(buffer, (len(buffer)-start)*len(s.Logs))
+		buffer = appendSizedMessage(buffer, log.fillDescriptor(reused, logID, header.Elapsed))
+		if start == headerBytes { // The logs of a group have similar sizes.
+			buffer = slices.Grow(buffer, (len(buffer)-start)*logCount)
 		}
 	}
 	return buffer
@@ -140,7 +165,7 @@ func (s *State) Encode() []byte {
 
 // EncodeForPeer returns the state for a snapshot in a cluster with formatVersion.
 func (s *State) EncodeForPeer(formatVersion uint32) []byte {
-	if formatVersion < DescriptorFormatVersion {
+	if mayUseFormat3(s.Logs, formatVersion) {
 		return s.encodeFormat3()
 	}
 	return s.Encode()
@@ -196,7 +221,7 @@ func (r RetainedLogs) Encode() []byte {
 
 // EncodeForPeer returns the logs for another node of a cluster with formatVersion.
 func (r RetainedLogs) EncodeForPeer(formatVersion uint32) []byte {
-	if formatVersion < DescriptorFormatVersion {
+	if mayUseFormat3(r, formatVersion) {
 		return r.encodeFormat3()
 	}
 	withoutTimes := RetainedLogs{}
@@ -227,7 +252,7 @@ func (r RetainedLogs) Decode(data []byte) error {
 
 // EncodeActivated returns the logs as the answer to LIST_ACTIVATED_LOGS in a cluster with formatVersion.
 func (r RetainedLogs) EncodeActivated(formatVersion uint32) []byte {
-	if formatVersion < DescriptorFormatVersion {
+	if mayUseFormat3(r, formatVersion) {
 		return r.encodeFormat3Activated()
 	}
 	return r.Encode()

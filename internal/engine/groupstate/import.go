@@ -11,7 +11,7 @@ import (
 func (b Batch) EndImport(logID uint64, path CopyPath, source *Log, formatVersion uint32) Batch {
 	var kept Log
 	kept.CopyKeptFields(path, source)
-	if formatVersion < DescriptorFormatVersion {
+	if !kept.needsDescriptor(formatVersion) {
 		return b.endFormat3Import(logID, &kept)
 	}
 	return appendSizedMessage(b.addFields(commandSetDescriptor, logID, uint64(path)), kept.fillDescriptor(new(descriptor), 0, 0))

@@ -91,6 +91,9 @@ func FindLastCommitTime(payload []byte) (lastTime int64) {
 			lastTime = max(lastTime, int64(reader.ReadUvarint()))
 			reader.ReadUvarint()
 			reader.ReadBytes()
+		case commandSetConsumer:
+			commitTime, _ := readConsumerChange(&reader)
+			lastTime = max(lastTime, commitTime)
 		case commandAppend, commandPublish:
 			if kind == commandPublish {
 				reader.ReadUvarint()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
+	"github.com/hollowmere/fairlog/internal/platform/snapshotlist"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -41,7 +42,7 @@ type Log struct {
 	EndOffset  uint64
 	EndByte    uint64
 	FirstTime  int64 // Commit time of the first append or fence; 0 before it.
-	LastTime   int64 // Commit time of the last append or fence.
+	LastTime   int64 // Commit time of the last append, fence or change of a consumer.
 	KeyHorizon int64 // Keys older than this may be forgotten.
 	// KeyHorizonDate is the time of KeyHorizon by the clocks at its expiry: their time minus its age. 0 if unknown.
 	KeyHorizonDate int64
@@ -55,6 +56,7 @@ type Log struct {
 	// ExpiryLimit bounds GetExpiryHorizon. It is 0 until the log has streams, and then rises to a StreamHorizon whose
 	// floors the archive has.
 	ExpiryLimit int64
+	Consumers   *Consumers
 }
 
 func readBoundary(reader *codec.Reader) logstore.Boundary {
@@ -89,6 +91,8 @@ type State struct {
 
 	// appliedLogs caches Logs for Apply, which alone changes Logs within stagedTerm.
 	appliedLogs idmap.Map[Log]
+	// capturedLogs has the same logs as Logs, from Capture until EndCaptures. Otherwise it is nil.
+	capturedLogs *snapshotlist.List[Log, Log]
 
 	stagedTerm uint64
 	staged     map[uint64][]Chunk // Of the unpublished uploads of stagedTerm.
@@ -123,8 +127,7 @@ func New() *State {
 	return &State{Logs: map[uint64]*Log{}, staged: map[uint64][]Chunk{}}
 }
 
-// ListLogIDs returns the sorted IDs of the logs.
-func (s *State) ListLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
+func (s *State) sortLogIDs() []uint64 { return slices.Sorted(maps.Keys(s.Logs)) }
 
 // CountRetainedBytes returns the stored size of all appends that the replicas keep.
 func (s *State) CountRetainedBytes() (totalBytes uint64) {

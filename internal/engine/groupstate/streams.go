@@ -79,6 +79,9 @@ func (l *Log) InitializeExpiryLimit() {
 // index entries of its streams. The archive deletes by it.
 func (l *Log) GetExpiryHorizon() int64 { return min(l.KeyHorizon, cmp.Or(l.ExpiryLimit, l.KeyHorizon)) }
 
+// GetStreamExpiry returns the commit time below which the index entries of the log's streams have expired, or 0.
+func (l *Log) GetStreamExpiry() int64 { return min(l.KeyHorizon, l.ExpiryLimit) }
+
 // MergeExpiryLimits returns the ExpiryLimit of a log that combines two states of it, with the higher of their key horizons.
 func MergeExpiryLimits(a, b *Log) int64 {
 	if a.ExpiryLimit == 0 && b.ExpiryLimit == 0 {
@@ -95,9 +98,7 @@ func (b Batch) LimitExpiry(logID uint64, commitTime int64) Batch {
 // SetHorizons passes the horizons of log to the key index.
 func (x *Indexes) SetHorizons(logID uint64, log *Log) {
 	x.Keys.SetHorizon(logID, log.KeyHorizon)
-	if log.ExpiryLimit != 0 {
-		x.Keys.SetStreamHorizon(logID, log.GetExpiryHorizon())
-	}
+	x.Keys.SetStreamHorizon(logID, log.GetStreamExpiry())
 }
 
 // RenewStreams stores floors with commitTime, and then raises Log.StreamHorizon to horizon, unless that is 0.
@@ -108,7 +109,7 @@ func (b Batch) RenewStreams(logID uint64, commitTime int64, floors []keyindex.St
 // applyRenewStreams counts the floors as fences, which copies and uploads select by their commit times.
 func (s *State) applyRenewStreams(indexes *Indexes, logID uint64, log *Log, reader *codec.Reader) {
 	commitTime, horizon := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
-	if err := indexes.Keys.Import(logID, reader.ReadBytes()); err != nil {
+	if err := indexes.Keys.PutStreamFloors(logID, reader.ReadBytes(), log.Start.Offset); err != nil {
 		panic(fmt.Sprintf("log %d: committed page of floors: %v", logID, err))
 	}
 	s.AdvanceTime(log, commitTime)

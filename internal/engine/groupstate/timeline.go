@@ -140,6 +140,7 @@ func (l *Log) AssumeCommitTimes(clusterTime int64) {
 // setElapsed advances the group's elapsed clock. Its first value is the cluster's time.
 func (s *State) setElapsed(elapsed int64) {
 	if s.Elapsed == 0 {
+		s.EndCaptures()
 		for _, log := range s.Logs {
 			log.AssumeCommitTimes(elapsed)
 		}

@@ -25,14 +25,14 @@ func (step *importStep) getLeadership() *Leadership { return step.target.leaders
 
 func (s *Set) proposeAdmitted(now time.Duration) {
 	if s.scheduler.HasQueuedItems() {
-		if !s.hasSpentBudget && !s.rounds.canStart(now) {
-			s.rounds.scheduleWakeup(s.loop)
+		if !s.hasSpentBudget && !s.rounds.awaitRound(now) {
 			return
 		}
 		s.rounds.startedAt = now
 		for _, leadership := range s.leaderships {
 			leadership.prefetchAdmissions()
 		}
+		s.scheduler.SetProcessorsBusy(s.rounds.hasBusyProcessors)
 		s.scheduler.StartRound(now)
 		if s.hasSpentBudget = s.admitItems(); s.hasSpentBudget {
 			s.loop.Post(func() {}) // The next round continues.
@@ -98,6 +98,9 @@ func (op *operation) enqueue() {
 	if op.upload != nil {
 		op.upload.slot.Enqueue()
 		return
+	}
+	if op.trace != nil {
+		op.trace.enqueuedAt = op.set.loop.Now()
 	}
 	op.item.ArrivedAt, op.item.Deadline = op.arrivedAt, op.deadline
 	op.tenant.share.EnqueuePoint(&op.item)

@@ -78,6 +78,9 @@ func (s *Set) submitAppend(request *nodeapi.Append, now time.Duration) {
 		op.upload, op.deadline = &upload{slot: admission.Upload{Cost: op.item.Cost, Owner: op}}, now+maxUploadQueueTime
 		s.uploads.byRequest[request] = op
 	}
+	if request.Trace != nil {
+		op.trace = &trace{submittedAt: now}
+	}
 	op.deadline = op.limitDeadline(op.deadline)
 	if t := s.findRoutedTenant(request.TenantID); t != nil {
 		op.start(t, nil)

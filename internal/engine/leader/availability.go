@@ -37,33 +37,25 @@ func (leadership *Leadership) endCoverage(isTransfer bool) {
 	}
 }
 
-// TransferCoverage is the coverage that outlasts this node's last transfer of a group. The zero value is none.
-type TransferCoverage struct {
-	set           *Set // That has recorded it. The group can have moved to another shard since.
-	successorTerm uint64
-	startUnixNano int64
+// RecordStart follows StartLeadership. inheritedTerm is the Raft term of the last entry before this leadership's own.
+func (leadership *Leadership) RecordStart(inheritedTerm uint64) {
+	if s := leadership.set; leadership.groupID != metadata.GroupID && leadership.state.Elapsed != 0 { // Otherwise no leader has stored an append.
+		s.statistics.recorder.ReplaceTerm(leadership.groupID, inheritedTerm, s.clock.UnixNano())
+	}
 }
 
-// NewTransferCoverage describes a transfer that now ends the Raft term of this node's leadership.
-func (s *Set) NewTransferCoverage(term uint64) TransferCoverage {
-	return TransferCoverage{set: s, successorTerm: term + 1, startUnixNano: s.clock.UnixNano()}
+// RecordEnd follows End. term is the leadership's Raft term.
+func (leadership *Leadership) RecordEnd(term uint64) {
+	if s := leadership.set; leadership.groupID != metadata.GroupID {
+		s.statistics.recorder.EndTerm(leadership.groupID, term, s.clock.UnixNano())
+	}
 }
 
-// ObserveTerm withdraws the coverage if the successor is replaced before it ends, because it would hide the loss of
-// the successor's counts. It must precede the start of this node's next leadership.
-func (c *TransferCoverage) ObserveTerm(s *Set, groupID uint32, term uint64) {
-	if c.successorTerm == 0 || term <= c.successorTerm {
-		return
+// recordMove is called in both groups of the tenant's move, because a crash can lose the usage of either.
+func (t *tenant) recordMove() {
+	if s := t.set; t.usage.meter.GroupID != 0 {
+		s.statistics.recorder.RecordMove(t.record.Id, t.record.GroupId, t.record.TargetGroupId, s.clock.UnixNano())
 	}
-	if s.clock.UnixNano()-c.startUnixNano <= int64(usage.MaxInterruption) {
-		owner, startUnixNano := c.set, c.startUnixNano
-		if withdraw := func() { owner.statistics.recorder.EndCoverage(groupID, startUnixNano) }; owner == s {
-			withdraw()
-		} else {
-			owner.loop.Post(withdraw)
-		}
-	}
-	*c = TransferCoverage{}
 }
 
 // isClusterFailure reports whether an append has failed for a cause that cannot be its tenant's. The refusals

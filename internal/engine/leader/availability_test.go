@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -62,15 +64,6 @@ func (f *usageFixture) changeLeader(successorNodeID uint32, gap time.Duration) {
 	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
 }
 
-// transferAndReturn ends term 1 with a transfer, and observes laterTerm after gap.
-func (f *usageFixture) transferAndReturn(laterTerm uint64, gap time.Duration) {
-	transfer := f.Set.NewTransferCoverage(1)
-	f.Leadership.End(2)
-	f.Loop.Advance(gap)
-	transfer.ObserveTerm(f.Set, leadertest.GroupID, laterTerm)
-	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
-}
-
 func (f *usageFixture) finishMinute() *fairlogv1.UsageRow {
 	endTime := f.startTime.Add(time.Minute)
 	f.runTicks(endTime.Sub(f.getTime()) + time.Second)
@@ -86,24 +79,11 @@ func TestMinuteWithAnOutageMissesTheTarget(t *testing.T) {
 		expectedUnavailableMs uint64
 		expectedMissed        bool
 	}{
-		"no interruption":            {func(*usageFixture) {}, 0, false},
-		"transfer":                   {func(f *usageFixture) { f.changeLeader(2, 500*time.Millisecond) }, 0, false},
-		"failed transfer":            {func(f *usageFixture) { f.changeLeader(2, 2*time.Second) }, 1400, true},
-		"election":                   {func(f *usageFixture) { f.changeLeader(0, 100*time.Millisecond) }, 100, true},
-		"crash after a transfer":     {func(f *usageFixture) { f.transferAndReturn(3, 100*time.Millisecond) }, 100, true},
-		"one term after a transfer":  {func(f *usageFixture) { f.transferAndReturn(2, 100*time.Millisecond) }, 0, false},
-		"late term after a transfer": {func(f *usageFixture) { f.transferAndReturn(3, 700*time.Millisecond) }, 100, true},
-		"crash that another shard observes": {func(f *usageFixture) {
-			transfer := f.Set.NewTransferCoverage(1)
-			f.Leadership.End(2)
-			f.Loop.Advance(100 * time.Millisecond)
-			other := leadertest.New(t, "a")
-			other.Loop.Advance(f.Loop.Now() - other.Loop.Now())
-			transfer.ObserveTerm(other.Set, leadertest.GroupID, 3)
-			f.Loop.RunUntilIdle()
-			f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
-		}, 100, true},
-		"paused process": {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
+		"no interruption": {func(*usageFixture) {}, 0, false},
+		"transfer":        {func(f *usageFixture) { f.changeLeader(2, 500*time.Millisecond) }, 0, false},
+		"failed transfer": {func(f *usageFixture) { f.changeLeader(2, 2*time.Second) }, 1400, true},
+		"election":        {func(f *usageFixture) { f.changeLeader(0, 100*time.Millisecond) }, 100, true},
+		"paused process":  {func(f *usageFixture) { f.Loop.Advance(30 * time.Second) }, 29450, true},
 		"stalled commit": {func(f *usageFixture) {
 			submitAppend(f.Fixture, "a", "stalled")
 			f.Loop.RunUntilIdle()
@@ -127,6 +107,34 @@ func TestMinuteWithAnOutageMissesTheTarget(t *testing.T) {
 			t.Errorf("%s: row = %v, expected unavailable_ms %d and missed_target %t", name, row, test.expectedUnavailableMs, test.expectedMissed)
 		} else if row.Incomplete != (row.UnavailableMs > 0) {
 			t.Errorf("%s: row = %v, expected incomplete only with an outage", name, row)
+		}
+	}
+}
+
+// Term 1 ends with a transfer, whose coverage lasts until this node leads again.
+func TestMinuteIsIncompleteIfTheEndOfTheInheritedTermIsNotRecorded(t *testing.T) {
+	for inheritedTerm, isExpectedIncomplete := range map[uint64]bool{1: false, 2: true} {
+		f := startUsageFixture(t)
+		f.runTicks(9950 * time.Millisecond) // The next leadership starts in the next period.
+		f.Leadership.RecordEnd(1)
+		f.changeLeader(2, 100*time.Millisecond)
+		f.Leadership.RecordStart(inheritedTerm)
+		if row := f.finishMinute(); row.Incomplete != isExpectedIncomplete || row.UnavailableMs != 0 {
+			t.Errorf("inheritedTerm %d: row = %v, expected incomplete %t and no outage", inheritedTerm, row, isExpectedIncomplete)
+		}
+	}
+}
+
+// The successor of a transfer crashes before it stores any usage. Its predecessor covers only 600 ms of that.
+func TestCrashAfterATransferMarksTheMinuteAndHidesAtMost600Milliseconds(t *testing.T) {
+	for gap, expectedUnavailableMs := range map[time.Duration]uint64{100 * time.Millisecond: 0, 600 * time.Millisecond: 0, 601 * time.Millisecond: 1, 700 * time.Millisecond: 100} {
+		f := startUsageFixture(t)
+		f.runTicks(9950 * time.Millisecond)
+		f.Leadership.RecordEnd(1)
+		f.changeLeader(2, gap)
+		f.Leadership.RecordStart(2)
+		if row := f.finishMinute(); !row.Incomplete || row.UnavailableMs != expectedUnavailableMs || row.MissedTarget != (expectedUnavailableMs > 0) {
+			t.Errorf("gap %v: row = %v, expected incomplete, with %d ms of outage that miss the target", gap, row, expectedUnavailableMs)
 		}
 	}
 }
@@ -177,5 +185,31 @@ func TestCoverageEndsWithTheLastStoredCounts(t *testing.T) {
 	f.Set.FlushUsage()
 	if gaps := f.coverage.ListIncompleteIntervals(f.startTime, f.getTime().Add(time.Millisecond)); len(gaps) != 1 {
 		t.Errorf("incomplete intervals 1 ms after FlushUsage = %v, expected one", gaps)
+	}
+}
+
+func TestBothGroupsOfAMoveRecordIt(t *testing.T) {
+	const otherGroupID = leadertest.GroupID + 1
+	f := startUsageFixture(t)
+	startMove := func(name string, groupID uint32) *metadatapb.Tenant {
+		f.ChangeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: &fairlogv1.MoveTenantRequest{Name: name, GroupId: groupID}}})
+		return f.Metadata.GetTenantByName(name)
+	}
+	f.ChangeMetadata(leadertest.MakeTenantCreation("incoming", otherGroupID))
+	outgoing, incoming := startMove("a", otherGroupID), startMove("incoming", leadertest.GroupID)
+	f.Leadership.PrepareExport(outgoing, true, 0, func(*groupstate.Log, *fairlogv1.Failure) {})
+	f.Leadership.OpenImport(incoming).Activate(groupstate.Move, &groupstate.Log{}, func(bool) {})
+	f.Commit()
+	row := f.finishMinute()
+	var actual [][3]uint64
+	for _, move := range f.coverage.BuildRecord().Moves {
+		actual = append(actual, [3]uint64{move.TenantId, uint64(move.SourceGroupId), uint64(move.TargetGroupId)})
+	}
+	expected := [][3]uint64{{outgoing.Id, leadertest.GroupID, otherGroupID}, {incoming.Id, otherGroupID, leadertest.GroupID}}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("tenant, source and target of each move = %v, expected %v", actual, expected)
+	}
+	if !row.Incomplete || row.UnavailableMs != 0 { // The other group has no coverage.
+		t.Errorf("row = %v, expected incomplete, without unavailable time", row)
 	}
 }

@@ -23,11 +23,11 @@ const (
 // proposal is an entry with the requests that wait for it.
 type proposal struct {
 	index      uint64
-	round      uint64
 	proposedAt time.Duration
 	draft      *groupstate.Draft
 	buffer     *bufferpool.Buffer // A reference to the payload, once the entry is proposed.
 	operations []*operation
+	traces     []*trace // Of those operations.
 	callbacks  []func(*fairlogv1.Failure)
 
 	chunkBuffers []*bufferpool.Buffer // References to the chunks from which buffer is filled.
@@ -94,7 +94,6 @@ func (leadership *Leadership) ProposeEntry() bool {
 	}
 	next.buffer = bufferpool.AllocateUnfilled(next.draft.GetSizeBytes(), next.draft)
 	leadership.log.Propose(next.buffer.Data, next.buffer, &next.draft.Scan)
-	next.round = leadership.set.rounds.startedCount + 1
 	next.index, next.proposedAt = leadership.log.GetLastIndex(), leadership.set.loop.Now()
 	leadership.credits.RecordProposal(next.proposedAt, next.index)
 	leadership.proposals = append(leadership.proposals, next.proposal)
@@ -116,7 +115,7 @@ func (leadership *Leadership) HandleApplied(index uint64) {
 	applied := fifo.PopFirst(&leadership.proposals)
 	applied.buffer.Fill()
 	leadership.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
-	leadership.set.rounds.recordCommit(applied.round)
+	leadership.set.rounds.recordCommit(applied.proposedAt)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)
 		prefetchUnpins(batch)

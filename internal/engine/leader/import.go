@@ -155,6 +155,9 @@ func takeSmallAppends(appends []record.Append) (small []record.Append, cost int)
 func (i Import) Activate(path groupstate.CopyPath, source *groupstate.Log, done func(ok bool)) {
 	t, leadership := i.target, i.target.leadership
 	i.enqueueSteps(done, newImportStep(0, func(draft *groupstate.Draft) {
+		if path == groupstate.Move {
+			t.recordMove()
+		}
 		leadership.takeReading()
 		leadership.clock.minCorrectableElapsed = leadership.clock.elapsed
 		t.phase, t.clock = groupstate.Active, logClock{commitTime: source.LastTime, elapsed: leadership.clock.elapsed}
@@ -181,6 +184,7 @@ func (leadership *Leadership) PrepareExport(record *metadatapb.Tenant, seal bool
 	t.ensureLog()
 	if seal && t.phase == groupstate.Active {
 		t.close(t.refuseAsMoving())
+		t.recordMove()
 		t.phase = groupstate.Sealed
 		leadership.next.draft.Commands = leadership.next.draft.Commands.Seal(t.logID)
 	}

@@ -15,6 +15,8 @@ const (
 	// fenceRate and fenceBurst limit the fences that one tenant writes, whatever its share.
 	fenceRate  = 2000
 	fenceBurst = 4000
+	// fullDiskFenceRate applies while fences come out of the disks' reserve.
+	fullDiskFenceRate = fenceRate / 100
 	// maxLookupQueueTime leaves the rest of maxQueueTime to the disk read and to admission.
 	maxLookupQueueTime = maxQueueTime / 2
 )
@@ -106,7 +108,7 @@ func (op *operation) resolveKey(value keyindex.Value, found bool) {
 	}
 	rate := float64(fenceRate)
 	if leadership.spaceLevel == storage.SpaceFull {
-		rate /= 100 // Fences then come out of the disks' reserve.
+		rate = fullDiskFenceRate
 	}
 	if delay := t.fenceLimit.Take(op.set.loop.Now(), 1, rate, fenceBurst); delay > 0 {
 		op.refuse(t.refuseAsThrottled(delay, "the tenant is over its rate of ResolveKey fences"))

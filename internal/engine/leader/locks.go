@@ -10,6 +10,8 @@ import "github.com/hollowmere/fairlog/internal/storage/keyindex"
 type lockTable struct {
 	buckets []*operation // Its length is a power of two, and at least bucketsPerLock times count.
 	count   int
+	// peakCount is the highest count since the last shrink.
+	peakCount int
 }
 
 const bucketsPerLock = 8
@@ -35,6 +37,7 @@ func (l *lockTable) findHolder(t *tenant, hash keyindex.Hash) *operation { retur
 func (l *lockTable) addHolder(op *operation) {
 	*l.findLink(op.tenant, op.key.Hash) = op
 	l.count++
+	l.peakCount = max(l.peakCount, l.count)
 	if l.count*bucketsPerLock > len(l.buckets) {
 		l.resize(2 * len(l.buckets))
 	}
@@ -48,9 +51,10 @@ func (l *lockTable) removeHolder(op *operation) {
 
 // shrink halves a table that a past backlog has left too large for the CPU cache.
 func (l *lockTable) shrink() {
-	if len(l.buckets) > 8*bucketsPerLock*(l.count+1) {
+	if len(l.buckets) > 8*bucketsPerLock*(l.peakCount+1) {
 		l.resize(len(l.buckets) / 2)
 	}
+	l.peakCount = l.count
 }
 
 func (l *lockTable) resize(bucketCount int) {

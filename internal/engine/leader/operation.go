@@ -43,14 +43,16 @@ const (
 	stageEnded
 )
 
-// operation is one attempt of an append, or one ResolveKey, at the leader.
+// operation is one attempt of an append, one ResolveKey or one change of a consumer, at the leader.
 type operation struct {
 	set     *Set
 	tenant  *tenant
-	request *nodeapi.Append // Nil for ResolveKey.
+	request *nodeapi.Append // Nil unless it is an append.
 	resolve *resolution
+	change  *consumerChange
 	upload  *upload // Set for a bulk append.
 	item    admission.Item
+	trace   *trace // Set if request has a Trace.
 
 	key           keyindex.Key
 	stage         stage
@@ -114,11 +116,16 @@ func (op *operation) start(t *tenant, failure *fairlogv1.Failure) {
 		op.key = t.makeKey(op.getRawKey())
 	}
 	op.routePipeline(t.logID)
+	op.joinTenant(t)
+	op.lockKey()
+}
+
+// joinTenant makes op one of the pending operations of t.
+func (op *operation) joinTenant(t *tenant) {
 	op.tenant, op.stage = t, stageChecking
 	t.leadership.pending.add(op)
 	t.pendingBytes += op.getPendingBytes()
 	t.set.queuedBytes += op.getPendingBytes()
-	op.lockKey()
 }
 
 // markAccepted records that the append has passed checkLimits.
@@ -291,6 +298,11 @@ func (op *operation) reportFailure(failure *fairlogv1.Failure) {
 	if op.answered {
 		return
 	}
+	if op.change != nil {
+		op.answered = true
+		op.change.done(nil, failure)
+		return
+	}
 	if op.request == nil {
 		op.reportResolution(nil, failure)
 		return
@@ -304,6 +316,9 @@ func (op *operation) markProposed() {
 	op.leavePending(stageProposed)
 	next := &op.tenant.leadership.next
 	next.operations = append(next.operations, op)
+	if op.trace != nil {
+		next.traces = append(next.traces, op.trace)
+	}
 }
 
 // completeApplied answers op, whose entry has been applied and has payload.
@@ -315,9 +330,13 @@ func (op *operation) completeApplied(now time.Duration, payload []byte) {
 		op.tenant.recordStored(op, now)
 		op.publishAppend(now, payload)
 		if !op.answered {
+			op.finishTrace(now)
 			op.reportResult(nodeapi.AppendResult{FirstOffset: op.firstOffset, RecordCount: op.request.RecordCount})
 		}
-	case !op.answered:
+	case op.answered:
+	case op.change != nil:
+		op.change.reportResult()
+	default:
 		op.reportResolution(&fairlogv1.KeyResponse{State: fairlogv1.KeyResponse_NOT_STORED, FenceToken: op.resolve.fenceToken}, nil)
 	}
 	op.unlockKey()

@@ -36,8 +36,9 @@ func (r *ranking) addTenant(t *tenant, score float64) {
 	r.highest = r.highest[:min(len(r.highest), reportedTenantCount)]
 }
 
-// tenantScan ranks the tenants that were led at its start, over several rounds of the loop.
+// tenantScan ranks the tenants of the groups that were led at its start, over several rounds of the loop.
 type tenantScan struct {
+	leaderships                               []*Leadership // Those after the one of unvisited.
 	unvisited                                 []*tenant
 	tenantCount                               uint32
 	busy, throttled, overQuota, missingTarget ranking
@@ -50,23 +51,22 @@ func (s *Set) RankTenants(done func()) {
 		scan.waiters = append(scan.waiters, done)
 		return
 	}
-	scan := &tenantScan{waiters: []func(){done}}
-	for _, leadership := range s.leaderships {
-		scan.unvisited = append(scan.unvisited, leadership.tenants...)
-	}
-	s.statistics.scan = scan
+	s.statistics.scan = &tenantScan{leaderships: slices.Clone(s.leaderships), waiters: []func(){done}}
 	s.continueScan()
 }
 
 func (s *Set) continueScan() {
 	scan, now := s.statistics.scan, s.loop.Now()
+	for ; len(scan.unvisited) < maxRankedPerRound && len(scan.leaderships) > 0; scan.leaderships = scan.leaderships[1:] {
+		scan.unvisited = slices.Concat(scan.unvisited, scan.leaderships[0].tenants)
+	}
 	visitCount := min(len(scan.unvisited), maxRankedPerRound)
 	for _, t := range scan.unvisited[:visitCount] {
 		if t.closed == nil {
 			scan.addTenant(t, now)
 		}
 	}
-	if scan.unvisited = scan.unvisited[visitCount:]; len(scan.unvisited) > 0 {
+	if scan.unvisited = scan.unvisited[visitCount:]; len(scan.unvisited)+len(scan.leaderships) > 0 {
 		s.loop.Post(s.continueScan)
 		return
 	}

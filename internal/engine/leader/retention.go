@@ -142,6 +142,14 @@ func (leadership *Leadership) CommitMetadata(done func(*fairlogv1.Failure)) {
 	leadership.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
 }
 
+// requireFormatVersion precedes the first use of streams or consumers, so that no later leader encodes a log for version 3.
+func (leadership *Leadership) requireFormatVersion() {
+	if !leadership.hasRequiredFormat {
+		leadership.hasRequiredFormat = true
+		leadership.CommitMetadata(func(failure *fairlogv1.Failure) { leadership.hasRequiredFormat = failure == nil })
+	}
+}
+
 // enableDropRecords extends batch so that the group records the drops that follow.
 func (leadership *Leadership) enableDropRecords(batch groupstate.Batch) groupstate.Batch {
 	if leadership.state.RecordsDrops() {

@@ -53,6 +53,7 @@ type Config struct {
 	Hasher    keyindex.Hasher
 	Archive   Archive
 	Random    *rand.Rand
+	Rounds    *RoundClock // The same for all shards of the node.
 }
 
 // Set is the Terms of one node, with the queues and limits that they share.
@@ -75,7 +76,7 @@ type Set struct {
 	filterSnapshots filterSnapshotTable
 
 	resumed        []*operation // Must check their predecessor again.
-	rounds         roundClock
+	rounds         shardRounds
 	idleProposals  []proposal
 	idleOperations []*operation // Ended, for reuse.
 	hasPacingTimer bool
@@ -91,7 +92,7 @@ func NewSet(config Config) *Set {
 		nodeID: config.NodeID, host: config.Host, loop: config.Loop, clock: config.Clock, metadata: config.Metadata,
 		scheduler: config.Scheduler, logs: config.Logs, keys: config.Keys, hasher: config.Hasher, random: config.Random,
 		routes:  routeTable{deferred: map[uint32][]deferredRequest{}},
-		archive: config.Archive,
+		archive: config.Archive, rounds: shardRounds{clock: config.Rounds, loop: config.Loop},
 		uploads: uploadSet{byRequest: map[*nodeapi.Append]*operation{}},
 	}
 }

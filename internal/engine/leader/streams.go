@@ -45,10 +45,7 @@ func (t *tenant) getStreams() (*tenantStreams, *fairlogv1.Failure) {
 	if failure := metadata.CheckStreamFormat(t.set.metadata.GetFormatVersion()); failure != nil {
 		return nil, failure
 	}
-	if leadership := t.leadership; !leadership.hasRequiredStreamFormat { // Later leaders must not encode the log for version 3.
-		leadership.hasRequiredStreamFormat = true
-		leadership.CommitMetadata(func(failure *fairlogv1.Failure) { leadership.hasRequiredStreamFormat = failure == nil })
-	}
+	t.leadership.requireFormatVersion()
 	if t.streams == nil {
 		t.streams = &tenantStreams{pins: newPinTable()}
 	}

@@ -50,7 +50,8 @@ type tenant struct {
 	retention         retentionState
 	deferred          deferredRetention
 	trimmedKeys       trimmedKeyState
-	streams           *tenantStreams // Nil before their first use.
+	streams           *tenantStreams        // Nil before their first use.
+	proposedConsumers *groupstate.Consumers // Once all proposals are applied. Nil before this leader's first change.
 }
 
 // getTenant returns the state of record's log logID, which is its current log or the target of its move.

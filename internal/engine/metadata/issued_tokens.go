@@ -28,14 +28,6 @@ func decodeIssuedTokens(cluster *metadatapb.Cluster) issuedTokenTable {
 	return table
 }
 
-func (t *issuedTokenTable) encode(cluster *metadatapb.Cluster) {
-	cluster.RemovedTokenExpireTime = t.removedExpireTime
-	t.tokens.Ascend(func(token *metadatapb.IssuedToken) bool {
-		cluster.IssuedTokens = append(cluster.IssuedTokens, token)
-		return true
-	})
-}
-
 // recordToken adds token, and removes those that had expired at its issue_time.
 func (s *State) recordToken(token *metadatapb.IssuedToken) *fairlogv1.Failure {
 	if failure := s.CheckFormatVersion(FormatVersion4, "the list of tokens"); failure != nil {

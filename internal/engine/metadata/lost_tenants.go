@@ -14,6 +14,13 @@ import (
 // MaxRegisteredLogCount bounds the logs of one RegisterLostTenants.
 const MaxRegisteredLogCount = 1000
 
+// PrecedesRecovery reports whether nextID is a value of the ID counter from before the last recovery of the metadata group.
+func (s *State) PrecedesRecovery(nextID uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.lostHistoryStartIDs) > 0 && nextID < slices.Max(s.lostHistoryStartIDs)+skippedIDCount
+}
+
 // GetFirstLostID returns the lowest ID whose allocation a recovery of the metadata group can have lost, or 0 if there was none.
 func (s *State) GetFirstLostID() uint64 {
 	s.mutex.RLock()

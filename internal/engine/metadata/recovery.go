@@ -82,6 +82,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 	if request.Groups[0].Id == GroupID {
 		firstLostID := cmp.Or(s.firstLostID, s.nextID)
 		s.firstLostID, s.lostHistoryStartIDs = 0, append(slices.Clip(s.lostHistoryStartIDs), firstLostID)
+		s.completeLostMoves(request.MoveTargets, firstLostID+searchedIDCount)
 		s.requireLogVerification(firstLostID + searchedIDCount)
 		s.requireGroupReports(request.DownNodeIds, request.LostNodes, firstLostID)
 		// version is random here, so two recoveries from the same state allocate different log epochs and tenant IDs.
@@ -127,6 +128,21 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.abandonGroupReport(lost.Id)
 	}
 	return nil
+}
+
+// completeLostMoves continues each tenant in the newest of targets, whose activation has made its move final. It omits a
+// target that can follow an epoch which the metadata lacks: that of a lost or unfinished recovery, or of a restore.
+func (s *State) completeLostMoves(targets []*metadatapb.FoundLog, endLogID uint64) {
+	for _, target := range targets {
+		tenant := s.tenantsByID[target.TenantId]
+		if tenant == nil || target.LogId < s.nextID || target.LogId >= endLogID || !s.hasRule(ruleIDSkips) || s.checkGroupExists(target.GroupId) != nil {
+			continue
+		}
+		isRecovering := s.groups[tenant.GroupId].Recovery != nil || s.groups[target.GroupId].Recovery != nil
+		if !isRecovering && tenant.SurvivingVersion == 0 && !IsRestoring(tenant) {
+			s.endMove(tenant, target.GroupId, target.LogId)
+		}
+	}
 }
 
 // restartMove drops the target of a move, which can have copied records or keys that its source has lost.

@@ -217,6 +217,7 @@ func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Fail
 
 func validateRestoreClusterState(request *metadatapb.RestoreClusterState) *fairlogv1.Failure {
 	failure := cmp.Or(validateRange("length of revoked_token_ids", len(request.GetRevokedTokenIds()), 0, MaxRestoredEntryCount),
+		validateRange("length of retired_key_ids", len(request.GetRetiredKeyIds()), 0, maxRetiredKeyCount),
 		validateRange("length of deleted_names", len(request.GetDeletedNames()), 0, MaxRestoredEntryCount))
 	if request.GetTokenSuspension() != nil {
 		failure = cmp.Or(failure, validateName("archive_id", request.ArchiveId))
@@ -239,6 +240,9 @@ func (s *State) restoreClusterState(request *metadatapb.RestoreClusterState, ver
 	for _, tokenID := range addedIDs {
 		_ = s.revokeToken(tokenID, version) // The limit has been checked.
 	}
+	for _, keyID := range request.RetiredKeyIds {
+		_ = s.retireKey(keyID, version) // It refuses only the active key, which the proposer's file has then retired.
+	}
 	s.addDeletedNames(request.DeletedNames)
 	// The catalog lacks the tenants and revocations within the archive's lag. A repeated restore does not undo the tokens' acceptance.
 	if request.ArchiveId != "" && request.ArchiveId != s.archiveID {
@@ -247,7 +251,9 @@ func (s *State) restoreClusterState(request *metadatapb.RestoreClusterState, ver
 	catalog := fmt.Sprintf("%s/%d", request.ArchiveId, request.MetadataVersion)
 	if request.TokenSuspension != nil && request.ArchiveId != s.archiveID && catalog != s.suspendingCatalog {
 		s.suspendingCatalog = catalog
-		s.tokenSuspension.Store(request.TokenSuspension)
+		suspension := proto.CloneOf(request.TokenSuspension)
+		suspension.KeyIds = s.tokenSuspension.Load().GetKeyIds()
+		s.tokenSuspension.Store(suspension)
 	}
 	return nil
 }

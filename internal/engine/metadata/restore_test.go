@@ -159,6 +159,16 @@ func TestResumedRestoreTakesNewSettingsButNoOtherHistory(t *testing.T) {
 	applyAndReload(t, s, newStartRestore(archived, 1))
 }
 
+func TestRestoreKeepsTheSuspensionOfKeys(t *testing.T) {
+	s := newTestState(t, 3, 2)
+	s.tokenSuspension.Store(&metadatapb.TokenSuspension{IssuedBefore: 1, KeyIds: []uint64{7}})
+	state := &metadatapb.RestoreClusterState{ArchiveId: "0123456789abcdef", TokenSuspension: &metadatapb.TokenSuspension{IssuedBefore: 2}}
+	applyCommands(t, s, &metadatapb.Command{Operation: &metadatapb.Command_RestoreClusterState{RestoreClusterState: state}})
+	if _, actual := s.GetKeyRestrictions(); actual.IssuedBefore != 2 || len(actual.KeyIds) != 1 {
+		t.Errorf("token_suspension = %v, expected issued_before 2 and key 7", actual)
+	}
+}
+
 func TestRestoreKeepsRevocationsAndDeletedNames(t *testing.T) {
 	s := newTestState(t, 3, 2)
 	archived := newArchivedTenant()

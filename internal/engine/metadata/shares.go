@@ -225,6 +225,13 @@ func (s *State) GetGuaranteedRate(tenant *metadatapb.Tenant) uint64 {
 	return rate
 }
 
+// CountTenants returns the number of tenants.
+func (s *State) CountTenants() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.tenantsByID)
+}
+
 // CountTenantsByNode returns the number of tenants with a desired replica on each node that has a data group.
 func (s *State) CountTenantsByNode() map[uint32]int {
 	s.mutex.RLock()

@@ -39,6 +39,7 @@ type State struct {
 	latencyTargetNs   atomic.Int64  // As in metadatapb.Cluster.
 	isBalancingPaused atomic.Bool
 	tokenSuspension   atomic.Pointer[metadatapb.TokenSuspension]
+	keyStates         atomic.Pointer[metadatapb.KeyStates]
 	checksum          atomic.Pointer[Checksum] // Cache of ComputeChecksum.
 
 	mutex               sync.RWMutex
@@ -109,14 +110,19 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 		s.revokedTokenIDs.ReplaceOrInsert(tokenID)
 	}
 	s.issuedTokens = decodeIssuedTokens(cluster)
+	s.restoreKeyStates(cluster)
 	s.version.Store(cluster.Version)
 }
 
 // Snapshot returns the whole state, with nodes and groups sorted by ID and tenants by name.
 // It shares their messages with s.
-func (s *State) Snapshot() *metadatapb.Cluster {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+func (s *State) Snapshot() *metadatapb.Cluster { return s.Capture()() }
+
+// Capture returns a function that gives the present result of Snapshot, later and on any goroutine. Only that function
+// takes time in proportion to the tenants and tokens.
+func (s *State) Capture() (buildCluster func() *metadatapb.Cluster) {
+	s.mutex.Lock() // A tree records that it has a clone.
+	defer s.mutex.Unlock()
 	cluster := &metadatapb.Cluster{
 		Version: s.version.Load(), Term: s.term.Load(), NextId: s.nextID, FirstLostId: s.firstLostID, PointCapacity: s.pointCapacity,
 		FormatVersion: s.formatVersion.Load(), LatencyTargetNs: s.latencyTargetNs.Load(), BalancingPaused: s.IsBalancingPaused(),
@@ -125,18 +131,23 @@ func (s *State) Snapshot() *metadatapb.Cluster {
 		DeletedNames: slices.Clip(s.deletedNames), SkippedIds: s.skippedIDs, ArchiveProvisional: s.isArchiveProvisional,
 		ArchiveLocation: s.archiveLocation, TokenSuspension: s.tokenSuspension.Load(), LostHistoryStartIds: s.lostHistoryStartIDs,
 		CatalogTime: s.catalogTime, SuspendingCatalog: s.suspendingCatalog, MayHaveLostTenants: s.mayHaveLostTenants,
-		Tenants: make([]*metadatapb.Tenant, 0, len(s.tenantsByID)), FoundingGroupCount: s.foundingGroupCount,
+		FoundingGroupCount: s.foundingGroupCount, KeyStates: s.GetKeyStates(),
 	}
-	s.orderedTenants.Ascend(func(tenant *metadatapb.Tenant) bool {
-		cluster.Tenants = append(cluster.Tenants, tenant)
+	cluster.RemovedTokenExpireTime = s.issuedTokens.removedExpireTime
+	tenants, revokedTokenIDs, issuedTokens := s.orderedTenants.Clone(), s.revokedTokenIDs.Clone(), s.issuedTokens.tokens.Clone()
+	return sync.OnceValue(func() *metadatapb.Cluster {
+		cluster.Tenants, cluster.RevokedTokenIds, cluster.IssuedTokens = listItems(tenants), listItems(revokedTokenIDs), listItems(issuedTokens)
+		return cluster
+	})
+}
+
+func listItems[Item any](tree *btree.BTreeG[Item]) []Item {
+	items := slices.Grow([]Item(nil), tree.Len())
+	tree.Ascend(func(item Item) bool {
+		items = append(items, item)
 		return true
 	})
-	s.revokedTokenIDs.Ascend(func(tokenID string) bool {
-		cluster.RevokedTokenIds = append(cluster.RevokedTokenIds, tokenID)
-		return true
-	})
-	s.issuedTokens.encode(cluster)
-	return cluster
+	return items
 }
 
 // Apply executes the command at Raft index version. A refused command changes only the version and the catalog time.
@@ -187,6 +198,10 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 		return s.addGroups(int(operation.AddGroups.Count))
 	case *metadatapb.Command_RecordToken:
 		return s.recordToken(operation.RecordToken)
+	case *metadatapb.Command_ActivateKey:
+		return s.activateKey(operation.ActivateKey.KeyId, version)
+	case *metadatapb.Command_RetireKey:
+		return s.retireKey(operation.RetireKey.KeyId, version)
 	case *metadatapb.Command_RevokeToken:
 		return s.revokeToken(operation.RevokeToken.TokenId, version)
 	case *metadatapb.Command_RaiseFormatVersion:

@@ -79,6 +79,10 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRange("count", operation.AddGroups.GetCount(), 1, MaxGroupCount)
 	case *metadatapb.Command_RecordToken:
 		return validateRange("length of the token's id", len(operation.RecordToken.GetId()), 1, maxTokenIDBytes)
+	case *metadatapb.Command_ActivateKey:
+		return validateNonzero("key_id", operation.ActivateKey.GetKeyId())
+	case *metadatapb.Command_RetireKey:
+		return validateNonzero("key_id", operation.RetireKey.GetKeyId())
 	case *metadatapb.Command_RevokeToken:
 		return validateRange("length of token_id", len(operation.RevokeToken.GetTokenId()), 1, maxTokenIDBytes)
 	case *metadatapb.Command_RaiseFormatVersion:

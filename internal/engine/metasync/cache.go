@@ -44,7 +44,8 @@ type Cache struct {
 	historyBytes int
 	lastResult   *fairlogv1.Failure // Of the last applied command.
 	fetching     bool
-	newest       offer // Since the running fetch began.
+	sourceID     uint32 // Of the last fetch.
+	newest       offer  // Since that began. Of equal versions it has one of another node than sourceID, if any.
 	waiters      []versionWaiter
 
 	syncing      bool
@@ -103,15 +104,15 @@ func (c *Cache) ReplaceMetadata(cluster *metadatapb.Cluster) {
 	c.history, c.historyBytes = nil, 0
 }
 
-// FetchIfNewer fetches the metadata from a node that has version, unless this node has that version too.
+// FetchIfNewer records that nodeID has version. Unless this node has it too, it fetches the newest metadata on offer.
 func (c *Cache) FetchIfNewer(nodeID uint32, version uint64) {
 	if version <= c.state.GetVersion() {
 		return
 	}
-	if version >= c.newest.version {
+	if version > c.newest.version || version == c.newest.version && nodeID != c.sourceID {
 		c.newest = offer{nodeID: nodeID, version: version}
 	}
-	c.fetchMetadata(nodeID)
+	c.fetchMetadata(c.newest.nodeID) // Statuses are periodic, so nodeID can be the source again after each timeout.
 }
 
 // IsFetching reports whether newer metadata has been requested from another node.
@@ -121,7 +122,7 @@ func (c *Cache) fetchMetadata(nodeID uint32) {
 	if c.fetching {
 		return
 	}
-	c.fetching, c.newest = true, offer{}
+	c.fetching, c.sourceID, c.newest = true, nodeID, offer{}
 	request := &peerpb.Request{Method: peerpb.Request_GET_METADATA, Version: c.state.GetVersion()}
 	c.caller.Call(nodeID, request, metadataFetchTimeout, func(response *peerpb.Response) {
 		c.fetching = false
@@ -168,8 +169,8 @@ func (c *Cache) ServeFetch(request *peerpb.Request, respond func(*peerpb.Respons
 		respond(response, nil)
 		return
 	}
-	cluster := c.state.Snapshot()
-	c.loop.Go(func() { response.Data = codec.MustMarshal(cluster) }, func() { respond(response, nil) })
+	buildCluster := c.state.Capture()
+	c.loop.Go(func() { response.Data = codec.MustMarshal(buildCluster()) }, func() { respond(response, nil) })
 }
 
 // waitForMetadata calls done once this node has version, which sourceID has.

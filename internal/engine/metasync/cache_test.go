@@ -18,9 +18,15 @@ type mockCaller struct {
 	source    *Cache
 	responses []*peerpb.Response // Of GET_METADATA.
 	isSilent  bool
+	// lostNodeID is a node whose requests time out.
+	lostNodeID uint32
 }
 
-func (m *mockCaller) Call(_ uint32, request *peerpb.Request, _ time.Duration, done func(*peerpb.Response)) {
+func (m *mockCaller) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
+	if nodeID == m.lostNodeID {
+		m.source.loop.After(timeout, func() { done(&peerpb.Response{Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "no response")}) })
+		return
+	}
 	if m.isSilent {
 		return
 	}
@@ -57,6 +63,25 @@ func TestCacheFetchesWholeMetadataAndThenOnlyChanges(t *testing.T) {
 	}
 	if responses := caller.responses; len(responses) != 2 || len(responses[1].Changes) != 1 || responses[1].Data != nil {
 		t.Fatalf("responses = %v, expected the whole metadata and then one change", responses)
+	}
+}
+
+// The timeout is a multiple of the statuses' period, so the first status after each failure is that of the same node.
+func TestFailedFetchIsRepeatedAtAnotherNode(t *testing.T) {
+	const statusPeriod = 100 * time.Millisecond
+	for _, nodeIDs := range [][]uint32{{3, 1}, {3, 1, 3}} {
+		loop, cache, caller := newCaches(t)
+		caller.lostNodeID = 3
+		expected := caller.source.state.GetVersion()
+		for loop.Now() <= metadataFetchTimeout {
+			for _, nodeID := range nodeIDs {
+				cache.FetchIfNewer(nodeID, expected)
+			}
+			loop.Advance(statusPeriod)
+		}
+		if actual := cache.state.GetVersion(); actual != expected {
+			t.Errorf("version after one timeout with statuses of nodes %v = %d, expected %d", nodeIDs, actual, expected)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ type fixedSource struct {
 
 func (s fixedSource) CaptureState() storage.Capture {
 	position := s.store.WAL.GetEndPosition()
-	return storage.Capture{State: s.state, ReplayPosition: position, RetainPosition: position}
+	return storage.Capture{State: func() []byte { return s.state }, ReplayPosition: position, RetainPosition: position}
 }
 
 func (s fixedSource) GetPinnedPosition() uint64 { return 0 }
@@ -45,7 +45,7 @@ func TestOnlyAnInconsistentCheckpointCountsAsCorrupt(t *testing.T) {
 	} {
 		directory := t.TempDir()
 		requireNoError(t, os.CopyFS(directory, os.DirFS(source)))
-		h, _ := openStore(t, directory, 0)
+		h, _ := openStore(t, directory, 0, 1)
 		state, _ := h.store.GetCheckpoint()
 		checkpoint := &checkpointpb.Checkpoint{}
 		requireNoError(t, checkpoint.UnmarshalVT(state[1:]))
@@ -55,7 +55,7 @@ func TestOnlyAnInconsistentCheckpointCountsAsCorrupt(t *testing.T) {
 		h.store.RequestCheckpoint(func() {})
 		h.loop.Advance(time.Second)
 		requireNoError(t, h.store.Close())
-		_, config := openStore(t, directory, time.Minute)
+		_, config := openStore(t, directory, time.Minute, 1)
 		if _, err := node.New(config); err == nil || !strings.Contains(err.Error(), expected) || errors.Is(err, vfs.ErrCorrupt) != test.isCorrupt {
 			t.Errorf("error = %v, expected one with %q and isCorrupt = %t", err, expected, test.isCorrupt)
 		}

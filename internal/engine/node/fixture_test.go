@@ -14,12 +14,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/daemon"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-var fixtureOutput = flag.String("fixture-output", "", "new directory in which TestNewDirectoryOpens keeps its data")
+var fixtureOutput = flag.String("fixture-output", "", "new directory in which TestNewDirectoryOpens or TestNewShardedDirectoryOpens keeps its data")
 
 // The fixture is written in three stages, each of which ends up in other files.
 const (
@@ -52,26 +51,25 @@ func listStageAppends(stage string) []testAppend {
 	return append(appends, bulk)
 }
 
-func writeFixture(t *testing.T, directory string) {
+func initializeFixture(t *testing.T, directory string, groupCount int) {
 	requireNoError(t, os.MkdirAll(directory, 0o755))
 	requireNoError(t, clusterkey.Generate(filepath.Join(directory, keyFileName)))
 	key, err := clusterkey.Load(filepath.Join(directory, keyFileName))
 	requireNoError(t, err)
-	spec := metadata.Spec{GroupCount: 2, Nodes: []metadata.NodeSpec{
+	spec := metadata.Spec{GroupCount: groupCount, Nodes: []metadata.NodeSpec{
 		{ID: 1, Zone: "a", GRPCAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7401", PeerAddress: "127.0.0.1:7402"},
 	}}
 	requireNoError(t, daemon.Initialize(spec, 1, filepath.Join(directory, dataDirectoryName), key))
+}
+
+func writeFixture(t *testing.T, directory string) {
+	initializeFixture(t, directory, 2)
 	h := openHarness(t, directory, 0)
 	request := &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{{Name: "payments", Weight: 3}, {Name: "imports"}}}
-	requireResult(h, func(done func(struct{}, *fairlogv1.Failure)) {
-		command := &metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: request}}
-		h.engine.ProposeMetadata(command, func(failure *fairlogv1.Failure) { done(struct{}{}, failure) })
-	})
+	h.changeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: request}})
 	idleTimes := map[string]time.Duration{compactedStage: 11 * time.Minute, checkpointedStage: 5 * time.Second}
 	for _, stage := range fixtureStages {
-		requireResult(h, func(done func(struct{}, *fairlogv1.Failure)) {
-			h.store.RequestCheckpoint(func() { done(struct{}{}, nil) })
-		})
+		h.writeCheckpoint()
 		checkpointCount := h.store.GetCheckpointCount()
 		for _, a := range listStageAppends(stage) {
 			if result := h.submitAppend(a, 0); result.Failure != nil {
@@ -79,14 +77,17 @@ func writeFixture(t *testing.T, directory string) {
 			}
 		}
 		h.resolveKey("payments", stage+"-fenced")
-		requireResult(h, func(done func(uint64, *fairlogv1.Failure)) {
-			h.shard.Trim(nodeapi.TrimRequest{TenantID: h.getTenantID("payments"), Offset: trimOffsets[stage]}, done)
-		})
+		h.trimLog("payments", trimOffsets[stage])
 		h.loop.Advance(idleTimes[stage])
 		if actual, expected := h.store.GetCheckpointCount() > checkpointCount, stage != tailStage; actual != expected {
 			t.Fatalf("stage %s is checkpointed = %t, expected %t", stage, actual, expected)
 		}
 	}
+	closeFixture(h, directory)
+}
+
+func closeFixture(h *harness, directory string) {
+	t := h.t
 	requireNoError(t, h.store.Close()) // It writes nothing, like a crash.
 	// These files are only free space, and a node creates them again.
 	spares, err := filepath.Glob(filepath.Join(directory, dataDirectoryName, "wal", "*.spare"))

@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
@@ -32,10 +33,33 @@ const (
 type harness struct {
 	t        *testing.T
 	loop     *eventloop.Manual
+	idleTime time.Duration // That the node's clocks have skipped.
 	store    *storage.Store
 	metadata *metadata.State
-	engine   nodeapi.Engine
-	shard    nodeapi.Shard
+	engine   *node.Node
+}
+
+// shardLoop lets several shards run on the loop of a harness.
+type shardLoop struct {
+	*eventloop.Manual
+	harness   *harness
+	batchHook func()
+}
+
+func (l *shardLoop) SetBatchHook(hook func()) { l.batchHook = hook }
+func (l *shardLoop) Now() time.Duration       { return l.Manual.Now() + l.harness.idleTime }
+func (l *shardLoop) UnixNano() int64          { return l.Manual.UnixNano() + int64(l.harness.idleTime) }
+
+func (h *harness) createLoops(count int) (loops []eventloop.Loop) {
+	for range count {
+		loops = append(loops, &shardLoop{Manual: h.loop, harness: h, batchHook: func() {}})
+	}
+	h.loop.SetBatchHook(func() {
+		for _, loop := range loops {
+			loop.(*shardLoop).batchHook()
+		}
+	})
+	return loops
 }
 
 // nullTransport is the transport of a node without peers.
@@ -46,6 +70,7 @@ func (nullTransport) GetPeerState(uint32) transport.PeerState                   
 func (nullTransport) SetHandler(transport.Handler)                                  {}
 func (nullTransport) SetAddress(uint32, string)                                     {}
 func (t nullTransport) GetSender(int) transport.Sender                              { return t }
+func (nullTransport) HasBacklog(uint32, transport.Class) bool                       { return false }
 func (nullTransport) Send(uint32, transport.Class, [][]byte, ...*bufferpool.Buffer) {}
 
 func requireNoError(t *testing.T, err error) {
@@ -56,22 +81,24 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // openStore returns a harness without an engine, and the configuration of that engine.
-func openStore(t *testing.T, directory string, startTime time.Duration) (*harness, node.Config) {
+func openStore(t *testing.T, directory string, startTime time.Duration, shardCount int) (*harness, node.Config) {
 	t.Helper()
 	key, err := clusterkey.Load(filepath.Join(directory, keyFileName))
 	requireNoError(t, err)
 	h := &harness{t: t, loop: eventloop.NewManual(), metadata: metadata.NewState()}
 	h.loop.Advance(startTime)
+	dataDirectory := filepath.Join(directory, dataDirectoryName)
+	loops := h.createLoops(max(shardCount, storage.CountShards(vfs.NewOS(), dataDirectory)))
 	random, logger := rand.New(rand.NewPCG(1, uint64(startTime))), slog.New(slog.NewTextHandler(t.Output(), nil))
 	onFatal := func(err error) { t.Fatalf("the node stopped: %v", err) }
 	h.store, err = storage.Open(storage.Options{
-		Loop: h.loop, FS: vfs.NewOS(), Directory: filepath.Join(directory, dataDirectoryName), ClusterID: key.GetClusterID(), NodeID: 1,
+		Loop: loops[0], ShardLoops: loops, FS: vfs.NewOS(), Directory: dataDirectory, ClusterID: key.GetClusterID(), NodeID: 1,
 		Random: random, Logger: logger, OnFatal: onFatal, SegmentBytes: testSegmentBytes,
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = h.store.Close() })
 	return h, node.Config{
-		NodeID: 1, Loops: []eventloop.Loop{h.loop}, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
+		NodeID: 1, Loops: loops, SurplusShardCount: len(loops) - shardCount, Store: h.store, Transport: nullTransport{}, Metadata: h.metadata,
 		HashSecret: key.GetHashSecret(), Random: random, Logger: logger, OnFatal: onFatal,
 		Continuity:       rollback.ResumeContinuityMark(make([]uint64, rollback.MarkFileWordCount), 0, h.store.GetDiskID(), h.store.GetBoots()),
 		AssumeNoRollback: true, // No continuity mark outlives a harness.
@@ -81,13 +108,45 @@ func openStore(t *testing.T, directory string, startTime time.Duration) (*harnes
 // openHarness starts the node in directory, at startTime after the virtual clock's epoch.
 func openHarness(t *testing.T, directory string, startTime time.Duration) *harness {
 	t.Helper()
-	h, config := openStore(t, directory, startTime)
-	engine, err := node.New(config)
-	requireNoError(t, err)
-	engine.SetSeeds(nil)
-	h.engine, h.shard = engine, engine.ListShards()[0]
-	h.loop.Advance(2 * time.Second) // For the elections.
+	h, config := openStore(t, directory, startTime, 1)
+	h.startEngine(config)
 	return h
+}
+
+func (h *harness) startEngine(config node.Config) {
+	h.t.Helper()
+	var err error
+	h.engine, err = node.New(config)
+	requireNoError(h.t, err)
+	h.engine.SetSeeds(nil)
+	h.loop.Advance(2 * time.Second) // For the elections.
+}
+
+func (h *harness) getTime() time.Time { return time.Unix(0, h.loop.UnixNano()).Add(h.idleTime) }
+
+func (h *harness) findShard(tenant string) nodeapi.Shard {
+	return h.engine.ListShards()[h.engine.GetShardIndex(h.metadata.GetTenant(h.getTenantID(tenant)).GroupId)]
+}
+
+func (h *harness) changeMetadata(command *metadatapb.Command) {
+	h.t.Helper()
+	requireResult(h, func(done func(struct{}, *fairlogv1.Failure)) {
+		h.engine.ProposeMetadata(command, func(failure *fairlogv1.Failure) { done(struct{}{}, failure) })
+	})
+}
+
+func (h *harness) writeCheckpoint() {
+	h.t.Helper()
+	requireResult(h, func(done func(struct{}, *fairlogv1.Failure)) {
+		h.store.RequestCheckpoint(func() { done(struct{}{}, nil) })
+	})
+}
+
+func (h *harness) trimLog(tenant string, offset uint64) {
+	h.t.Helper()
+	requireResult(h, func(done func(uint64, *fairlogv1.Failure)) {
+		h.findShard(tenant).Trim(nodeapi.TrimRequest{TenantID: h.getTenantID(tenant), Offset: offset}, done)
+	})
 }
 
 // waitForResult runs the loop until start's callback has been called.
@@ -128,11 +187,12 @@ type testAppend struct {
 	headers     map[string]string
 	records     [][]byte
 	isBulk      bool
+	streams     *nodeapi.AppendStreams
 }
 
 // appendSink uploads the body of a bulk append as it is granted.
 type appendSink struct {
-	harness   *harness
+	shard     nodeapi.Shard
 	body      []byte
 	sentBytes uint32
 	done      func(nodeapi.AppendResult, *fairlogv1.Failure)
@@ -140,7 +200,7 @@ type appendSink struct {
 
 func (s *appendSink) GrantBytes(request *nodeapi.Append, grantedBytes uint32) {
 	for chunk := range slices.Chunk(s.body[s.sentBytes:grantedBytes], fairlogv1.MaxChunkBytes) {
-		s.harness.loop.Post(func() { s.harness.shard.AddChunk(request, bufferpool.Wrap(chunk)) })
+		s.shard.GetLoop().Post(func() { s.shard.AddChunk(request, bufferpool.Wrap(chunk)) })
 	}
 	s.sentBytes = grantedBytes
 }
@@ -152,17 +212,17 @@ func (s *appendSink) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendResu
 func (h *harness) submitAppend(a testAppend, fenceToken uint64) nodeapi.AppendResult {
 	h.t.Helper()
 	digest, bodyBytes := record.DigestRecords(a.records)
-	sink := &appendSink{harness: h}
+	sink := &appendSink{shard: h.findShard(a.tenant)}
 	request := &nodeapi.Append{
 		TenantID: h.getTenantID(a.tenant), Key: []byte(a.key), Headers: record.EncodeHeaders(a.headers), Records: a.records,
-		RecordCount: uint32(len(a.records)), BodyBytes: uint32(bodyBytes), Digest: digest, FenceToken: fenceToken, Sink: sink,
+		RecordCount: uint32(len(a.records)), BodyBytes: uint32(bodyBytes), Digest: digest, FenceToken: fenceToken, Streams: a.streams, Sink: sink,
 	}
 	if a.isBulk {
 		request.Records, sink.body = nil, record.EncodeBody(nil, a.records)
 	}
 	result, _ := waitForResult(h, func(done func(nodeapi.AppendResult, *fairlogv1.Failure)) {
 		sink.done = done
-		h.shard.SubmitAppends(request)
+		sink.shard.SubmitAppends(request)
 	})
 	return result
 }
@@ -170,13 +230,13 @@ func (h *harness) submitAppend(a testAppend, fenceToken uint64) nodeapi.AppendRe
 func (h *harness) resolveKey(tenant, key string) *fairlogv1.KeyResponse {
 	h.t.Helper()
 	return requireResult(h, func(done func(*fairlogv1.KeyResponse, *fairlogv1.Failure)) {
-		h.shard.QueryKey(nodeapi.KeyQuery{TenantID: h.getTenantID(tenant), Key: []byte(key), Resolve: true}, done)
+		h.findShard(tenant).QueryKey(nodeapi.KeyQuery{TenantID: h.getTenantID(tenant), Key: []byte(key), FirstSentTime: h.getTime().UnixNano(), Resolve: true}, done)
 	})
 }
 
 func (h *harness) readLog(tenant string, offset uint64) (nodeapi.ReadResult, *fairlogv1.Failure) {
 	h.t.Helper()
 	return waitForResult(h, func(done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-		h.shard.Read(nodeapi.ReadRequest{TenantID: h.getTenantID(tenant), Offset: offset, MaxBytes: 1 << 20}, done)
+		h.findShard(tenant).Read(nodeapi.ReadRequest{TenantID: h.getTenantID(tenant), Offset: offset, MaxBytes: 1 << 20}, done)
 	})
 }

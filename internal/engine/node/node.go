@@ -10,6 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/control"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
@@ -58,6 +59,7 @@ type Config struct {
 type Node struct {
 	*control.Node
 	shards []*shard.Shard
+	rounds leader.RoundClock
 }
 
 // New recovers a node from its store, and starts it. It blocks while it replays the WAL. An error
@@ -99,7 +101,7 @@ func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shar
 	}
 	return shard.New(shard.Config{
 		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: store.WAL, Disk: store, Peers: peers,
-		Metadata: config.Metadata, Clock: n.GetClock(), Logger: config.Logger, Observer: config.Observer,
+		Metadata: config.Metadata, Clock: n.GetClock(), Rounds: &n.rounds, Logger: config.Logger, Observer: config.Observer,
 		Indexes: own.Indexes, Random: own.Random, Admission: config.Admission,
 		ShardCount: len(config.Loops), MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {

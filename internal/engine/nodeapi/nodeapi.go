@@ -26,6 +26,7 @@ type Shard interface {
 	GetLoop() eventloop.Loop
 
 	Restorer
+	ConsumerStore
 
 	// PrepareAppends does the work for appends that needs no state of the loop. It is safe for concurrent
 	// use. Calling it before SubmitAppends is optional, and changes no result.
@@ -137,6 +138,8 @@ type Append struct {
 	Refusal *fairlogv1.Failure
 
 	Sink AppendSink
+	// Trace, if set, has DecodeUs. The engine adds the phases up to ApplyUs if it stores the append.
+	Trace *fairlogv1.AppendTrace
 
 	// PreparedKey is set by PrepareAppends.
 	PreparedKey keyindex.Key

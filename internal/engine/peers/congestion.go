@@ -23,8 +23,10 @@ func (s *Set) startQueueProbe(now time.Duration, p *Peer) {
 	if probe.isRunning || now < probe.sentAt+s.config.Metadata.GetLatencyTarget() {
 		return
 	}
-	probe.isRunning, probe.sentAt = true, now
+	quorumRate := float64(p.Link.quorumBytes) / max(now-probe.sentAt, time.Millisecond).Seconds()
+	probe.isRunning, probe.sentAt, p.Link.quorumBytes = true, now, 0
 	s.sendPing(p, func() {
+		p.Link.recordQuorumRate(quorumRate, s.config.Loop.Now()-now, s.config.Metadata.GetLatencyTarget())
 		probe.isRunning, probe.previousQueue = false, s.config.Loop.Now()-now-p.Link.baseline
 		if probe.previousQueue > s.config.Metadata.GetLatencyTarget() {
 			probe.queueExpiry = s.config.Loop.Now() + queueMemory

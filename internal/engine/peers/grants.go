@@ -26,12 +26,12 @@ func (p *Peer) SetGrant(now time.Duration, grant admission.Grant) {
 func (p *Peer) fillGrant(status *peerpb.Status, now time.Duration) {
 	demand := p.getOwnDemand(now)
 	status.PointWeight, status.BulkWeight, status.ElasticRate = demand.PointWeight, demand.BulkWeight, demand.Rate
-	status.PointGrant, status.BulkGrant = p.grant.PointRate, p.grant.BulkRate
+	status.PointGrant, status.BulkGrant, status.IsDiskOverloaded = p.grant.PointRate, p.grant.BulkRate, p.grant.IsOverloaded
 }
 
 // applyGrant passes the grant in the peer's status to its windows.
 func (p *Peer) applyGrant(now time.Duration) {
-	p.divideGrant(now, admission.Grant{PointRate: p.Status.PointGrant, BulkRate: p.Status.BulkGrant})
+	p.divideGrant(now, admission.Grant{PointRate: p.Status.PointGrant, BulkRate: p.Status.BulkGrant, IsOverloaded: p.Status.IsDiskOverloaded})
 }
 
 // getOwnDemand returns what the shards of this node ask of the peer's disk. Other nodes see them as one scheduler.

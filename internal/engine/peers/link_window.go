@@ -41,6 +41,8 @@ type LinkWindow struct {
 	noiseMeasuredAt time.Duration
 	suspendedBytes  int // The sizeBytes before a round that probes the noise, or 0.
 
+	quorumBytes int // Sent outside the window since the last queue probe began.
+
 	// A round lasts for the latency target, and at least a round trip. Its lowest delay ignores stalls, and
 	// decides a cut. Its highest delay limits the growth.
 	roundStart     time.Duration
@@ -57,6 +59,17 @@ func (w *LinkWindow) AddSentBytes(sentBytes int) {
 	w.inFlightBytes += sentBytes
 	w.unpingedBytes += sentBytes
 	w.roundPeakBytes = max(w.roundPeakBytes, w.inFlightBytes)
+}
+
+// AddQuorumBytes counts entries that have been sent outside the window.
+func (w *LinkWindow) AddQuorumBytes(sentBytes int) { w.quorumBytes += sentBytes }
+
+// recordQuorumRate follows a ping behind the quorum's bytes. If the link has carried bytesPerSecond without a queue, the window
+// permits that rate too. A follower whose disk turns slow would otherwise fall behind while its window grows.
+func (w *LinkWindow) recordQuorumRate(bytesPerSecond float64, delay, latencyTarget time.Duration) {
+	if quietLimit := w.baseline + time.Duration(linkQueueFraction*float64(latencyTarget)); delay <= quietLimit {
+		w.sizeBytes = max(w.sizeBytes, int(bytesPerSecond*quietLimit.Seconds()))
+	}
 }
 
 func (w *LinkWindow) needsPing() bool {

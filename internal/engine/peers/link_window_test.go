@@ -80,3 +80,14 @@ func TestLinkWindowDrainsItsQueueAfterNoiseHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkWindowPermitsOnlyARateThatWasCarriedWithoutAQueue(t *testing.T) {
+	const latencyTarget, bytesPerSecond = 20 * time.Millisecond, 100e6
+	window := &LinkWindow{sizeBytes: minLinkWindowBytes, baseline: time.Millisecond}
+	if window.recordQuorumRate(bytesPerSecond, 7*time.Millisecond, latencyTarget); window.sizeBytes != minLinkWindowBytes {
+		t.Errorf("sizeBytes after a delayed ping = %d, expected %d", window.sizeBytes, minLinkWindowBytes)
+	}
+	if window.recordQuorumRate(bytesPerSecond, 2*time.Millisecond, latencyTarget); window.sizeBytes != 600_000 {
+		t.Errorf("sizeBytes after a ping without a queue = %d, expected the 600000 bytes of 6 ms", window.sizeBytes)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	pageTimeout = 10 * time.Second
 	// Only one large append makes a page of records exceed largePageBytes. Smaller pages never wait for a slow receiver.
 	largePageBytes = 2 << 20
+	// maxPartBytes leaves room in a frame for the other fields of a response.
+	maxPartBytes = transport.MaxFrameBytes / 2
 	// largePageRetryDelay is long, because each attempt reads the append again.
 	largePageRetryDelay = 250 * time.Millisecond
 )
@@ -38,7 +40,7 @@ func isFetch(method peerpb.Request_Method) bool {
 
 // needsParts exempts metadata that fits a frame from the pacing, because votes and new leaders can wait for it.
 func needsParts(request *peerpb.Request, response *peerpb.Response) bool {
-	isExempt := request.Method == peerpb.Request_GET_METADATA && len(response.Data) <= transport.MaxFrameBytes/2
+	isExempt := request.Method == peerpb.Request_GET_METADATA && len(response.Data) <= maxPartBytes
 	return request.AcceptsParts && len(response.Data) > 0 && !isExempt
 }
 
@@ -83,8 +85,15 @@ func (page *outgoingPage) takePart(maxBytes int) *peerpb.Response {
 func (s *Set) SendPages(fraction float64) {
 	for _, p := range s.peers {
 		for budgetBytes := int(fraction * float64(p.Link.GetFreeBytes())); budgetBytes > 0 && len(p.pages) > 0; {
+			// The pings of the window have another connection, so it does not bound this queue. One dropped part fails its page.
+			if s.sender.HasBacklog(p.ID, transport.Bulk) {
+				if now := s.config.Loop.Now(); !p.IsHeard(now, calleeSilenceTimeout) {
+					p.dropExpiredPages(now)
+				}
+				break
+			}
 			page := fifo.PopFirst(&p.pages)
-			part := page.takePart(max(budgetBytes, minLinkWindowBytes/2))
+			part := page.takePart(min(max(budgetBytes, minLinkWindowBytes/2), maxPartBytes))
 			if part.RemainingBytes > 0 {
 				p.pages = append(p.pages, page)
 			}

@@ -40,6 +40,7 @@ type testNode struct {
 
 	sentFrames [][]byte
 	payloads   []string
+	hasBacklog bool
 	// respond answers each request. Without it, none is answered.
 	respond func(Responder)
 }
@@ -81,6 +82,8 @@ func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte, _ ...*
 	n.sentFrames = append(n.sentFrames, frame)
 	n.network.loop.Post(func() { n.network.nodes[nodeID].receiveFrame(n.id, frame) })
 }
+
+func (n *testNode) HasBacklog(uint32, transport.Class) bool { return n.hasBacklog }
 
 func (n *testNode) receiveFrame(nodeID uint32, data []byte) {
 	frame := bufferpool.Wrap(data)
@@ -228,6 +231,41 @@ func TestMetadataAboveTheFrameLimitIsSentInParts(t *testing.T) {
 	if !bytes.Equal(actual.Data, expected) || slices.ContainsFunc(source.sentFrames, isOversized) {
 		t.Fatalf("received %d bytes in %d frames with failure %v, expected %d in frames within the limit",
 			len(actual.Data), len(source.sentFrames), actual.Failure, len(expected))
+	}
+}
+
+func TestPartFitsAFrameInALargerLinkWindow(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	source, receivedBytes := network.nodes[2], 0
+	source.respond = func(respond Responder) { respond(&peerpb.Response{Data: make([]byte, transport.MaxFrameBytes)}, nil) }
+	network.nodes[1].set.Call(2, &peerpb.Request{Method: peerpb.Request_FETCH_SNAPSHOT_STATE}, time.Second,
+		func(response *peerpb.Response) { receivedBytes = len(response.Data) })
+	network.loop.Advance(time.Millisecond)
+	for _, p := range source.set.peers {
+		p.Link.sizeBytes = 2 * transport.MaxFrameBytes
+	}
+	source.set.SendPages(1)
+	network.loop.Advance(time.Millisecond)
+	isOversized := func(frame []byte) bool { return len(frame) > transport.MaxFrameBytes }
+	if receivedBytes != transport.MaxFrameBytes || slices.ContainsFunc(source.sentFrames, isOversized) {
+		t.Fatalf("received %d bytes in %d frames, expected %d in frames within the limit", receivedBytes, len(source.sentFrames), transport.MaxFrameBytes)
+	}
+}
+
+func TestPageWaitsForTheBacklogOfItsConnection(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	source, isReceived := network.nodes[2], false
+	source.respond = func(respond Responder) { respond(&peerpb.Response{Data: []byte("state")}, nil) }
+	network.nodes[1].set.Call(2, &peerpb.Request{Method: peerpb.Request_FETCH_SNAPSHOT_STATE}, time.Second,
+		func(*peerpb.Response) { isReceived = true })
+	network.loop.Advance(time.Millisecond)
+	for _, source.hasBacklog = range []bool{true, false} {
+		source.set.SendPages(1)
+		if network.loop.Advance(time.Millisecond); isReceived == source.hasBacklog {
+			t.Fatalf("isReceived = %t with hasBacklog = %t, expected the opposite", isReceived, source.hasBacklog)
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (n *nodeState) getContact(nodeID uint32) *contact {
 		c := &contact{Status: &peerpb.Status{}}
 		for range n.sets {
 			link := LinkWindow{sizeBytes: max(initialLinkWindowBytes/len(n.sets), minLinkWindowBytes)}
-			c.shardPeers = append(c.shardPeers, &Peer{contact: c, ID: nodeID, Window: admission.NewWindow(), Link: link})
+			c.shardPeers = append(c.shardPeers, &Peer{contact: c, ID: nodeID, Window: &admission.Window{NodeID: nodeID}, Link: link})
 		}
 		n.contacts[nodeID] = c
 	}

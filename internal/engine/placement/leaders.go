@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// idleLoad is the cost per second below which nodes balance leader counts. Balancing by load
@@ -22,13 +25,15 @@ type NodeLoad struct {
 type GroupLoad struct {
 	GroupID    uint32
 	Load       uint64     // Cost per second.
+	ShardIndex int        // On the calling node.
 	Candidates []NodeLoad // Its healthy and current followers.
 }
 
 // Transfer moves the leadership of a group to a node.
 type Transfer struct{ GroupID, NodeID uint32 }
 
-// PlanLeaderTransfers returns the useful leadership transfers away from own, the most useful first.
+// PlanLeaderTransfers returns the useful leadership transfers away from own: those of its busiest shard first, and of
+// those the most useful. Nodes with equal shard counts assign groups alike, so the receiver's shards stay even too.
 // It modifies the candidates of groups.
 //
 // Each transfer lowers the sum of the squared node loads (of the leader counts, on idle nodes), so
@@ -37,11 +42,13 @@ type Transfer struct{ GroupID, NodeID uint32 }
 func PlanLeaderTransfers(own NodeLoad, groups []GroupLoad) (transfers []Transfer) {
 	groups = slices.Clone(groups)
 	for {
-		bestIndex, bestNodeID, bestGain := 0, uint32(0), 0.0
+		bestIndex, bestNodeID, bestGain, bestShardLoad := 0, uint32(0), 0.0, uint64(0)
+		shardLoads := sumShardLoads(own, groups)
 		for index, group := range groups {
 			for _, candidate := range group.Candidates {
-				if gain := computeTransferGain(own, candidate, group.Load); gain > bestGain {
-					bestIndex, bestNodeID, bestGain = index, candidate.NodeID, gain
+				gain, shardLoad := computeTransferGain(own, candidate, group.Load), shardLoads[group.ShardIndex]
+				if gain > 0 && cmp.Or(cmp.Compare(shardLoad, bestShardLoad), cmp.Compare(gain, bestGain)) > 0 {
+					bestIndex, bestNodeID, bestGain, bestShardLoad = index, candidate.NodeID, gain, shardLoad
 				}
 			}
 		}
@@ -54,6 +61,19 @@ func PlanLeaderTransfers(own NodeLoad, groups []GroupLoad) (transfers []Transfer
 		// The receiver's other peer may be sending it as much at the same time.
 		addToCandidates(groups, bestNodeID, 2*moved.Load, 2)
 	}
+}
+
+// sumShardLoads returns the load of groups by shard index or, on an idle node, the number that could be transferred.
+func sumShardLoads(own NodeLoad, groups []GroupLoad) map[int]uint64 {
+	loads := map[int]uint64{}
+	for _, group := range groups {
+		if own.Load >= idleLoad {
+			loads[group.ShardIndex] += group.Load
+		} else if len(group.Candidates) > 0 {
+			loads[group.ShardIndex]++
+		}
+	}
+	return loads
 }
 
 // addToCandidates raises the figures of nodeID wherever it is a candidate.

@@ -127,3 +127,20 @@ func TestOnePlanOfEachPeerRestoresARestartedNodeWithoutOvershoot(t *testing.T) {
 		}
 	}
 }
+
+// A leader's append costs its loop several times as much as a follower's.
+func TestNodeHandsOffTheGroupsOfItsBusiestShard(t *testing.T) {
+	for name, unit := range map[string]uint64{"by load": idleLoad, "by count": 0} {
+		own := NodeLoad{NodeID: 1}
+		var groups []GroupLoad
+		for index, load := range []uint64{3, 3, 2, 2, 2, 2, 2, 2} { // The first two are the larger, and shard 1 has the others.
+			own.Load, own.LeaderCount = own.Load+load*unit, own.LeaderCount+1
+			candidates := []NodeLoad{{NodeID: 2, Load: 6 * unit, LeaderCount: 3}}
+			groups = append(groups, GroupLoad{GroupID: uint32(index), Load: load * unit, ShardIndex: min(index/2, 1), Candidates: candidates})
+		}
+		transfers := PlanLeaderTransfers(own, groups)
+		if len(transfers) == 0 || slices.ContainsFunc(transfers, func(transfer Transfer) bool { return transfer.GroupID < 2 }) {
+			t.Errorf("%s: transfers = %v, expected only groups of shard 1", name, transfers)
+		}
+	}
+}

@@ -42,10 +42,11 @@ type Follower struct {
 	isReplayAbandoned bool
 	unsentBytes       int // At the last AbandonLongReplay, or 0 if the state has changed since.
 
-	fedFromDisk bool    // Its last entries came from disk.
-	loading     bool    // A disk read is running.
-	loaded      []Entry // Read from disk, from loadedIndex.
-	loadedIndex uint64
+	fedFromDisk   bool    // Its last entries came from disk.
+	loading       bool    // A disk read is running.
+	loaded        []Entry // Read from disk, from loadedIndex.
+	loadedIndex   uint64
+	lastLoadIndex uint64 // The first entry of the last Load.
 }
 
 func (f *Follower) changeState(state followerState) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -17,19 +18,34 @@ type Load struct {
 	payloadSizes []int
 }
 
-// IsLoading reports whether entries are being read for the follower.
-func (f *Follower) IsLoading() bool { return f.loading }
+// IsLoading reports whether the follower's next entry is being read.
+func (f *Follower) IsLoading() bool { return f.loading && !f.hasLoadedEntries() }
 
-// HasPendingLoad reports whether entries are being read for the follower, or have been read and are unsent.
-func (f *Follower) HasPendingLoad() bool {
-	return f.loading || len(f.loaded) > 0 && f.state == streaming && f.loadedIndex == f.nextIndex
+// hasLoadedEntries reports whether loaded begins with the follower's next entry.
+func (f *Follower) hasLoadedEntries() bool {
+	return len(f.loaded) > 0 && f.state == streaming && f.loadedIndex == f.nextIndex
 }
 
-// GetLoadPosition returns the WAL position of follower's next entry if that needs a Load, or math.MaxUint64.
+// getUnloadedIndex returns the first entry that is neither sent nor in loaded.
+func (f *Follower) getUnloadedIndex() uint64 {
+	if f.hasLoadedEntries() {
+		return f.nextIndex + uint64(len(f.loaded))
+	}
+	return f.nextIndex
+}
+
+// CanStartLoad reports whether no Load is running, and at most the last one has unsent entries. So the disk reads
+// while the link sends.
+func (f *Follower) CanStartLoad() bool {
+	return !f.loading && (!f.hasLoadedEntries() || f.nextIndex >= f.lastLoadIndex)
+}
+
+// GetLoadPosition returns the WAL position of follower's first unloaded entry if that needs a Load, or math.MaxUint64.
 // cacheStart is the position from which the WAL is in memory.
 func (r *Replica) GetLoadPosition(follower *Follower, cacheStart uint64) uint64 {
-	if index := follower.nextIndex; follower.state == streaming && index > r.log.baseIndex && index <= r.log.appliedIndex {
-		if position := r.log.getRecordLocation(index).Position; follower.fedFromDisk || position < cacheStart {
+	if index := follower.getUnloadedIndex(); follower.state == streaming && index > r.log.baseIndex && index <= r.log.appliedIndex {
+		// A follower whose Loads continued into the cache would never take an entry from memory.
+		if position := r.log.getRecordLocation(index).Position; follower.fedFromDisk && index == follower.nextIndex || position < cacheStart {
 			return position
 		}
 	}
@@ -37,9 +53,9 @@ func (r *Replica) GetLoadPosition(follower *Follower, cacheStart uint64) uint64 
 }
 
 // StartLoad returns the Load of follower's next entries below endPosition, which must exceed GetLoadPosition.
-// The follower must have no pending Load.
+// It requires CanStartLoad.
 func (r *Replica) StartLoad(follower *Follower, endPosition uint64) Load {
-	lastIndex := follower.nextIndex
+	lastIndex := follower.getUnloadedIndex()
 	for lastIndex < r.log.appliedIndex && r.log.getRecordLocation(lastIndex+1).Position < endPosition {
 		lastIndex++
 	}
@@ -47,13 +63,13 @@ func (r *Replica) StartLoad(follower *Follower, endPosition uint64) Load {
 }
 
 func (r *Replica) startLoadUpTo(follower *Follower, lastIndex uint64) Load {
-	load := Load{host: r.host, follower: follower, firstIndex: follower.nextIndex}
+	load := Load{host: r.host, follower: follower, firstIndex: follower.getUnloadedIndex()}
 	for index := load.firstIndex; index <= min(lastIndex, r.log.appliedIndex); index++ {
 		load.Locations = append(load.Locations, r.log.getRecordLocation(index))
 		load.payloadSizes = append(load.payloadSizes, r.log.countBytes(index-1, index))
 		load.entries = append(load.entries, r.log.getEntry(index))
 	}
-	follower.loading, follower.fedFromDisk = true, true
+	follower.loading, follower.fedFromDisk, follower.lastLoadIndex = true, true, load.firstIndex
 	return load
 }
 
@@ -64,8 +80,9 @@ func (l Load) ReadRecords() { l.host.ReadRecords(l.Locations, l.SetRecords) }
 func (l Load) SetRecords(records [][]byte) {
 	follower := l.follower
 	follower.loading = false
+	isNext := follower.getUnloadedIndex() == l.firstIndex
 	if records == nil {
-		if follower.state == streaming && follower.nextIndex == l.firstIndex {
+		if follower.state == streaming && isNext {
 			follower.changeState(awaitingSnapshot)
 		}
 		return
@@ -73,5 +90,9 @@ func (l Load) SetRecords(records [][]byte) {
 	for index, record := range records {
 		l.entries[index].Data = record[len(record)-l.payloadSizes[index]:]
 	}
-	follower.loaded, follower.loadedIndex = l.entries, l.firstIndex
+	if isNext && follower.hasLoadedEntries() {
+		follower.loaded = slices.Concat(follower.loaded, l.entries)
+	} else {
+		follower.loaded, follower.loadedIndex = l.entries, l.firstIndex
+	}
 }

@@ -26,6 +26,7 @@ type Entry struct {
 // In MsgHeartbeat, Index is the leader's commit index, which Commit caps at the follower's log. HintIndex is the
 // lowest index that a member needs from the log; 0 states nothing.
 // In MsgHeartbeat and an acknowledgment, LogTerm is the term of the entry at Commit or Index; 0 states nothing.
+// In an acknowledgment, the host sets Commit and HintIndex to the flush times of its first and last new entry.
 // In MsgPreVote, Commit is the candidate's commit index, and HintIndex is the term of that entry.
 // In MsgSnap, Context is an encoded Snapshot.
 type Message struct {

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
 // Limits of one append message, and of one disk read for it. One entry can exceed the size.
@@ -19,6 +21,7 @@ func (r *Replica) sendProbe(follower *Follower) {
 	r.sendAppend(follower, nil)
 }
 
+// sendAppend releases the buffers of entries.
 func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
 	previousIndex := follower.nextIndex - 1
 	r.sendMessage(Message{
@@ -26,6 +29,9 @@ func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
 		Index: previousIndex, LogTerm: r.log.getInfo(previousIndex).term, Commit: r.log.appliedIndex, Entries: entries,
 	})
 	follower.nextIndex += uint64(len(entries))
+	for _, entry := range entries {
+		entry.Buffer.Release()
+	}
 	clear(entries)
 }
 
@@ -66,7 +72,7 @@ func (r *Replica) findMessageEnd(firstIndex uint64, maxBytes int) uint64 {
 	return index
 }
 
-// takeEntries returns the follower's next entries that are in memory.
+// takeEntries returns the follower's next entries that are in memory, with a reference to each one's Buffer.
 func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 	entries := follower.loaded
 	follower.loaded = nil
@@ -84,10 +90,13 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 	for index, lastIndex := follower.nextIndex, r.findMessageEnd(follower.nextIndex, maxBytes); index <= lastIndex; index++ {
 		entry := r.log.getEntry(index)
 		if location := r.log.getPayloadLocation(index); index <= r.log.appliedIndex && location.Length > 0 {
-			entry.Data = make([]byte, location.Length)
-			if !r.host.ReadCached(location, entry.Data) {
+			entry.Buffer = bufferpool.Allocate(int(location.Length))
+			if entry.Data = entry.Buffer.Data; !r.host.ReadCached(location, entry.Data) {
+				entry.Buffer.Release()
 				break
 			}
+		} else {
+			entry.Buffer.Retain()
 		}
 		entries = append(entries, entry)
 	}

@@ -98,3 +98,13 @@ func decodeTermHistory(reader *codec.Reader, last Position) termHistory {
 
 // FindAppliedTerm returns the term of the entry at an index up to GetAppliedIndex, or 0 if it is not known.
 func (r *Replica) FindAppliedTerm(index uint64) uint64 { return r.log.terms.findTerm(index) }
+
+// GetInheritedTerm returns the last applied term before the current one, or 0 if none is known.
+func (r *Replica) GetInheritedTerm() uint64 {
+	for _, start := range slices.Backward(r.log.terms) {
+		if start.Term < r.GetTerm() {
+			return start.Term
+		}
+	}
+	return 0
+}

@@ -265,6 +265,15 @@ func (s *Clearance) ConfirmDisk(now time.Duration, acceptsDataLoss bool) (groupI
 	return groupIDs, nil
 }
 
+// ConfirmMovedDisk is ConfirmDisk without data loss, with the further statement that no earlier mark of the directory remains.
+func (s *Clearance) ConfirmMovedDisk(now time.Duration) ([]uint32, *fairlogv1.Failure) {
+	wasMoved := s.MarkLocation.IsMoved
+	s.MarkLocation.IsMoved = false
+	groupIDs, failure := s.ConfirmDisk(now, false)
+	s.MarkLocation.IsMoved = wasMoved && failure != nil
+	return groupIDs, failure
+}
+
 func (s *Clearance) getDiskState(m *member) DiskState {
 	if s.mayBeRecreated(m) {
 		return RolledBack

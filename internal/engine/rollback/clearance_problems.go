@@ -101,8 +101,9 @@ func (s *Clearance) describeWait(m *member) (kind, cause string) {
 	}
 	if s.mayHaveOriginal(m) {
 		return KindUnconfirmed, fmt.Sprintf("it cannot rule out that its data directory has moved from another machine, and %s. "+
-			"If it has not, or that machine has rebooted, delete its file mark-location and restart the node. "+
-			"Otherwise, if the nodes that are down cannot return, power them off and run 'fairlog node confirm-disk %d --accept-data-loss'", obstacle, s.NodeID)
+			"If this disk was not restored from a copy, and that machine has rebooted or has run 'fairlog runtime-dir empty', "+
+			"run 'fairlog node confirm-disk %[2]d --no-earlier-mark'. "+
+			"Otherwise, if the nodes that are down cannot return, power them off and run 'fairlog node confirm-disk %[2]d --accept-data-loss'", obstacle, s.NodeID)
 	}
 	return KindUnconfirmed, fmt.Sprintf("it cannot prove that its disk is current, and %s. "+
 		"Start the nodes that are down or, if this disk was not restored from a copy, run 'fairlog node confirm-disk %d'. "+

@@ -2,9 +2,11 @@ package rollback
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -105,8 +107,36 @@ func (f *MarkFile) deleteOtherMark(directory string) error {
 	if err := errors.Join(otherErr, ownErr); err != nil || os.SameFile(otherInfo, ownInfo) {
 		return err
 	}
-	if err := lockFile(other); err != nil {
+	return deleteUnusedMark(other)
+}
+
+func deleteUnusedMark(mark *os.File) error {
+	if err := lockFile(mark); err != nil {
 		return err
 	}
-	return os.Remove(other.Name())
+	return os.Remove(mark.Name())
 }
+
+// DeleteMarks deletes each mark in directory. It fails at one that a process uses.
+func DeleteMarks(directory string) (markCount int, _ error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !markNamePattern.MatchString(entry.Name()) {
+			continue
+		}
+		mark, err := os.Open(filepath.Join(directory, entry.Name()))
+		if err != nil {
+			return markCount, err
+		}
+		if err := errors.Join(deleteUnusedMark(mark), mark.Close()); err != nil {
+			return markCount, fmt.Errorf("delete continuity mark %q: %w", mark.Name(), err)
+		}
+		markCount++
+	}
+	return markCount, nil
+}
+
+var markNamePattern = regexp.MustCompile(`^mark-[0-9a-f]{16}-[0-9]+$`)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -8,6 +9,10 @@ import (
 type Observer interface {
 	ObserveEntry(groupID uint32, index, term uint64, payload []byte)
 	ObserveAppend(tenantID uint64, envelope record.Append)
+	// ObserveConsumers reports a change of the consumer with name that the node applies.
+	ObserveConsumers(tenantID uint64, previous, next *groupstate.Consumers, name string)
+	// ObserveCapture receives a result of state.Capture, and returns the function that the checkpoint calls instead.
+	ObserveCapture(groupID uint32, state *groupstate.State, encode func() []byte) func() []byte
 }
 
 // Audit counts what a node holds for unfinished work. On a node at rest it is the zero value.

@@ -98,9 +98,9 @@ func (s *Shard) AddToLoad(now time.Duration, load *Load) {
 }
 
 // AddToView adds the group and the nodes of its voters to view.
-func (g *Group) AddToView(now time.Duration, view *balance.View) {
+func (g *Group) AddToView(now time.Duration, view *balance.View, shardIndex int) {
 	configuration := g.Replica.GetConfiguration()
-	group := balance.Group{ID: g.ID, Voters: make([]*balance.Node, 0, placement.ReplicaCount)}
+	group := balance.Group{ID: g.ID, ShardIndex: shardIndex, Voters: make([]*balance.Node, 0, placement.ReplicaCount)}
 	for _, replicaID := range slices.Concat(configuration.Voters, configuration.OutgoingVoters) {
 		if voter := g.Shard.AddToView(now, view, metadata.GetNodeID(replicaID)); !slices.Contains(group.Voters, voter) {
 			group.Voters = append(group.Voters, voter)

@@ -12,27 +12,41 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
-// CaptureSection returns the shard's part of the checkpoint at the WAL's endPosition, from where a restart must replay
-// the WAL, and from where the WAL must be kept. It writes unapplied entries below previousPosition, that of the last
+// CaptureSection returns a function with which a job builds the shard's part of the checkpoint at the WAL's endPosition.
+// It also returns from where a restart must replay the WAL, and from where the WAL must be kept.
+// It writes unapplied entries below previousPosition, that of the last
 // checkpoint, again.
-func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (section *checkpointpb.Shard, replayPosition, retainPosition uint64) {
+func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (buildSection func() *checkpointpb.Shard, replayPosition, retainPosition uint64) {
 	s.loop.AssertOwner()
-	section = &checkpointpb.Shard{RetainedLogs: s.Indexes.Retained.Encode()}
+	section := &checkpointpb.Shard{RetainedLogs: s.Indexes.Retained.Encode()}
+	var stateEncoders []func() []byte
 	replayPosition, retainPosition = endPosition, endPosition
 	for _, g := range s.groups {
 		raftState, position := g.Replica.EncodeCheckpoint(nil, previousPosition, endPosition)
 		section.Replicas = append(section.Replicas, &checkpointpb.Replica{
-			GroupId: g.ID, RaftState: raftState, GroupState: g.State.Encode(), DeferredFences: g.State.EncodeDeferredFences(nil),
+			GroupId: g.ID, RaftState: raftState, DeferredFences: g.State.EncodeDeferredFences(nil),
 			CopiedLogIds: g.Copies.ListCopiedLogs(), FreedLogIds: g.Copies.ListFreedLogs(),
 			OfferedTerm: g.OfferedTerm, NeedsSecondVoter: g.NeedsSecondVoter,
 		})
-		replayPosition = min(replayPosition, position)
+		stateEncoders, replayPosition = append(stateEncoders, g.captureState()), min(replayPosition, position)
 		retainPosition = min(g.State.LimitToStaged(min(retainPosition, position)), g.Copies.GetPinnedPosition())
 	}
 	if r := s.reassignment; r != nil {
 		section.IncomingLogIds, retainPosition = r.ListLogIDs(), min(retainPosition, r.findRetainPosition())
 	}
-	return section, replayPosition, retainPosition
+	return func() *checkpointpb.Shard {
+		for index, encodeState := range stateEncoders {
+			section.Replicas[index].GroupState = encodeState()
+		}
+		return section
+	}, replayPosition, retainPosition
+}
+
+func (g *Group) captureState() (encode func() []byte) {
+	if encode = g.State.Capture(); g.Shard.observer == nil {
+		return encode
+	}
+	return g.Shard.observer.ObserveCapture(g.ID, g.State, encode)
 }
 
 // RestoreSection is the inverse of CaptureSection. The caller has added the groups that the checkpoint's table assigns to s.

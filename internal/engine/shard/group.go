@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -29,9 +31,9 @@ type Group struct {
 	hasCaughtUp  bool          // With some leader, since the boot.
 	leaderLostAt time.Duration // 0 while the replica knows a leader.
 
-	stallTimer       stallTimer
-	unacknowledged   leader.UnacknowledgedAppends
-	transferCoverage leader.TransferCoverage
+	receipts       receiptTable
+	stallTimer     stallTimer
+	unacknowledged leader.UnacknowledgedAppends
 
 	logScan logScan
 	// logSizes is the result of the last complete logScan, and scannedSizes that of the running one.
@@ -111,9 +113,7 @@ func (g *Group) observeRole() {
 	if l := g.leadership; l != nil && (!g.Replica.IsLeader() || g.Replica.GetTerm() != l.term || g.Shard.host.HasDivergedMetadata()) {
 		l.end()
 	}
-	g.transferCoverage.ObserveTerm(g.Shard.leaders, g.ID, g.Replica.GetTerm())
 	if g.leadership == nil && g.Replica.HasAppliedInheritedLog() && g.mayServe() {
-		g.transferCoverage = leader.TransferCoverage{}
 		g.startLeadership()
 	}
 	g.Shard.RetryDeferred(g.ID)
@@ -202,7 +202,12 @@ func (s *Shard) CheckStorageError(err error) error {
 }
 
 // SendMessage implements replica.Host.
-func (g *Group) SendMessage(message *replica.Message) { g.Shard.peers.SendMessage(message) }
+func (g *Group) SendMessage(message *replica.Message) {
+	if message.Type == raftpb.MsgAppResp && !message.Reject {
+		g.receipts.describeFlush(g.Shard.loop.Now(), message)
+	}
+	g.Shard.peers.SendMessage(message)
+}
 
 // ApplyEntry implements replica.Host.
 func (g *Group) ApplyEntry(index uint64, entry replica.Entry, location wal.Location) {
@@ -272,8 +277,11 @@ func (g *Group) RestoreHorizons() {
 // HandleProgress implements replica.Host.
 func (g *Group) HandleProgress(replicaID, previousIndex, durableIndex uint64) {
 	if g.leadership != nil {
-		window := g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID)).Window
-		g.leadership.GetCredits().RecordProgress(g.Shard.loop.Now(), window, previousIndex, durableIndex)
+		now, window := g.Shard.loop.Now(), g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID)).Window
+		g.leadership.GetCredits().RecordProgress(now, window, previousIndex, durableIndex)
+		if replicaID == g.Replica.GetID() {
+			g.leadership.TraceFlush(now, previousIndex, durableIndex)
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ func (g *Group) startLeadership() {
 	s := g.Shard
 	l := &Leadership{shard: s, group: g, term: g.Replica.GetTerm(), startedAt: s.loop.Now()}
 	l.Leadership = s.StartLeadership(g.ID, g.Replica, l, g.State)
+	l.RecordStart(g.Replica.GetInheritedTerm())
 	l.SetSpaceLevel(g.findSpaceLevel())
 	l.SetMemberWithLittleSpace(g.hasMemberWithLittleSpace())
 	l.moves = move.NewSet(g.ID, l.Leadership, s.loop, s.metadata, s)
@@ -64,11 +65,11 @@ func (l *Leadership) end() {
 	if l.transfer != nil {
 		successorNodeID = metadata.GetNodeID(l.transfer.targetID)
 		l.endTransfer()
-		l.group.transferCoverage = l.shard.NewTransferCoverage(l.term)
 	}
 	l.archiver.End()
 	l.group.unacknowledged.AddProposals(l.Leadership, l.term)
 	l.End(successorNodeID)
+	l.RecordEnd(l.term)
 	if r := l.group.reassignment; r != nil {
 		r.requestAdvance()
 	}

@@ -65,6 +65,9 @@ func (g *Group) stepMessage(message *replica.Message) {
 		if len(message.Entries) > 0 && g.Shard.IsWriteBacklogged() {
 			return // The leader's next probe finds the gap.
 		}
+		g.receipts.recordAppend(g.Shard.loop.Now(), message)
+	case raftpb.MsgAppResp:
+		g.traceAcknowledgment(message)
 	}
 	if err := g.Replica.Step(message); err != nil {
 		g.Shard.host.Stop(err)

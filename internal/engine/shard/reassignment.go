@@ -142,7 +142,6 @@ func (r *Reassignment) switchShards() (*Group, error) {
 	target.Replica = source.Replica.Rehost(target.GetReplicaOptions())
 	target.leaderCommit, target.hasCaughtUp, target.unacknowledged = source.leaderCommit, source.hasCaughtUp, source.unacknowledged
 	target.OfferedTerm, target.NeedsSecondVoter, target.RecoveredReplicaID = source.OfferedTerm, source.NeedsSecondVoter, source.RecoveredReplicaID
-	target.transferCoverage = source.transferCoverage
 	target.Shard.raftPosition = max(target.Shard.raftPosition, source.Shard.raftPosition)
 	source.Remove(groupstate.New())
 	target.hasUnsavedKeys = true

@@ -29,11 +29,11 @@ type replay struct {
 }
 
 // loadReplayRange loads the entries of replays, which are those of one peer, from the lowest position that one of them
-// needs. It waits until the previous range has been sent, so that they advance together.
+// needs. It is at most one range ahead of the one that is being sent, so that they advance together.
 func (s *Shard) loadReplayRange(replays []replay) {
 	startPosition, cacheStart := uint64(math.MaxUint64), s.wal.GetCacheStart()
 	for _, r := range replays {
-		if r.follower.HasPendingLoad() {
+		if !r.follower.CanStartLoad() {
 			return
 		}
 		startPosition = min(startPosition, r.group.Replica.GetLoadPosition(r.follower, cacheStart))

@@ -101,6 +101,8 @@ func (s *Shard) sendEntries() {
 		}
 		if isSpare {
 			p.Link.AddSentBytes(sentBytes)
+		} else {
+			p.Link.AddQuorumBytes(sentBytes)
 		}
 	})
 	for _, p := range s.peers.ListPeers() {
@@ -122,6 +124,12 @@ func (s *Shard) DetectStarvedCatchUp(now time.Duration) bool {
 		})
 	}
 	return now < s.catchUpStarvedUntil
+}
+
+// HasBacklog reports whether the work that frees disk space has fallen behind: the archive, or the compaction of the
+// WAL. The latter does not count on a slow disk, which must not limit the groups that commit without it.
+func (s *Shard) HasBacklog() bool {
+	return s.Archiver.HasBacklog() || !s.self.Status.Slow && s.Indexes.Logs.HasBacklog()
 }
 
 // hasFastQuorum reports whether the group commits without its slow disks.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -62,11 +63,43 @@ func (g *Group) DescribeReplica() *fairlogv1.ReplicaReport {
 	return report
 }
 
-// DescribeLoad returns nil unless the replica has led for move.MeasurementPeriod.
-func (g *Group) DescribeLoad(listsTenants bool) *peerpb.GroupLoad {
-	now, l := g.Shard.loop.Now(), g.leadership
-	if l == nil || now-l.startedAt < move.MeasurementPeriod {
-		return nil
+// DescribeLoads passes done the groups that the shard has led for move.MeasurementPeriod. It describes one at a time.
+func (s *Shard) DescribeLoads(listsTenants bool, done func([]*peerpb.GroupLoad)) {
+	var loads []*peerpb.GroupLoad
+	var describeFrom func(firstGroupID uint32)
+	describeFrom = func(firstGroupID uint32) {
+		index := slices.IndexFunc(s.groups, func(g *Group) bool { return g.ID >= firstGroupID && g.leadership != nil })
+		if index < 0 {
+			done(loads)
+			return
+		}
+		g := s.groups[index]
+		g.describeLoad(listsTenants, func(load *peerpb.GroupLoad) {
+			if load != nil {
+				loads = append(loads, load)
+			}
+			s.loop.Post(func() { describeFrom(g.ID + 1) })
+		})
 	}
-	return move.DescribeGroup(g.ID, l.ListLoads(now), listsTenants)
+	describeFrom(0)
+}
+
+func (g *Group) describeLoad(listsTenants bool, done func(*peerpb.GroupLoad)) {
+	loop, l := g.Shard.loop, g.leadership
+	if loop.Now()-l.startedAt < move.MeasurementPeriod {
+		done(nil)
+		return
+	}
+	l.ListLoads(func(loads []leader.LogLoad) {
+		var described *peerpb.GroupLoad
+		switch describe := func() { described = move.DescribeGroup(g.ID, loads, listsTenants) }; {
+		case loads == nil:
+			done(nil)
+		case listsTenants: // That takes two sorts.
+			loop.Go(describe, func() { done(described) })
+		default:
+			describe()
+			done(described)
+		}
+	})
 }

@@ -15,16 +15,14 @@ func (s *Shard) getRetention(logID uint64) (age time.Duration, sizeBytes uint64)
 	return time.Duration(ageNs), sizeBytes
 }
 
-// scanLogs continues the replica's pass over its logs. isDue starts the next one.
+// scanLogs selects the logs that the replica's pass visits in this tick period. isDue starts the next pass.
 func (g *Group) scanLogs(isDue bool) {
 	if isDue && !g.logScan.isRunning() {
-		g.logScan, g.scannedSizes = newLogScan(g.State.ListLogIDs()), logSizes{}
-	} else if !g.logScan.isRunning() {
-		return
+		if g.logScan, g.scannedSizes = newLogScan(g.State.ListLogIDs()), (logSizes{}); !g.logScan.isRunning() {
+			g.logSizes = logSizes{}
+		}
 	}
-	if g.publishRetention(g.logScan.takeLogIDs(g.Shard.logCount)); !g.logScan.isRunning() {
-		g.logSizes = g.scannedSizes
-	}
+	g.logScan.startPeriod(g.Shard.logCount)
 }
 
 // scanLogs is Group.scanLogs for the leader's duties.
@@ -32,9 +30,7 @@ func (l *Leadership) scanLogs(isDue bool) {
 	if isDue && !l.logScan.isRunning() {
 		l.logScan = newLogScan(l.ListLogIDs())
 	}
-	if l.logScan.isRunning() {
-		l.MaintainLogs(l.logScan.takeLogIDs(l.shard.ledLogCount), l.shard.getLargeLogBytes())
-	}
+	l.logScan.startPeriod(l.shard.ledLogCount)
 }
 
 // publishRetention tells the log store which records are trimmed, and which are about to expire, so that it does not rewrite them.

@@ -30,6 +30,7 @@ func TestLargeLogThresholdComesFromTheLastScan(t *testing.T) {
 		expected uint64
 	}{{true, 100}, {false, 100}, {true, 300}} {
 		s.groups[0].scanLogs(step.isDue)
+		s.visitDueLogs()
 		if ShareLogSizes([]*Shard{s}); s.getLargeLogBytes() != step.expected {
 			t.Errorf("threshold at step %d = %d, expected %d", index, s.getLargeLogBytes(), step.expected)
 		}
@@ -49,6 +50,11 @@ func TestScanVisitsEveryLogAndBoundsThoseOfATick(t *testing.T) {
 		previousCount := countVisits()
 		for _, g := range s.groups {
 			g.scanLogs(tick == 0 || g.logScan.isRunning())
+		}
+		for eventCount := -1; eventCount != 0; {
+			if eventCount = s.visitDueLogs(); eventCount > maxEventLogCount {
+				t.Fatalf("an event of tick %d visited %d logs, expected at most %d", tick, eventCount, maxEventLogCount)
+			}
 		}
 		delete(s.groups[2].State.Logs, 20_000)
 		if actual, limit := countVisits()-previousCount, maxScannedLogCount+len(s.groups); actual > limit || tick > s.logCount/maxScannedLogCount {

@@ -40,6 +40,7 @@ type Config struct {
 	Peers    Peers
 	Metadata *metadata.State
 	Clock    *clock.Clock
+	Rounds   *leader.RoundClock
 	Logger   *slog.Logger
 	Observer Observer
 
@@ -98,7 +99,7 @@ type Shard struct {
 	logCount            int // Of all groups, at the start of the tick.
 	ledLogCount         int // The part of it that the shard leads.
 
-	siblingFairRate, siblingBulkRate float64 // See ExchangeRates.
+	siblingFairRate float64 // See ExchangeRates.
 }
 
 var _ nodeapi.Shard = (*Shard)(nil)
@@ -118,10 +119,11 @@ func New(config Config) *Shard {
 	s.leaders = leader.NewSet(leader.Config{
 		NodeID: s.nodeID, Host: s, Loop: s.loop, Clock: s.clock, Metadata: s.metadata, Scheduler: s.Scheduler,
 		Logs: s.Indexes.Logs, Keys: s.Indexes.Keys, Hasher: s.Indexes.Hasher, Archive: s.Archiver, Random: s.random,
+		Rounds: config.Rounds,
 	})
 	s.Indexes.ApplyMetadata = s.host.ApplyCommand
 	if s.observer != nil {
-		s.Indexes.ObserveAppend = s.observer.ObserveAppend
+		s.Indexes.ObserveAppend, s.Indexes.ObserveConsumers = s.observer.ObserveAppend, s.observer.ObserveConsumers
 	}
 	s.Indexes.Logs.SetRetentionSource(s.getRetention)
 	return s
@@ -168,6 +170,7 @@ func (s *Shard) Tick(now time.Duration) {
 	for _, g := range s.groups {
 		g.tick(now)
 	}
+	s.continueLogScans()
 	s.limitLogMemory()
 	s.TickUploads(now)
 	s.publishMoveCount()

@@ -10,24 +10,28 @@ import (
 
 func (s *Shard) tickScheduler(now time.Duration) {
 	s.Scheduler.SetLatencyTarget(s.metadata.GetLatencyTarget())
-	s.Scheduler.SetNeighborBulkRate(findLowerRate(s.siblingBulkRate, s.findNeighborRate(now, (*peerpb.Status).GetBulkRate)))
+	s.Scheduler.SetNeighborBulkRate(s.findNeighborRate(now, (*peerpb.Status).GetBulkRate))
 	s.Scheduler.Tick(now, findLowerRate(s.siblingFairRate, s.findNeighborRate(now, (*peerpb.Status).GetFairRate)))
 }
 
 // ExchangeRates makes the schedulers of a node's shards neighbors, and returns the rates for the node's status.
 // Their loops must be paused.
 func ExchangeRates(shards []*Shard) (fairRate, bulkRate float64) {
+	var schedulers []*admission.Scheduler
 	for _, s := range shards {
-		s.siblingFairRate, s.siblingBulkRate = 0, 0
+		schedulers = append(schedulers, s.Scheduler)
+		s.siblingFairRate = 0
 		for _, other := range shards {
 			if other != s {
 				s.siblingFairRate = findLowerRate(s.siblingFairRate, other.Scheduler.GetFairRate())
-				s.siblingBulkRate = findLowerRate(s.siblingBulkRate, other.Scheduler.GetBulkRate())
 			}
 		}
-		fairRate, bulkRate = findLowerRate(fairRate, s.Scheduler.GetFairRate()), findLowerRate(bulkRate, s.Scheduler.GetBulkRate())
+		fairRate = findLowerRate(fairRate, s.Scheduler.GetFairRate())
 	}
-	return fairRate, bulkRate
+	admission.ExchangeInShareRates(shards[0].loop.Now(), schedulers)
+	admission.ExchangeWindowUse(shards[0].loop.Now(), schedulers)
+	admission.ExchangeBulkRates(schedulers)
+	return fairRate, schedulers[0].GetBulkRate()
 }
 
 // findLowerRate ignores a rate of 0.

@@ -2,7 +2,6 @@ package usage
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -71,28 +70,39 @@ func (r RefusalCounts) GetByName() map[string]uint64 {
 
 // Counts measures one tenant over one interval. The zero value is empty.
 type Counts struct {
-	// A point append writes only the first 64 bytes, and one bucket.
+	// The pointers are first, so that the garbage collector does not scan the rest.
+	refusals RefusalCounts
+	// partialPeriods is partial_period_bytes of fairlogv1.UsageRecord. Other leaders have the rest of these periods.
+	partialPeriods []partialPeriod
+	groupSpans     []groupSpan // AddRecord sets them. A Recorder sets groupID instead, as in Meter.
+	latency        compactHistogram
+
+	// A point append writes only the next 64 bytes, and one bucket.
 	pointBytes uint64
 	maxLatency time.Duration
 	verdictCounts
 
 	tenantID  uint64
 	bulkBytes uint64
-	refusals  RefusalCounts
-	latency   histogram
 	// partialStartTime is set in the Counts of a period in which its Meter began or ended.
 	partialStartTime int64
-	// partialPeriodBytes is as in fairlogv1.UsageRecord. Other leaders have the rest of these periods.
-	partialPeriodBytes map[int64]uint64
 
 	// As in fairlogv1.UsageRecord.
 	clusterFailureCount, unacknowledgedCount uint64
-	// A Recorder sets groupID, as in Meter. AddRecord sets groupSpans, by group ID.
-	groupID    uint32
-	groupSpans map[uint32]minuteSpan
+	groupID                                  uint32
 }
 
-// maxPartialPeriodCount bounds Counts.partialPeriodBytes. At the bound, the smallest part is dropped.
+type partialPeriod struct {
+	startTime  int64
+	pointBytes uint64
+}
+
+type groupSpan struct {
+	groupID uint32
+	minuteSpan
+}
+
+// maxPartialPeriodCount bounds Counts.partialPeriods. At the bound, the smallest part is dropped.
 const maxPartialPeriodCount = 32
 
 func computePeriodRate(pointBytes uint64) uint64 {
@@ -100,15 +110,17 @@ func computePeriodRate(pointBytes uint64) uint64 {
 }
 
 func (c *Counts) addPartialPeriod(startTime int64, pointBytes uint64) {
-	if c.partialPeriodBytes == nil {
-		c.partialPeriodBytes = map[int64]uint64{}
+	index := slices.IndexFunc(c.partialPeriods, func(part partialPeriod) bool { return part.startTime == startTime })
+	if index < 0 {
+		index, c.partialPeriods = len(c.partialPeriods), append(c.partialPeriods, partialPeriod{startTime: startTime})
 	}
-	parts := c.partialPeriodBytes
-	parts[startTime] += pointBytes
-	c.peakPointRate = max(c.peakPointRate, computePeriodRate(parts[startTime]))
-	if len(parts) > maxPartialPeriodCount {
-		compareParts := func(a, b int64) int { return cmp.Or(cmp.Compare(parts[a], parts[b]), cmp.Compare(a, b)) }
-		delete(parts, slices.MinFunc(slices.Collect(maps.Keys(parts)), compareParts))
+	c.partialPeriods[index].pointBytes += pointBytes
+	c.peakPointRate = max(c.peakPointRate, computePeriodRate(c.partialPeriods[index].pointBytes))
+	if len(c.partialPeriods) > maxPartialPeriodCount {
+		smallest := slices.MinFunc(c.partialPeriods, func(a, b partialPeriod) int {
+			return cmp.Or(cmp.Compare(a.pointBytes, b.pointBytes), cmp.Compare(a.startTime, b.startTime))
+		})
+		c.partialPeriods = slices.DeleteFunc(c.partialPeriods, func(part partialPeriod) bool { return part == smallest })
 	}
 }
 
@@ -141,7 +153,7 @@ func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
 		peakPointRate: record.PeakPointRate, guaranteedRate: record.GuaranteedRate, overLimitCount: record.OverLimitCount,
 	})
 	for index, count := range record.BucketCounts {
-		c.latency[min(int(record.FirstBucket)+index, bucketCount-1)] += count
+		c.latency.addCount(min(int(record.FirstBucket)+index, bucketCount-1), count)
 		c.pointCount += count
 	}
 	for startTime, pointBytes := range record.PartialPeriodBytes {
@@ -156,39 +168,57 @@ func (c *Counts) AddRecord(record *fairlogv1.UsageRecord) {
 }
 
 func (c *Counts) addGroupSpan(groupID uint32, added minuteSpan) {
-	if span, exists := c.groupSpans[groupID]; exists {
-		added = minuteSpan{min(span.first, added.first), max(span.last, added.last)}
-	} else if c.groupSpans == nil {
-		c.groupSpans = map[uint32]minuteSpan{}
+	for index := range c.groupSpans {
+		if span := &c.groupSpans[index]; span.groupID == groupID {
+			span.minuteSpan = minuteSpan{min(span.first, added.first), max(span.last, added.last)}
+			return
+		}
 	}
-	c.groupSpans[groupID] = added
+	c.groupSpans = append(c.groupSpans, groupSpan{groupID, added})
 }
 
 // BuildRecord returns the stored form of c, without its minute.
-func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
-	record := &fairlogv1.UsageRecord{
+func (c *Counts) BuildRecord() *fairlogv1.UsageRecord { return new(RecordBuilder).Build(c) }
+
+// RecordBuilder is BuildRecord without allocations for most tenants. The zero value is ready to use.
+type RecordBuilder struct {
+	record  fairlogv1.UsageRecord
+	buckets histogram
+	group   fairlogv1.UsageRecord_GroupSpan
+	groups  [1]*fairlogv1.UsageRecord_GroupSpan
+}
+
+// Build returns a record that is valid until the next call.
+func (b *RecordBuilder) Build(c *Counts) *fairlogv1.UsageRecord {
+	b.record = fairlogv1.UsageRecord{
 		TenantId: c.tenantID, PointBytes: c.pointBytes, BulkCount: c.bulkCount, BulkBytes: c.bulkBytes,
 		PeakPointRate: c.peakPointRate, GuaranteedRate: c.guaranteedRate, OverShareCount: c.overShareCount,
 		LateCount: c.lateCount, LateInShareCount: c.lateInShareCount, OverLimitCount: c.overLimitCount,
 		MaxLatencyUs:        uint64((c.maxLatency + time.Microsecond - 1).Microseconds()),
-		PartialPeriodBytes:  maps.Clone(c.partialPeriodBytes),
 		ClusterFailureCount: c.clusterFailureCount, UnacknowledgedCount: c.unacknowledgedCount,
 	}
+	record := &b.record
 	if c.groupID != 0 {
-		record.Groups = append(record.Groups, &fairlogv1.UsageRecord_GroupSpan{GroupId: c.groupID})
+		b.addGroup(groupSpan{groupID: c.groupID})
 	}
-	for groupID, span := range c.groupSpans {
-		record.Groups = append(record.Groups, &fairlogv1.UsageRecord_GroupSpan{GroupId: groupID, FirstMinute: span.first, LastMinute: span.last})
+	for _, span := range c.groupSpans {
+		b.addGroup(span)
 	}
-	if first := slices.IndexFunc(c.latency[:], func(count uint64) bool { return count > 0 }); first >= 0 {
+	b.buckets = histogram{}
+	if first := slices.IndexFunc(c.latency.addTo(&b.buckets)[:], func(count uint64) bool { return count > 0 }); first >= 0 {
 		end := bucketCount
-		for c.latency[end-1] == 0 {
+		for b.buckets[end-1] == 0 {
 			end--
 		}
-		record.FirstBucket, record.BucketCounts = uint32(first), slices.Clone(c.latency[first:end])
+		record.FirstBucket, record.BucketCounts = uint32(first), b.buckets[first:end]
 	}
 	if c.partialStartTime != 0 && c.pointBytes > 0 {
 		record.PartialPeriodBytes = map[int64]uint64{c.partialStartTime: c.pointBytes}
+	} else if len(c.partialPeriods) > 0 {
+		record.PartialPeriodBytes = map[int64]uint64{}
+		for _, part := range c.partialPeriods {
+			record.PartialPeriodBytes[part.startTime] = part.pointBytes
+		}
 	}
 	if len(c.refusals) > 0 {
 		record.RefusalCounts = make(map[int32]uint64, len(c.refusals))
@@ -199,6 +229,17 @@ func (c *Counts) BuildRecord() *fairlogv1.UsageRecord {
 	return record
 }
 
+func (b *RecordBuilder) addGroup(span groupSpan) {
+	added := &b.group
+	if b.record.Groups == nil {
+		b.record.Groups = b.groups[:0]
+	} else {
+		added = new(fairlogv1.UsageRecord_GroupSpan)
+	}
+	added.GroupId, added.FirstMinute, added.LastMinute = span.groupID, span.first, span.last
+	b.record.Groups = append(b.record.Groups, added)
+}
+
 // hasUnknownOutcome reports whether an append can have been stored after its leader had stopped counting.
 func (c *Counts) hasUnknownOutcome() bool {
 	return c.refusals[fairlogv1.Reason_LEADERSHIP_LOST] > 0 || c.refusals[fairlogv1.Reason_TIMEOUT] > 0 && c.clusterFailureCount > 0
@@ -206,8 +247,9 @@ func (c *Counts) hasUnknownOutcome() bool {
 
 // BuildRow returns the figures of c, which covers duration. The caller sets the name, the times and the nodes.
 func (c *Counts) BuildRow(duration time.Duration) *fairlogv1.UsageRow {
+	latency := c.latency.addTo(new(histogram))
 	findMilliseconds := func(quantile float64) float64 {
-		return convertToMilliseconds(c.latency.findQuantile(quantile, c.maxLatency))
+		return convertToMilliseconds(latency.findQuantile(quantile, c.maxLatency))
 	}
 	return &fairlogv1.UsageRow{
 		TenantId:   c.tenantID,

@@ -21,11 +21,30 @@ const minuteMs = int64(time.Minute / time.Millisecond)
 // interval is the Unix milliseconds from start to below end.
 type interval struct{ start, end int64 }
 
-// Coverage has, by group ID, the times at which a leader was able to commit. No node may be running to measure an outage,
-// so an outage is the absence of coverage. The intervals of a group are sorted, and neither overlap nor touch.
-type Coverage map[uint32][]interval
+// groupIntervals has intervals by group ID. Those of a group are sorted, and neither overlap nor touch.
+type groupIntervals map[uint32][]interval
 
-func (c Coverage) addInterval(groupID uint32, added interval) {
+// Coverage has the times at which each group's leader was able to commit. No node may be running to measure an outage,
+// so an outage is the absence of coverage. The zero value is empty.
+type Coverage struct {
+	intervals groupIntervals
+	terms     termEvents
+	moves     moveEvents
+}
+
+// IsEmpty reports whether BuildRecord would return an empty message.
+func (c *Coverage) IsEmpty() bool {
+	return len(c.intervals)+len(c.terms.ended)+len(c.terms.replaced)+len(c.moves) == 0
+}
+
+func (c *Coverage) addInterval(groupID uint32, added interval) {
+	if c.intervals == nil {
+		c.intervals = groupIntervals{}
+	}
+	c.intervals.addInterval(groupID, added)
+}
+
+func (c groupIntervals) addInterval(groupID uint32, added interval) {
 	if added.start >= added.end {
 		return
 	}
@@ -45,8 +64,8 @@ func searchInterval(intervals []interval, instant int64) int {
 }
 
 // intersect returns the part of c that lies within bounds.
-func (c Coverage) intersect(bounds interval) Coverage {
-	result := Coverage{}
+func (c groupIntervals) intersect(bounds interval) groupIntervals {
+	result := groupIntervals{}
 	for groupID, intervals := range c {
 		for _, i := range intervals {
 			result.addInterval(groupID, interval{max(i.start, bounds.start), min(i.end, bounds.end)})
@@ -56,17 +75,19 @@ func (c Coverage) intersect(bounds interval) Coverage {
 }
 
 // AddRecord adds a result of BuildRecord, which may be nil.
-func (c Coverage) AddRecord(record *fairlogv1.UsageCoverage) {
+func (c *Coverage) AddRecord(record *fairlogv1.UsageCoverage) {
 	for _, i := range record.GetIntervals() {
 		c.addInterval(i.GroupId, interval{i.StartTimeMs, i.EndTimeMs})
 	}
+	c.terms.addRecord(record)
+	c.moves.addRecord(record)
 }
 
 // BuildRecord returns the stored form of c.
-func (c Coverage) BuildRecord() *fairlogv1.UsageCoverage {
-	record := new(fairlogv1.UsageCoverage)
-	for _, groupID := range slices.Sorted(maps.Keys(c)) {
-		for _, i := range c[groupID] {
+func (c *Coverage) BuildRecord() *fairlogv1.UsageCoverage {
+	record := &fairlogv1.UsageCoverage{EndedTerms: c.terms.ended.buildRecords(), ReplacedTerms: c.terms.replaced.buildRecords(), Moves: c.moves.buildRecords()}
+	for _, groupID := range slices.Sorted(maps.Keys(c.intervals)) {
+		for _, i := range c.intervals[groupID] {
 			record.Intervals = append(record.Intervals, &fairlogv1.UsageCoverage_Interval{GroupId: groupID, StartTimeMs: i.start, EndTimeMs: i.end})
 		}
 	}
@@ -74,19 +95,19 @@ func (c Coverage) BuildRecord() *fairlogv1.UsageCoverage {
 }
 
 // measureGaps returns the milliseconds within bounds that no leader of a group has covered.
-func (c Coverage) measureGaps(groupID uint32, bounds interval) int64 {
-	gapMs, intervals := max(bounds.end-bounds.start, 0), c[groupID]
+func (c *Coverage) measureGaps(groupID uint32, bounds interval) int64 {
+	gapMs, intervals := max(bounds.end-bounds.start, 0), c.intervals[groupID]
 	for index := searchInterval(intervals, bounds.start); index < len(intervals) && intervals[index].start < bounds.end; index++ {
 		gapMs -= max(min(intervals[index].end, bounds.end)-max(intervals[index].start, bounds.start), 0)
 	}
 	return gapMs
 }
 
-// listGaps returns the parts of bounds that no leader of a group has covered. A node stores its coverage together with its
-// counts, so those are the times whose counts can be lost. A new group's coverage begins at the start of a minute,
-// and the time before that is no gap.
-func (c Coverage) listGaps(groupID uint32, bounds interval) (gaps []interval) {
-	intervals := c[groupID]
+// listGaps returns the parts of bounds in which a group's counts can be lost. A node stores its coverage together with its
+// counts, so those are the times that no leader has covered, and the ends of the terms that no leader has recorded.
+// A new group's coverage begins at the start of a minute, and the time before that is no gap.
+func (c *Coverage) listGaps(groupID uint32, bounds interval) []interval {
+	gaps, intervals := c.terms.listUnrecordedEnds(groupID, bounds), c.intervals[groupID]
 	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 {
 		bounds.start = max(bounds.start, intervals[0].start)
 	}
@@ -103,9 +124,9 @@ func (c Coverage) listGaps(groupID uint32, bounds interval) (gaps []interval) {
 }
 
 // ListIncompleteIntervals returns the whole minutes in which any group has a gap from start to below end.
-func (c Coverage) ListIncompleteIntervals(start, end time.Time) (result []*fairlogv1.UsageInterval) {
-	union := Coverage{}
-	for groupID := range c {
+func (c *Coverage) ListIncompleteIntervals(start, end time.Time) (result []*fairlogv1.UsageInterval) {
+	union := groupIntervals{}
+	for groupID := range c.intervals {
 		for _, gap := range c.listGaps(groupID, interval{start.UnixMilli(), end.UnixMilli()}) {
 			union.addInterval(0, interval{gap.start / minuteMs * minuteMs, (gap.end + minuteMs - 1) / minuteMs * minuteMs})
 		}
@@ -120,16 +141,13 @@ func convertToUnixMs(unixNano int64) int64 { return unixNano / int64(time.Millis
 
 // CoverGroup records that this node's leader covers a group for duration from unixNano on. That can reach into later periods.
 func (r *Recorder) CoverGroup(groupID uint32, unixNano int64, duration time.Duration) {
-	if r.coverage == nil {
-		r.coverage = Coverage{}
-	}
 	r.coverage.addInterval(groupID, interval{convertToUnixMs(unixNano), convertToUnixMs(unixNano + int64(duration))})
 }
 
 // EndCoverage withdraws a group's coverage from unixNano on.
 func (r *Recorder) EndCoverage(groupID uint32, unixNano int64) {
-	if r.coverage != nil {
-		r.coverage[groupID] = Coverage{groupID: r.coverage[groupID]}.intersect(interval{0, convertToUnixMs(unixNano)})[groupID]
+	if intervals := r.coverage.intervals; intervals != nil {
+		intervals[groupID] = groupIntervals{groupID: intervals[groupID]}.intersect(interval{0, convertToUnixMs(unixNano)})[groupID]
 	}
 }
 
@@ -137,8 +155,8 @@ func (r *Recorder) EndCoverage(groupID uint32, unixNano int64) {
 func (r *Recorder) takeCoverage() Coverage {
 	start := r.period.StartUnixNano
 	endMs := convertToUnixMs(start + int64(PeriodDuration))
-	taken := r.coverage.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs})
-	r.coverage = r.coverage.intersect(interval{endMs, math.MaxInt64})
+	taken := Coverage{r.coverage.intervals.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs}), r.coverage.terms, r.coverage.moves}
+	r.coverage = Coverage{intervals: r.coverage.intervals.intersect(interval{endMs, math.MaxInt64})}
 	return taken
 }
 
@@ -147,11 +165,14 @@ type minuteSpan struct{ first, last int64 }
 
 // ApplyCoverage adds the outages of the tenant's groups before judgedEnd to row, which BuildRow has returned.
 func (c *Counts) ApplyCoverage(row *fairlogv1.UsageRow, coverage Coverage, judgedEnd time.Time) {
-	for groupID, span := range c.groupSpans {
+	// The minutes outside of a group's span count too, because all of their records can be lost.
+	bounds := interval{row.StartTime.AsTime().UnixMilli(), min(row.EndTime.AsTime().UnixMilli(), judgedEnd.UnixMilli())}
+	hasGap := func(groupID uint32) bool { return len(coverage.listGaps(groupID, bounds)) > 0 }
+	row.Incomplete = row.Incomplete || slices.ContainsFunc(coverage.moves.listGroups(c.tenantID, bounds), hasGap)
+	for _, span := range c.groupSpans {
+		groupID := span.groupID
 		row.UnavailableMs += uint64(coverage.measureGaps(groupID, interval{span.first * minuteMs, min((span.last+1)*minuteMs, judgedEnd.UnixMilli())}))
-		// The minutes outside of span count too, because all of their records can be lost.
-		bounds := interval{row.StartTime.AsTime().UnixMilli(), min(row.EndTime.AsTime().UnixMilli(), judgedEnd.UnixMilli())}
-		row.Incomplete = row.Incomplete || len(coverage.listGaps(groupID, bounds)) > 0
+		row.Incomplete = row.Incomplete || hasGap(groupID)
 	}
 	// A tenant that has moved has two groups in one minute.
 	row.UnavailableMs = min(row.UnavailableMs, uint64(row.EndTime.AsTime().Sub(row.StartTime.AsTime()).Milliseconds()))

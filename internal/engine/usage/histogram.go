@@ -45,6 +45,33 @@ func findBucket(latency time.Duration) int {
 // histogram counts latencies by bucket.
 type histogram [bucketCount]uint64
 
+// compactHistogram is a histogram in an eighth of the memory, unless a bucket exceeds 255. The zero value is empty.
+type compactHistogram struct {
+	overflow *histogram // Nil, or what lowCounts lack.
+	// lowCounts is last, so that the garbage collector does not scan it.
+	lowCounts [bucketCount]uint8
+}
+
+func (h *compactHistogram) addCount(bucket int, count uint64) {
+	if count += uint64(h.lowCounts[bucket]); count > math.MaxUint8 {
+		if h.overflow == nil {
+			h.overflow = new(histogram)
+		}
+		h.overflow[bucket], count = h.overflow[bucket]+count, 0
+	}
+	h.lowCounts[bucket] = uint8(count)
+}
+
+// addTo adds the counts of h to sum, and returns sum.
+func (h *compactHistogram) addTo(sum *histogram) *histogram {
+	for bucket, count := range h.lowCounts {
+		if sum[bucket] += uint64(count); h.overflow != nil {
+			sum[bucket] += h.overflow[bucket]
+		}
+	}
+	return sum
+}
+
 // findQuantile returns the upper bound of the bucket that holds quantile, at most maxLatency, or 0 without samples.
 func (h *histogram) findQuantile(quantile float64, maxLatency time.Duration) time.Duration {
 	var totalCount, cumulativeCount uint64

@@ -145,9 +145,7 @@ func (m *Meter) FindRecentP99() time.Duration {
 			continue
 		}
 		maxLatency = max(maxLatency, counts.maxLatency)
-		for bucket := range sum {
-			sum[bucket] += counts.latency[bucket]
-		}
+		counts.latency.addTo(&sum)
 	}
 	return sum.findQuantile(0.99, maxLatency)
 }

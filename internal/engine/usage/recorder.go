@@ -63,7 +63,7 @@ type Recorder struct {
 func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 	if start := unixNano - unixNano%int64(PeriodDuration); start != r.period.StartUnixNano {
 		if r.EndPeriod(); start < r.period.StartUnixNano {
-			r.coverage = nil // It is of a wrong time.
+			r.coverage = Coverage{} // It is of a wrong time.
 		}
 		r.period.StartUnixNano = start
 	}
@@ -79,7 +79,7 @@ func (r *Recorder) Tick(unixNano int64, latencyTarget time.Duration) {
 func (r *Recorder) EndPeriod() {
 	r.applySamples()
 	r.period.Coverage = r.takeCoverage()
-	if r.OnPeriod != nil && len(r.period.Tenants)+len(r.period.Coverage) > 0 {
+	if r.OnPeriod != nil && (len(r.period.Tenants) > 0 || !r.period.Coverage.IsEmpty()) {
 		r.OnPeriod(r.period)
 	}
 	r.periodNumber++

@@ -21,7 +21,7 @@ func (r *Recorder) applySamples() {
 	r.sampleCount = 0
 	for _, s := range samples {
 		cpucache.PrefetchValue(&s.counts.pointBytes)
-		cpucache.PrefetchValue(&s.counts.latency[findBucket(s.latency)])
+		cpucache.PrefetchValue(&s.counts.latency.lowCounts[findBucket(s.latency)])
 	}
 	for _, s := range samples {
 		r.applySample(s)
@@ -34,7 +34,7 @@ func (r *Recorder) applySample(s sample) {
 	counts.pointBytes += uint64(s.cost)
 	counts.peakPointRate = computePeriodRate(counts.pointBytes)
 	counts.maxLatency = max(counts.maxLatency, s.latency)
-	counts.latency[bucket]++
+	counts.latency.addCount(bucket, 1)
 	band := &r.inShare
 	if !s.isInShare {
 		band = &r.overShare

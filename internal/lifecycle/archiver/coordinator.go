@@ -114,7 +114,7 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 		catalog.MetadataVersion, catalog.NextId, catalog.Tenants = cluster.Version, cluster.NextId, cluster.Tenants
 		catalog.RevokedTokenIds, catalog.DeletedNames = cluster.RevokedTokenIds, metadata.ListDeletedNames(cluster)
 		catalog.Provisional = cluster.ArchiveProvisional || cluster.ArchiveId != a.GetID()
-		catalog.Location = cluster.ArchiveLocation
+		catalog.Location, catalog.RetiredKeyIds = cluster.ArchiveLocation, cluster.KeyStates.GetRetiredIds()
 		earlierNames, err = a.PutCatalog(catalog, nonce)
 		return err
 	}, func(err error) {

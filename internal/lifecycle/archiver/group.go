@@ -45,6 +45,8 @@ type Group struct {
 	nextExpiryAt time.Duration
 	listedNonces map[uint64]uint64 // By tenant ID, the last location at which recordUnarchivedTenants has listed it.
 	isListing    bool
+	// excessBytes is what the logs had pending beyond one full segment each, at the last scan.
+	excessBytes int
 
 	packs       packCollector
 	coordinator *coordinator // Set in the metadata group.
@@ -142,6 +144,7 @@ func (g *Group) scanLogs(isRound bool) {
 	s, elapsed := g.service, g.term.GetElapsed()
 	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
 	var packed []*tracker
+	g.excessBytes = 0
 	mayEvict := isRound && g.isArchiveShared() && !s.needsLocation()
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
@@ -156,6 +159,7 @@ func (g *Group) scanLogs(isRound bool) {
 				t.coveredAt[kind] = elapsed
 			}
 		}
+		g.excessBytes += max(kindSegment.estimatePendingBytes(t.log)-s.getObjectBytes(), 0)
 		g.queueVerification(t)
 		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && elapsed >= t.retryAt && g.isArchivable(t) {
 			s.uploads.addRequest(g, kindSegment, t)

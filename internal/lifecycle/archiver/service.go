@@ -249,6 +249,9 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 	if s.config.Bucket == nil && s.config.Metadata.GetArchiveID() == "" {
 		return
 	}
+	for _, other := range s.others {
+		s.takeResults(other)
+	}
 	report.Archive = &fairlogv1.ArchiveReport{
 		ErrorCount: s.errorCount, UploadedBytes: s.uploadedBytes, UploadedObjectCount: s.uploadedObjectCount,
 		DownloadedBytes: s.downloadedBytes, IntervalSeconds: s.config.Interval.Seconds(),

@@ -13,6 +13,9 @@ import (
 // maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
 const maxUploadCount = 16
 
+// maxPackDescriptorBytes is the size of descriptors at which a pack takes no more logs. Readers refuse a manifest above 64 MiB.
+const maxPackDescriptorBytes = 4 << 20
+
 // The classes of uploads, from the highest priority. A log with a backlog thus adds nothing to the lag of the others.
 const (
 	classPack = iota
@@ -72,30 +75,46 @@ func (q *uploadQueue) removeGroup(g *Group) {
 	}
 }
 
-func (s *Service) canStartUpload() bool {
+// canStartUpload reports whether the shard has a slot and the memory for an object of sizeBytes.
+func (s *Service) canStartUpload(sizeBytes int) bool {
 	q := &s.uploads
-	hasRoom := q.runningCount*s.uploadDivisor < maxUploadCount && q.reservedBytes+s.getObjectBytes() <= s.config.MemoryBytes/2/s.uploadDivisor
+	hasRoom := q.runningCount*s.uploadDivisor < maxUploadCount && q.reservedBytes+sizeBytes <= s.config.MemoryBytes/2/s.uploadDivisor
 	return (hasRoom || q.runningCount == 0) && s.acceptsLogs()
 }
 
 func (s *Service) startUploads() {
 	q := &s.uploads
 	for class := range q.waiting {
-		for class == classFullSegment && len(q.redactions) > 0 && s.canStartUpload() {
+		for class == classFullSegment && len(q.redactions) > 0 && s.canStartUpload(s.getObjectBytes()) {
 			fifo.PopFirst(&q.redactions)()
 		}
-		for waiting := &q.waiting[class]; len(*waiting) > 0 && s.canStartUpload(); {
-			next := (*waiting)[0]
-			(*waiting)[0], *waiting = nil, (*waiting)[1:]
-			next.start()
+		for waiting := &q.waiting[class]; len(*waiting) > 0; {
+			if !s.canStartUpload((*waiting)[0].estimateReservation()) {
+				return // Smaller uploads of a lower priority would keep the memory from it.
+			}
+			fifo.PopFirst(waiting).start()
 		}
 	}
+}
+
+// estimateReservation returns an upper bound of the reservedBytes that start would set now.
+func (u *upload) estimateReservation() int {
+	if u.kind == kindPack {
+		return u.getLimitBytes()
+	}
+	return min(u.kind.estimatePendingBytes(u.trackers[0].log), u.getLimitBytes())
 }
 
 func (u *upload) start() {
 	g := u.group
 	u.startedAt, u.locationNonce = g.term.GetElapsed(), u.verifiedNonce
-	for _, t := range u.trackers {
+	descriptorBytes := 0
+	for index, t := range u.trackers {
+		if descriptorBytes >= maxPackDescriptorBytes {
+			rest := &upload{Service: u.Service, group: g, kind: u.kind, trackers: u.trackers[index:]}
+			u.uploads.waiting[classPack] = append(u.uploads.waiting[classPack], rest)
+			break
+		}
 		t.isQueued[u.kind] = false
 		isDue := g.isSegmentDue(t, u.startedAt)
 		if u.kind == kindPack { // During an outage, the log can have gathered enough for a segment.
@@ -109,6 +128,7 @@ func (u *upload) start() {
 			continue
 		}
 		t.isUploading[u.kind], u.parts = true, append(u.parts, p)
+		descriptorBytes += estimateDescriptorBytes(&p.log)
 		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getLimitBytes())
 	}
 	if len(u.parts) == 0 {
@@ -117,6 +137,16 @@ func (u *upload) start() {
 	u.uploads.runningCount++
 	u.uploads.reservedBytes += u.reservedBytes
 	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, u.startNextPart)
+}
+
+// estimateDescriptorBytes does not encode log. Only the size of its consumers varies much.
+func estimateDescriptorBytes(log *groupstate.Log) int {
+	const otherFieldBytes, consumerFieldBytes = 256, 48
+	sizeBytes := otherFieldBytes
+	for _, consumer := range log.Consumers.GetList() {
+		sizeBytes += consumerFieldBytes + len(consumer.Name)
+	}
+	return sizeBytes
 }
 
 // getLimitBytes returns the size at which the object takes no more appends. A pack waits for one small disk read

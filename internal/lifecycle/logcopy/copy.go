@@ -47,6 +47,15 @@ type Copy struct {
 	IsRecovery, RenewsSnapshot bool // As in peerpb.Request.
 	// OnKeyCursor, if set, receives a value for KeyCursor whenever the sink has stored a page that is not the last.
 	OnKeyCursor func(cursor []byte)
+	// OnLaterExpiry, if set, receives the source's stream expiry if that is above getMaxStreamExpiry once the sink has all
+	// keys. The copy then fails, and one of a later Target needs only the keys after this one.
+	OnLaterExpiry func(streamExpiry int64)
+}
+
+// getMaxStreamExpiry returns the highest stream expiry at which a source omits no entry of c whose floor follows Target.
+// Such a floor can be unflushed or below the cursor, and a recovery without it would repeat the versions of its stream.
+func (c *Copy) getMaxStreamExpiry() int64 {
+	return max(c.SinceTime, c.Target.StreamHorizon, c.Target.ExpiryLimit)
 }
 
 // CopyLog passes sink the keys, and then the records, that part names. In this order the sink never skips an append
@@ -153,11 +162,13 @@ func (c *logCopy) copyKeys(cursor []byte) {
 		c.copyRecords()
 		return
 	}
-	request := &peerpb.Request{Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, AppliedIndex: c.AppliedIndex, Data: cursor}
+	request := &peerpb.Request{
+		Method: peerpb.Request_FETCH_KEYS, SinceTime: c.SinceTime, AppliedIndex: c.AppliedIndex, Data: cursor, MaxStreamExpiry: c.getMaxStreamExpiry(),
+	}
 	if c.TenantID != 0 && c.SinceTime > 0 {
 		request.SinceTime++ // It is inclusive, and the run with the last copied key can be large.
 	}
-	c.fetch(request, func(_ *groupstate.Log, response *peerpb.Response) {
+	c.fetch(request, func(source *groupstate.Log, response *peerpb.Response) {
 		next := func() {
 			if c.OnKeyCursor != nil {
 				c.OnKeyCursor(response.Cursor)
@@ -165,7 +176,7 @@ func (c *logCopy) copyKeys(cursor []byte) {
 			c.copyKeys(response.Cursor)
 		}
 		if len(response.Cursor) == 0 {
-			next = c.copyRecords
+			next = func() { c.finishKeys(source.GetStreamExpiry()) }
 		}
 		switch {
 		case len(response.Data) == 0:
@@ -176,4 +187,15 @@ func (c *logCopy) copyKeys(cursor []byte) {
 			c.sink.StoreKeys(response.Data, c.continueWith(next))
 		}
 	})
+}
+
+func (c *logCopy) finishKeys(streamExpiry int64) {
+	if streamExpiry <= c.getMaxStreamExpiry() {
+		c.copyRecords()
+		return
+	}
+	if c.OnLaterExpiry != nil {
+		c.OnLaterExpiry(streamExpiry)
+	}
+	c.done(false, false)
 }

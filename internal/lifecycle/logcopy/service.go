@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -90,6 +91,9 @@ type Service struct {
 
 	isRelocating   bool          // See relocateStagedChunks.
 	nextRelocation time.Duration // No relocation starts earlier.
+	// nodeStagedBytes is the sum of stagedBytes, the size of the staged chunks at the last check, over the node's shards.
+	nodeStagedBytes *atomic.Uint64
+	stagedBytes     uint64
 
 	stateFetchQueue []*Group // The groups whose stateFetch has not started.
 	stateFetchCount int      // The number that are running.
@@ -98,10 +102,14 @@ type Service struct {
 // NewService returns a Service without groups.
 func NewService(config Config) *Service {
 	snapshots, moves, cacheBytes := &pageBudget{}, &pageBudget{}, uint64(config.Store.Logs.GetCacheBytes())
+	nodeStagedBytes := &atomic.Uint64{}
 	if config.First != nil {
-		snapshots, moves = config.First.snapshotMemory.budget, config.First.moveMemory.budget
+		snapshots, moves, nodeStagedBytes = config.First.snapshotMemory.budget, config.First.moveMemory.budget, config.First.nodeStagedBytes
 	}
-	return &Service{config: config, snapshotMemory: snapshots.openAccount(copyMemoryFactor * cacheBytes), moveMemory: moves.openAccount(cacheBytes)}
+	return &Service{
+		config: config, snapshotMemory: snapshots.openAccount(copyMemoryFactor * cacheBytes), moveMemory: moves.openAccount(cacheBytes),
+		nodeStagedBytes: nodeStagedBytes,
+	}
 }
 
 // Tick starts the waiting snapshots and repairs that the node has room for, and moves old staged chunks.
@@ -121,9 +129,8 @@ type Group struct {
 	outgoing    outgoingSnapshot
 	incoming    *incomingSnapshot
 	repeatUntil time.Duration // Until when another snapshot continues the last one; see repeatWindow.
-	// copiedLogs has the logs that an uninstalled snapshot has added data to, each with the time up
-	// to which its keys have been copied.
-	copiedLogs map[uint64]int64
+	// copiedLogs has the logs that an uninstalled snapshot has added data to.
+	copiedLogs map[uint64]copiedKeys
 	// offeredIndex is the highest index of a snapshot that this boot has accepted.
 	offeredIndex uint64
 	// freedLogIDs are logs whose records were freed or skipped, untrimmed, because a snapshot or its source lacked them.
@@ -132,9 +139,12 @@ type Group struct {
 	stateFetch *stateFetch // Or nil.
 }
 
+// copiedKeys states that a snapshot needs only a log's keys after lastTime, if that log's ExpiryLimit is at least streamExpiry.
+type copiedKeys struct{ lastTime, streamExpiry int64 }
+
 // AddGroup registers this node's replica of a group.
 func (s *Service) AddGroup(groupID uint32, member Member) *Group {
-	g := &Group{Config: &s.config, service: s, id: groupID, member: member, copiedLogs: map[uint64]int64{}}
+	g := &Group{Config: &s.config, service: s, id: groupID, member: member, copiedLogs: map[uint64]copiedKeys{}}
 	g.outgoing.abandonedReadCounts = map[uint64]int{}
 	index, _ := s.findGroup(groupID)
 	s.groups = slices.Insert(s.groups, index, g)
@@ -164,7 +174,7 @@ func (g *Group) ListCopiedLogs() []uint64 { return slices.Sorted(maps.Keys(g.cop
 func (g *Group) SetCopiedLogs(logIDs []uint64) {
 	clear(g.copiedLogs)
 	for _, logID := range logIDs {
-		g.copiedLogs[logID] = 0
+		g.copiedLogs[logID] = copiedKeys{}
 	}
 }
 

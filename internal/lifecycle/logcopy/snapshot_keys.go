@@ -11,6 +11,7 @@ import (
 
 // The data of a FETCH_KEY_BATCH is the log ID and the time of each range, as unsigned varints. That of its response is
 // a sized page of keys and one of streams for each of the first ranges. An empty page of keys leaves its log to FETCH_KEYS.
+// The response's cursor has the stream expiry of each of those logs, as unsigned varints.
 
 // maxKeyRangeCount is the most ranges of one FETCH_KEY_BATCH.
 const maxKeyRangeCount = 1024
@@ -45,10 +46,13 @@ func (s *incomingSnapshot) fetchKeyBatch(ranges []keyindex.KeyRange) {
 			s.copyLogs()
 			return
 		}
+		streamExpiries := codec.NewReader(response.Cursor)
 		for index, page := range pages {
 			logID := requested[index].LogID
-			if len(page.Keys) > 0 && g.Store.Keys.Import(logID, page.Keys) == nil && (len(page.Streams) == 0 || g.Store.Keys.Import(logID, page.Streams) == nil) {
-				g.copiedLogs[logID] = s.state.Logs[logID].LastTime
+			part := s.describeMissingPart(logID)
+			isComplete := int64(streamExpiries.ReadUvarint()) <= part.getMaxStreamExpiry() && len(page.Keys) > 0
+			if isComplete && g.Store.Keys.Import(logID, page.Keys) == nil && (len(page.Streams) == 0 || g.Store.Keys.Import(logID, page.Streams) == nil) {
+				g.recordCopiedKeys(part, 0)
 			}
 		}
 		g.paceKeys(func() { s.fetchKeyBatch(ranges[len(pages):]) })
@@ -103,9 +107,11 @@ func (g *Group) serveKeyBatch(request *peerpb.Request, respond Responder) {
 		}
 		response := &peerpb.Response{}
 		for index, page := range pages {
-			if g.member.GetState().Logs[ranges[index].LogID] == nil {
-				page = keyindex.RangePages{}
+			log := g.member.GetState().Logs[ranges[index].LogID]
+			if log == nil {
+				log, page = &groupstate.Log{}, keyindex.RangePages{}
 			}
+			response.Cursor = codec.AppendUvarints(response.Cursor, uint64(log.GetStreamExpiry()))
 			response.Data = codec.AppendBytes(codec.AppendBytes(response.Data, page.Keys), page.Streams)
 		}
 		respond(response, nil)

@@ -40,6 +40,7 @@ type incomingSnapshot struct {
 
 	isStarted     bool
 	hasKeys       bool     // The keys of all logs precede the first record; see CopyLog.
+	isOutdated    bool     // A log has had an OnLaterExpiry, so the copy ends after the keys.
 	remaining     []uint64 // IDs of the logs that are still to be copied.
 	runningCount  int
 	chunkPosition uint64 // Of the first copied chunk in this node's WAL, or 0.
@@ -116,7 +117,7 @@ func (g *Group) GetPinnedPosition() uint64 {
 
 func (g *Group) listCopiedLog(logID uint64) {
 	if _, isListed := g.copiedLogs[logID]; !isListed {
-		g.copiedLogs[logID] = 0
+		g.copiedLogs[logID] = copiedKeys{}
 	}
 }
 
@@ -264,10 +265,12 @@ func (s *incomingSnapshot) copyNextLog() {
 	part := s.describeMissingPart(s.remaining[0])
 	s.remaining = s.remaining[1:]
 	sink := &snapshotSink{pageWriter{snapshot: s}, part.LogID}
+	var laterExpiry int64
+	part.OnLaterExpiry = func(streamExpiry int64) { laterExpiry, s.isOutdated = streamExpiry, true }
 	g.service.CopyLog(part, sink, func(isCopied, isDropped bool) {
 		sink.commitPages(func(isStored bool) {
 			switch {
-			case !isStored || !isCopied && !isDropped:
+			case !isStored || !isCopied && !isDropped && laterExpiry == 0:
 				s.abandon()
 			case isDropped && g.Metadata.GetTenantByLog(part.LogID) != nil: // A recovery would keep it without its keys.
 				s.abandon()
@@ -278,20 +281,27 @@ func (s *incomingSnapshot) copyNextLog() {
 					g.Store.Logs.Trim(part.LogID, part.Target.EndOffset)
 				}
 			case !s.hasKeys && part.Target.Phase != groupstate.Importing:
-				g.copiedLogs[part.LogID] = max(part.SinceTime, part.Target.LastTime)
+				g.recordCopiedKeys(part, laterExpiry)
 			}
 			g.Loop.Post(s.copyNextLog)
 		})
 	})
 }
 
+func (g *Group) recordCopiedKeys(part Copy, laterExpiry int64) {
+	g.copiedLogs[part.LogID] = copiedKeys{max(part.SinceTime, part.Target.LastTime), max(laterExpiry, g.copiedLogs[part.LogID].streamExpiry)}
+}
+
 func (s *incomingSnapshot) finishLogs() {
-	if s.hasKeys {
+	switch {
+	case s.isOutdated:
+		s.abandon()
+	case s.hasKeys:
 		s.copyChunks(s.state.ListStagedChunks())
-		return
+	default:
+		s.hasKeys = true
+		s.copyInterleaved()
 	}
-	s.hasKeys = true
-	s.copyInterleaved()
 }
 
 func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
@@ -306,7 +316,10 @@ func (s *incomingSnapshot) describeMissingPart(logID uint64) Copy {
 		part.Offset, part.SinceTime = g.Store.Logs.GetEndOffset(logID), part.Target.LastTime
 		return part
 	}
-	part.Offset, part.SinceTime = part.Target.EndOffset, g.copiedLogs[logID]
+	part.Offset = part.Target.EndOffset
+	if copied := g.copiedLogs[logID]; part.Target.ExpiryLimit >= copied.streamExpiry {
+		part.SinceTime = copied.lastTime
+	}
 	// A move fills a log out of time order, so the times of an importing log say nothing about its keys.
 	if applied != nil && applied.Phase != groupstate.Importing {
 		part.SinceTime = max(part.SinceTime, applied.LastTime)

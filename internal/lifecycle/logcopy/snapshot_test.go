@@ -104,7 +104,7 @@ func (n *mockNode) addAppend(logID uint64) {
 }
 
 func (n *mockNode) CaptureState() storage.Capture {
-	return storage.Capture{ReplayPosition: n.Store.WAL.GetEndPosition(), RetainPosition: n.Store.WAL.GetEndPosition()}
+	return storage.Capture{State: func() []byte { return nil }, ReplayPosition: n.Store.WAL.GetEndPosition(), RetainPosition: n.Store.WAL.GetEndPosition()}
 }
 
 func (n *mockNode) GetPinnedPosition() uint64                     { return math.MaxUint64 }

@@ -68,6 +68,10 @@ func (g *Group) serveLog(callerID uint32, request *peerpb.Request, respond Respo
 		case readFailure != nil:
 			respond(nil, readFailure)
 		default:
+			isLastPageOfSnapshot := request.Method == peerpb.Request_FETCH_KEYS && len(response.Cursor) == 0 && request.TenantId == 0 && !request.IsRecovery
+			if isLastPageOfSnapshot && log.GetStreamExpiry() > request.MaxStreamExpiry {
+				g.replaceOfferedSnapshot(callerID)
+			}
 			response.Log = log.EncodeWithoutAges(g.Metadata.GetFormatVersion())
 			respond(response, nil)
 		}

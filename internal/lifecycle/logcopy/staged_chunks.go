@@ -9,13 +9,14 @@ import (
 )
 
 const (
-	// Staged chunks are written again once they pin pinnedSegmentCount segments and pinnedSizeFactor times their
-	// own size, which bounds the extra writes. Half of both suffices while space is low.
+	// Staged chunks are written again once they pin pinnedSegmentCount segments and pinnedSizeFactor times the
+	// size of all on the node, which bounds the extra writes. Half of both suffices while space is low.
 	pinnedSegmentCount = 4
 	pinnedSizeFactor   = 4
-	// On a congested disk the copies would displace appends, so they wait until the chunks pin 1/pinnedSpaceDivisor
-	// of the free space.
+	// On a busy disk the copies would displace appends, so they wait until the chunks pin 1/pinnedSpaceDivisor
+	// of the free space. So do the chunks of the last uploadTime of the WAL, which are usually about to be published.
 	pinnedSpaceDivisor = 8
+	uploadTime         = 10 * time.Second
 	// relocationInterval separates the checks. relocationRetryDelay follows a chunk that could not be read.
 	relocationInterval   = 250 * time.Millisecond
 	relocationRetryDelay = 10 * time.Second
@@ -39,6 +40,8 @@ func (s *Service) relocateStagedChunks() {
 			}
 		}
 	}
+	// The shards share the WAL. By their own sizes, the copies of each would make those of the others due, without end.
+	stagedBytes, s.stagedBytes = s.nodeStagedBytes.Add(stagedBytes-s.stagedBytes), stagedBytes
 	maxPinnedBytes := max(pinnedSegmentCount*store.WAL.GetSegmentBytes(), pinnedSizeFactor*stagedBytes)
 	if store.GetSpace().Level != storage.SpaceAvailable {
 		maxPinnedBytes /= 2
@@ -46,7 +49,8 @@ func (s *Service) relocateStagedChunks() {
 	// The copies must not take the space that trims need. One segment is always allocated ahead.
 	hasRoom := stagedBytes <= max(store.WAL.GetSegmentBytes(), store.GetSpace().FreeBytes/2)
 	pinnedBytes := endPosition - oldestPosition
-	isPostponed := store.GetIOScheduler().IsCongested() && store.GetSpace().Level == storage.SpaceAvailable &&
+	isRecent := float64(pinnedBytes) < store.GetIOScheduler().GetWriteRate()*uploadTime.Seconds()
+	isPostponed := (isRecent || store.GetIOScheduler().IsBusy()) && store.GetSpace().Level == storage.SpaceAvailable &&
 		pinnedBytes < store.GetSpace().FreeBytes/pinnedSpaceDivisor
 	if hasRoom && pinnedBytes > maxPinnedBytes && !isPostponed {
 		s.isRelocating = true

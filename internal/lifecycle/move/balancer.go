@@ -109,7 +109,7 @@ func (b *Balancer) planMoves(now time.Duration, m *measurement) {
 			}
 			plan.Nodes = append(plan.Nodes, &fairlogv1.BalancePlan_NodeLoad{
 				NodeId: node.ID, Rate: uint64(node.Used[balance.Rate]), DiskFraction: node.GetUtilization(balance.Disk),
-				Eligible: node.IsEligible,
+				Eligible: node.IsEligible && node.CanReceive,
 			})
 		}
 		moves = b.planner.Plan(now, cluster)
@@ -159,7 +159,7 @@ func (m *measurement) buildCluster() *balance.Cluster {
 	for _, record := range m.metadata.GetNodes() {
 		load := m.nodes[record.Id]
 		nodesByID[record.Id] = &balance.NodeUsage{
-			ID: record.Id, HasSpace: load.GetHasSpace(), IsEligible: load.GetStable() && record.Lifecycle == metadatapb.Node_ACTIVE,
+			ID: record.Id, CanReceive: load.GetHasSpace() && load.GetStable(), IsEligible: load != nil && record.Lifecycle == metadatapb.Node_ACTIVE,
 			Capacity: balance.Amounts{
 				balance.Rate: float64(m.metadata.GetPointCapacity()), balance.Disk: float64(max(load.GetDiskTotalBytes(), 1)),
 			},

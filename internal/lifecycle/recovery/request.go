@@ -29,12 +29,31 @@ func (s *Survey) PlanRequest(
 	if failure = cmp.Or(survey.checkDeclaration(request), failure); failure != nil {
 		return nil, nil, failure
 	}
+	if plan.RebuildsGroup(metadata.GroupID) {
+		plan.Command.MoveTargets = survey.listMoveTargets(state)
+	}
 	plan.Command.AllowSingleVoter = request.AllowSingleVoter
 	if len(plan.MissingNodeIDs) > 0 { // They can have acted on metadata that the recovery would discard.
 		failure = newRefusal("nodes %v are down or run without their data directories, which can have later metadata than node %d: start them on "+
 			"those directories first or, if their disks are lost for good, name them in --lost-nodes or --lost-zones", plan.MissingNodeIDs, request.NodeId)
 	}
 	return plan, state, failure
+}
+
+// listMoveTargets returns the unlisted logs of the tenants in lost groups. The source of their move can have missed its
+// seal, and would then start no LogSearch.
+func (s *Survey) listMoveTargets(state *metadata.State) (targets []*metadatapb.FoundLog) {
+	for _, group := range s.groups {
+		for _, replicaID := range group.MemberReplicas {
+			for _, log := range s.replicas[replicaID].GetUnlistedLogs() {
+				if tenant := state.GetTenant(log.TenantId); tenant != nil && s.isRunning(replicaID) && !s.hasQuorum(s.groups[tenant.GroupId], s.canVote) {
+					targets = append(targets, &metadatapb.FoundLog{TenantId: log.TenantId, GroupId: group.Id, LogId: log.LogId})
+				}
+			}
+		}
+	}
+	slices.SortFunc(targets, func(a, b *metadatapb.FoundLog) int { return cmp.Compare(a.LogId, b.LogId) })
+	return targets
 }
 
 // declareNodesLost returns a copy of s whose plans give up the registered nodes that request names.

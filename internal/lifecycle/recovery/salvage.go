@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -50,6 +51,8 @@ type Salvage struct {
 	CommittedOffsets map[uint64]uint64
 	// GetKeyExpiryTime returns the latest commit time below which a leader can have forgotten keys of a tenant.
 	GetKeyExpiryTime func(tenantID uint64) int64
+	// RequestCheckpoint calls done once the key index has flushed all its keys.
+	RequestCheckpoint func(done func())
 	// KeptFenceTimes is set by Run. It has, by log ID, a commit time up to which the log has the fences of the packs.
 	KeptFenceTimes map[uint64]int64
 
@@ -122,9 +125,11 @@ type logSalvage struct {
 	log  groupstate.Log
 	done func(error)
 
-	localStart logstore.Boundary // Of the appends that the node stores.
-	lacksChain bool              // The applied state may not name the segments with the appends below localStart.
-	lacksKeys  bool
+	localStart     logstore.Boundary // Of the appends that the node stores.
+	lacksChain     bool              // The applied state may not name the segments with the appends below localStart.
+	lacksKeys      bool
+	hasSkipped     bool // As in keyindex.SurvivingLog.
+	hasResetFloors bool
 	// firstCopiedTime is the commit time of the copied append at localStart, or 0. A copy may not know the time before it.
 	firstCopiedTime int64
 }
@@ -138,6 +143,7 @@ func (l *logSalvage) adoptStart() {
 		}
 		isImporting := l.log.Phase == groupstate.Importing
 		l.localStart, l.lacksKeys = start, isImporting || start.Offset > l.log.EndOffset
+		l.hasSkipped = l.lacksKeys && start.Offset > 0
 		l.lacksChain = isImporting || l.log.EndOffset == 0 || start.Offset > l.log.GetLocalStart().Offset
 		if start.Offset > l.log.EndOffset {
 			l.log.EndOffset, l.log.EndByte = start.Offset, start.Byte
@@ -203,11 +209,11 @@ func (l *logSalvage) adoptTrim() {
 		l.log.Archive = new(*l.log.Archive)
 		l.log.Archive.Uploaded = l.log.Archive.Chained
 	}
-	l.discardLaterKeys(nil)
+	l.discardLaterKeys(keyindex.SurvivingLog{EndOffset: l.log.EndOffset, LastTime: l.log.LastTime, HasSkipped: l.hasSkipped}, nil)
 }
 
 // discardLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.
-func (l *logSalvage) discardLaterKeys(cursor []byte) {
+func (l *logSalvage) discardLaterKeys(surviving keyindex.SurvivingLog, cursor []byte) {
 	sinceTime := l.State.Logs[l.id].LastTime + 1
 	// A move fills a log out of time order, and copied keys can precede the times of a deposed leader.
 	if l.log.Phase == groupstate.Importing || slices.Contains(l.CopiedLogIDs, l.id) {
@@ -217,16 +223,31 @@ func (l *logSalvage) discardLaterKeys(cursor []byte) {
 		if err == nil && len(page) > 0 {
 			var lastTime int64
 			lastTime, err = l.Indexes.Keys.DiscardKeysFrom(l.id, page, l.log.EndOffset)
-			l.raiseLastTime(lastTime)
+			resetTime, needsRestore, resetErr := l.Indexes.Keys.ResetLaterFloors(l.id, page, surviving)
+			l.raiseLastTime(max(lastTime, resetTime))
+			l.hasResetFloors, err = l.hasResetFloors || needsRestore, cmp.Or(err, resetErr)
 		}
 		switch {
 		case err != nil:
 			l.done(err)
 		case len(nextCursor) > 0:
-			l.discardLaterKeys(nextCursor)
+			l.discardLaterKeys(surviving, nextCursor)
+		case l.hasResetFloors:
+			l.RequestCheckpoint(l.restoreFloors) // It must see the archive's backups, and none that has been discarded.
 		default:
 			l.putFences(l.State.DeferredFences[l.id])
 		}
+	})
+}
+
+func (l *logSalvage) restoreFloors() {
+	l.Indexes.Keys.RestoreStreamFloors(l.id, func(lastTime int64, err error) {
+		if err != nil {
+			l.done(err)
+			return
+		}
+		l.raiseLastTime(lastTime)
+		l.putFences(l.State.DeferredFences[l.id])
 	})
 }
 

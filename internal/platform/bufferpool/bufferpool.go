@@ -28,6 +28,7 @@ type Buffer struct {
 	referenceCount atomic.Int32
 	pool           *sync.Pool
 	fill           fillState
+	checksum       contentChecksum
 }
 
 // Allocate returns a buffer with one reference and sizeBytes of arbitrary content.
@@ -40,7 +41,7 @@ func Allocate(sizeBytes int) *Buffer {
 	if b == nil {
 		b = &Buffer{Data: make([]byte, 1<<sizeBits), pool: &pools[sizeBits]}
 	}
-	b.Data = b.Data[:sizeBytes]
+	b.Data, b.checksum = b.Data[:sizeBytes], contentChecksum{}
 	b.referenceCount.Store(1)
 	return b
 }

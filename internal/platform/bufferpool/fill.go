@@ -50,7 +50,7 @@ func (b *Buffer) fillAndUnlock() {
 	defer b.fill.mutex.Unlock()
 	if b.fill.filler != nil {
 		b.fill.filler.FillBuffer(b.Data)
-		b.fill.filler = nil
+		b.fill.filler, b.checksum = nil, computeChecksum(b.Data)
 		b.fill.isPending.Store(false)
 	}
 }

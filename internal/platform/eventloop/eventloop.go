@@ -18,6 +18,11 @@ type Loop interface {
 	// PostAndRun is Post, but if the loop is idle the calling goroutine may run its next events, which saves a thread
 	// wake-up. The caller must hold no lock.
 	PostAndRun(event func())
+	// PostTo is target.Post for a caller on this loop. The running Dispatch may take target, and run it next.
+	PostTo(target Loop, event func())
+	// DeferWakeup calls wake now, or once the running Dispatch has run a batch of each of its loops. wake must be safe for
+	// concurrent use. The goroutine that it wakes then finds the work of all those loops.
+	DeferWakeup(wake func())
 	// After runs event on the loop once delay has passed. It cannot be canceled.
 	After(delay time.Duration, event func())
 	// Go runs work off the loop and then done on the loop. Jobs run concurrently and end in any

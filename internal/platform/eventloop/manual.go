@@ -38,6 +38,12 @@ func (m *Manual) Post(event func()) {
 // PostAndRun implements Loop.
 func (m *Manual) PostAndRun(event func()) { m.Post(event) }
 
+// PostTo implements Loop.
+func (m *Manual) PostTo(target Loop, event func()) { target.Post(event) }
+
+// DeferWakeup implements Loop.
+func (m *Manual) DeferWakeup(wake func()) { wake() }
+
 // After implements Loop.
 func (m *Manual) After(delay time.Duration, event func()) {
 	m.timers.addTimer(m.now+max(delay, 0), event)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/precisetimer"
@@ -12,13 +13,10 @@ import (
 // maxIdleWorkerCount bounds the goroutines that are kept for later jobs.
 const maxIdleWorkerCount = 64
 
-// maxInlineBatches bounds how long PostAndRun keeps its caller from its own work: one batch, and what that posts.
-const maxInlineBatches = 2
-
 // Runner is the Loop of a real process. Its methods may be called before Run by the goroutine that
 // sets the node up. Post, Go, Now and UnixNano are safe for concurrent use.
 //
-// One goroutine at a time owns the loop and runs its events: that of Run, or a caller of PostAndRun.
+// One goroutine at a time owns the loop and runs its events: that of Run, or that of a Dispatch.
 // Post never blocks, so each source of events bounds how many it has in the queue.
 type Runner struct {
 	siblings      *siblings
@@ -27,6 +25,8 @@ type Runner struct {
 	batchHook     func()
 	workerGroup   sync.WaitGroup
 	batch         []func()
+	dispatch      *Dispatch // Set during a short batch of one of several loops.
+	meanBatchTime atomic.Int64
 	alarm         *precisetimer.Timer
 	alarmDeadline time.Duration
 	handoff       chan struct{} // Makes the goroutine of Run the owner.
@@ -76,23 +76,37 @@ func (r *Runner) AssertOwner() {}
 // Post implements Loop. It discards event once the context of Run has ended.
 func (r *Runner) Post(event func()) {
 	if isOwner := r.addEvent(event); isOwner {
-		r.handoff <- struct{}{}
+		r.handOff()
 	}
 }
 
 // PostAndRun implements Loop.
 func (r *Runner) PostAndRun(event func()) {
-	if isOwner := r.addEvent(event); !isOwner {
-		return
-	}
-	for batchCount := 0; !r.releaseIfIdle(); batchCount++ {
-		if batchCount == maxInlineBatches {
-			r.handoff <- struct{}{}
-			return
-		}
-		r.runNextBatch()
+	d := NewDispatch()
+	d.Post(r, event)
+	d.Run()
+}
+
+// PostTo implements Loop.
+func (r *Runner) PostTo(target Loop, event func()) {
+	if r.dispatch != nil {
+		r.dispatch.Post(target, event)
+	} else {
+		target.Post(event)
 	}
 }
+
+// DeferWakeup implements Loop.
+func (r *Runner) DeferWakeup(wake func()) {
+	if r.dispatch != nil {
+		r.dispatch.wakeups = append(r.dispatch.wakeups, wake)
+	} else {
+		wake()
+	}
+}
+
+// handOff passes the caller's ownership of the loop to the goroutine of Run.
+func (r *Runner) handOff() { r.handoff <- struct{}{} }
 
 // addEvent queues event, and reports whether the caller has become the owner of the loop.
 func (r *Runner) addEvent(event func()) (isOwner bool) {
@@ -114,7 +128,7 @@ func (r *Runner) releaseIfIdle() bool {
 }
 
 // runNextBatch runs the queued events and expired timers, unless the loop has stopped, which it reports.
-func (r *Runner) runNextBatch() (isStopped bool) {
+func (r *Runner) runNextBatch(d *Dispatch) (isStopped bool) {
 	r.mutex.Lock()
 	r.batch, r.events, isStopped = r.events, r.batch[:0], r.isStopped
 	r.mutex.Unlock()
@@ -122,7 +136,11 @@ func (r *Runner) runNextBatch() (isStopped bool) {
 		return true
 	}
 	r.acquireLock()
-	r.batch = r.timers.popExpired(r.Now(), r.batch)
+	if len(r.siblings.runners) > 1 && r.hasShortBatches() {
+		r.dispatch = d
+	}
+	startTime := r.Now()
+	r.batch = r.timers.popExpired(startTime, r.batch)
 	for index, event := range r.batch {
 		r.batch[index] = nil
 		event()
@@ -131,6 +149,8 @@ func (r *Runner) runNextBatch() (isStopped bool) {
 	if r.batchHook != nil {
 		r.batchHook()
 	}
+	r.dispatch = nil
+	r.recordBatchTime(r.Now() - startTime)
 	if deadline, hasTimer := r.timers.getNextDeadline(); hasTimer && deadline < r.alarmDeadline {
 		r.alarm.Reset(deadline - r.Now())
 		r.alarmDeadline = deadline
@@ -150,14 +170,19 @@ func (r *Runner) Run(ctx context.Context) {
 		r.isStopped, r.isIdle, r.events = true, false, nil
 		r.mutex.Unlock()
 		if wasIdle {
-			r.handoff <- struct{}{}
+			r.handOff()
 		}
 	})()
 	r.hasStarted = true
 	clearAlarm := func() { r.alarmDeadline = math.MaxInt64 }
 	for isOwner := true; ; {
-		for ; isOwner; isOwner = !r.releaseIfIdle() {
-			if isStopped := r.runNextBatch(); isStopped {
+		for isOwner {
+			d := NewDispatch()
+			isStopped := r.runNextBatch(d)
+			if isOwner = !r.releaseIfIdle(); isOwner {
+				d.handOffLoops() // The events of this loop must not wait for another.
+			}
+			if d.Run(); isStopped {
 				return
 			}
 		}

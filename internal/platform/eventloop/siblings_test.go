@@ -92,3 +92,49 @@ func TestPauseBeginsBetweenTwoEventsOfABatch(t *testing.T) {
 		t.Error("the second event of the batch ran before the requested pause")
 	}
 }
+
+// Each loop passes the event on, from an event and from its batch hook, and a pause must be possible in any of them.
+func TestPostToDeliversEachEventOnceOnItsTarget(t *testing.T) {
+	const loopCount, chainCount, hopCount = 3, 4, 5000
+	loops := startSiblings(t, loopCount)
+	var eventCounts [loopCount]int // Each is used on its loop, so the race detector reports an event on another.
+	var fromHook [loopCount][]func()
+	var chains sync.WaitGroup
+	var passOn func(index, remainingCount int)
+	passOn = func(index, remainingCount int) {
+		if eventCounts[index]++; remainingCount == 0 {
+			chains.Done()
+			return
+		}
+		if index == 0 {
+			loops[0].PauseSiblings()
+		}
+		next := (index + 1) % loopCount
+		post := func() { loops[index].PostTo(loops[next], func() { passOn(next, remainingCount-1) }) }
+		if remainingCount%2 == 0 {
+			post()
+		} else {
+			fromHook[index] = append(fromHook[index], post)
+		}
+	}
+	for index, loop := range loops {
+		loop.Post(func() {
+			loop.SetBatchHook(func() {
+				for _, post := range fromHook[index] {
+					post()
+				}
+				fromHook[index] = nil
+			})
+		})
+	}
+	chains.Add(chainCount)
+	for range chainCount {
+		loops[0].PostAndRun(func() { passOn(0, hopCount*loopCount-1) })
+	}
+	chains.Wait()
+	for index, actual := range eventCounts {
+		if expected := chainCount * hopCount; actual != expected {
+			t.Errorf("loop %d ran %d events, expected %d", index, actual, expected)
+		}
+	}
+}

@@ -22,10 +22,13 @@ const (
 	maxCacheScaleBytes  = 4 << 30
 	maxClientScaleBytes = 8 << 30
 
-	// tenantBytes is the state of a tenant that appends, on each of its replicas, and nonTenantBytes the least memory
-	// for all else. See journal/bugs/many-tenants-exceed-memory-limit.md.
-	tenantBytes    = 8 << 10
-	nonTenantBytes = MinBytes / 2
+	// listedTenantBytes is a tenant's metadata, which every node has, and hostedTenantBytes the state of one that appends,
+	// on each of its replicas, of which half lead. See docs/sizing.md.
+	listedTenantBytes, hostedTenantBytes = 512, 4 << 10
+	// A node takes one tenant for each tenantLimitBytes above nonTenantBytes, the least memory for all else.
+	// See journal/bugs/many-tenants-exceed-memory-limit.md.
+	tenantLimitBytes = 2 * hostedTenantBytes
+	nonTenantBytes   = MinBytes / 2
 )
 
 // Plan has the most memory that each component may hold, in bytes. The parts add up to 13/16 of
@@ -75,9 +78,16 @@ func (p Plan) GetMaxConnectionBytes() int { return p.ConnectionBytes + p.Lendabl
 // GetMaxCallBytes returns CallBytes and what calls may borrow.
 func (p Plan) GetMaxCallBytes() int { return p.CallBytes + p.LendableBytes/3 }
 
-// ComputeLentBytes returns what the key index must give up while connections and calls use that much memory.
-func (p Plan) ComputeLentBytes(connectionBytes, callBytes int) int {
-	return min(max(connectionBytes-p.ConnectionBytes, 0)+max(callBytes-p.CallBytes, 0), p.LendableBytes)
+// ComputeTenantBytes returns the memory of a cluster's listedCount tenants on a node that has replicas of hostedCount.
+func ComputeTenantBytes(listedCount, hostedCount int) int {
+	return listedCount*listedTenantBytes + hostedCount*hostedTenantBytes
+}
+
+// ComputeLentBytes returns what the key index must give up while connections, calls and tenants use that much memory.
+// It keeps its size at a limit of baseBytes.
+func (p Plan) ComputeLentBytes(connectionBytes, callBytes, tenantBytes int) int {
+	clientBytes := min(max(connectionBytes-p.ConnectionBytes, 0)+max(callBytes-p.CallBytes, 0), p.LendableBytes)
+	return max(clientBytes, min(clientBytes+tenantBytes, p.KeyIndexBytes-divideMemory(baseBytes).KeyIndexBytes))
 }
 
 // WithArchive returns the plan of a node with an archive, which gets a fifth of RequestBytes.
@@ -88,8 +98,8 @@ func (p Plan) WithArchive() Plan {
 }
 
 // GetMaxTenantCount returns the number of tenants that may have a replica on the node. Their state has no part of
-// its own: it uses what the parts do not hold.
-func (p Plan) GetMaxTenantCount() int { return (p.TotalBytes - nonTenantBytes) / tenantBytes }
+// its own: it borrows from the key index, and beyond that uses what the parts do not hold.
+func (p Plan) GetMaxTenantCount() int { return (p.TotalBytes - nonTenantBytes) / tenantLimitBytes }
 
 // FindAvailableBytes returns the lower of the cgroup's memory.max and memory.high, or else the machine's memory.
 // It fails if that is below MinBytes.

@@ -31,12 +31,22 @@ func TestKeyIndexLendsWhatClientsUseBeyondTheirParts(t *testing.T) {
 		if actual := p.GetMaxConnectionBytes(); actual != expected {
 			t.Errorf("connections may use %d of %d bytes, expected %d", actual, totalBytes, expected)
 		}
-		lentBytes := p.ComputeLentBytes(p.GetMaxConnectionBytes(), p.GetMaxCallBytes())
+		lentBytes := p.ComputeLentBytes(p.GetMaxConnectionBytes(), p.GetMaxCallBytes(), 0)
 		if lentBytes != p.GetMaxConnectionBytes()+p.GetMaxCallBytes()-p.ConnectionBytes-p.CallBytes || lentBytes > p.KeyIndexBytes/3*2 {
 			t.Errorf("%+v lends %d bytes, expected what full pools use beyond their parts, and at most two thirds of the key index", p, lentBytes)
 		}
-		if actual := p.ComputeLentBytes(p.ConnectionBytes, 0); actual != 0 {
+		if actual := p.ComputeLentBytes(p.ConnectionBytes, 0, 0); actual != 0 {
 			t.Errorf("%+v lends %d bytes to clients within their parts, expected 0", p, actual)
+		}
+	}
+}
+
+func TestKeyIndexLendsToTenantsBesideFullPools(t *testing.T) {
+	tenantBytes := ComputeTenantBytes(100_000, 100_000)
+	for totalBytes, expected := range map[int]int{MinBytes: 0, 1 << 30: 0, 2 << 30: (928-96)<<20 - (928-96)<<20/3*2, 4 << 30: tenantBytes} {
+		p := NewPlan(totalBytes)
+		if actual := p.ComputeLentBytes(p.GetMaxConnectionBytes(), p.GetMaxCallBytes(), tenantBytes) - p.LendableBytes; actual != expected {
+			t.Errorf("a plan of %d bytes lends %d to tenants, expected %d", totalBytes, actual, expected)
 		}
 	}
 }

@@ -70,7 +70,9 @@ func (s *clusterStateSender) sendCatalog(
 	}
 	sendBatch := func(state *metadatapb.RestoreClusterState) error { return sendClusterState(ctx, cluster, state) }
 	if s.sentVersion == 0 { // The cluster decides whether it must suspend its tokens.
-		description := &metadatapb.RestoreClusterState{ArchiveId: archiveID, MetadataVersion: catalog.MetadataVersion, HashSecret: catalog.HashSecret}
+		description := &metadatapb.RestoreClusterState{
+			ArchiveId: archiveID, MetadataVersion: catalog.MetadataVersion, HashSecret: catalog.HashSecret, RetiredKeyIds: catalog.RetiredKeyIds,
+		}
 		if err := s.sendDescription(ctx, cluster, description); err != nil {
 			return err
 		}

@@ -297,6 +297,9 @@ func (t *tenantRestore) checkRedaction(redaction archive.Redaction) error {
 }
 
 func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, history *archive.History, formatVersion uint32) error {
+	if failure := metadata.CheckConsumerFormat(formatVersion); failure != nil && history.Log.Consumers != nil {
+		return unrestorableError{errors.New(failure.Message)}
+	}
 	offset := t.result.EndOffset
 	for finished := range t.startDownloads(ctx, history, offset) {
 		d := <-finished

@@ -173,6 +173,7 @@ func (s *Source) selectTenants(names []string) error {
 		// The recovery has lost these too.
 		catalog.NextId = max(catalog.NextId, lostCatalog.NextId)
 		catalog.RevokedTokenIds = append(catalog.RevokedTokenIds, lostCatalog.RevokedTokenIds...)
+		catalog.RetiredKeyIds = slices.Compact(slices.Sorted(slices.Values(append(catalog.RetiredKeyIds, lostCatalog.RetiredKeyIds...))))
 	}
 	if len(names) == 0 { // Before its first epoch, a recovered-ID tenant was the lost one, which must get the ID.
 		s.tenants = slices.DeleteFunc(s.tenants, func(tenant *archivedTenant) bool {

@@ -10,7 +10,7 @@ import (
 
 func TestAlternatingTokensAreParsedOnce(t *testing.T) {
 	key := clusterkey.New()
-	verifier := NewVerifier(key, time.Now, 8)
+	verifier := NewVerifier(clusterkey.NewFixedStore(key), time.Now, 8)
 	tokens := mintTenantTokens(t, key, 8)
 	if actual := testing.AllocsPerRun(10, func() { verifyTenantTokens(t, verifier, tokens) }); actual != 0 {
 		t.Errorf("allocations for 8 cached tokens = %v, expected 0", actual)
@@ -19,7 +19,7 @@ func TestAlternatingTokensAreParsedOnce(t *testing.T) {
 
 func TestTokensAboveTheCacheCapacityKeepTheirOwnClaims(t *testing.T) {
 	key := clusterkey.New()
-	verifier := NewVerifier(key, time.Now, 4)
+	verifier := NewVerifier(clusterkey.NewFixedStore(key), time.Now, 4)
 	tokens := mintTenantTokens(t, key, 20)
 	verifyTenantTokens(t, verifier, tokens)
 	verifyTenantTokens(t, verifier, tokens)
@@ -30,7 +30,7 @@ func TestTokensAboveTheCacheCapacityKeepTheirOwnClaims(t *testing.T) {
 
 func TestCachedTokenExpiresAndCoversNoOtherText(t *testing.T) {
 	key, now := clusterkey.New(), time.Now()
-	verifier := NewVerifier(key, func() time.Time { return now }, 8)
+	verifier := NewVerifier(clusterkey.NewFixedStore(key), func() time.Time { return now }, 8)
 	token := mintTenantTokens(t, key, 1)[0]
 	claims, err := verifier.Verify(token)
 	if err != nil {

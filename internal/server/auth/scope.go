@@ -11,27 +11,29 @@ type Scopes uint8
 
 // The scopes.
 const (
-	ScopeAppend Scopes = 1 << iota // Append, ResolveKey and LookupKey.
-	ScopeRead                      // Read, Tail and LookupKey.
-	ScopeTrim                      // Trim.
-	ScopeAdmin                     // The other scopes and, in a token for all tenants, cluster management.
+	ScopeAppend  Scopes = 1 << iota // Append, ResolveKey and LookupKey.
+	ScopeRead                       // Read, Tail and LookupKey.
+	ScopeTrim                       // Trim.
+	ScopeAdmin                      // The other scopes and, in a token for all tenants, cluster management.
+	ScopeConsume                    // PutConsumer and DeleteConsumer.
 
+	// AllScopes permits everything. It omits ScopeConsume, which ScopeAdmin includes, because c141ecf refuses a token with that name.
 	AllScopes = ScopeAppend | ScopeRead | ScopeTrim | ScopeAdmin
 )
 
 // scopeNames is indexed by bit position.
-var scopeNames = []string{"append", "read", "trim", "admin"}
+var scopeNames = []string{"append", "read", "trim", "admin", "consume"}
 
 // ParseScopes converts one or more scope names.
 func ParseScopes(names []string) (Scopes, error) {
 	if len(names) == 0 {
-		return 0, errors.New("scopes is empty: expected one or more of append, read, trim and admin")
+		return 0, errors.New("scopes is empty: expected one or more of append, read, consume, trim and admin")
 	}
 	var scopes Scopes
 	for _, name := range names {
 		index := slices.Index(scopeNames, name)
 		if index < 0 {
-			return 0, fmt.Errorf("unknown scope %.32q: expected append, read, trim or admin", name)
+			return 0, fmt.Errorf("unknown scope %.32q: expected append, read, consume, trim or admin", name)
 		}
 		scopes |= 1 << index
 	}

@@ -2,7 +2,7 @@
 //
 // A token is a JWT signed with HS256 by the cluster key's token secret. Its claims are "iss"
 // ("fairlog/v1"), "jti" (the token ID), "iat", "exp", "scopes", "sub": "all", "tenant:ID" or "node:ID",
-// and optionally "name", which has Grant.Subject.
+// and optionally "name", which has Grant.Subject. Unless the cluster's first key has signed it, its header has "kid": see formatKeyHeader.
 // Tenant IDs are never reused, so a token does not apply to a later tenant with the same name.
 package auth
 
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -48,9 +49,10 @@ type Grant struct {
 // Claims is the content of a token.
 type Claims struct {
 	TokenID    string
-	TenantID   uint64 // 0 for all tenants.
-	NodeID     uint32 // Nonzero in the credential with which a node calls other nodes.
-	Subject    string // As in Grant.
+	KeyID      clusterkey.ID // Of the key that has signed it.
+	TenantID   uint64        // 0 for all tenants.
+	NodeID     uint32        // Nonzero in the credential with which a node calls other nodes.
+	Subject    string        // As in Grant.
 	Scopes     Scopes
 	IssueTime  time.Time
 	ExpireTime time.Time
@@ -83,8 +85,8 @@ func Mint(key clusterkey.Key, grant Grant) (string, *Claims, error) {
 	if grant.Lifetime < time.Second || grant.Lifetime > MaxLifetime {
 		return "", nil, fmt.Errorf("lifetime is %v: expected 1 second to 100 years", grant.Lifetime)
 	}
-	if grant.Scopes == 0 || grant.Scopes&^AllScopes != 0 {
-		return "", nil, fmt.Errorf("scopes is %#x: expected one or more of append, read, trim and admin", grant.Scopes)
+	if grant.Scopes == 0 || grant.Scopes&^(AllScopes|ScopeConsume) != 0 {
+		return "", nil, fmt.Errorf("scopes is %#x: expected one or more of append, read, consume, trim and admin", grant.Scopes)
 	}
 	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
 	if len(grant.Subject) > maxSubjectBytes || !utf8.ValidString(grant.Subject) || strings.ContainsFunc(grant.Subject, isUnprintable) {
@@ -109,9 +111,23 @@ func MintNodeToken(key clusterkey.Key, nodeID uint32) (string, error) {
 	return signClaims(key, &Claims{NodeID: nodeID, Scopes: AllScopes}, time.Now(), MaxLifetime)
 }
 
+// NewNodeTokenSource returns a function that returns a result of MintNodeToken under the active key. Any goroutine may call it.
+func NewNodeTokenSource(keys *clusterkey.Store, nodeID uint32) func() string {
+	var tokens sync.Map // By key ID.
+	return func() string {
+		key := keys.GetRing().GetActiveKey()
+		token, exists := tokens.Load(key.GetID())
+		if !exists {
+			minted, _ := MintNodeToken(key, nodeID) // HS256 fails only for a key of another type.
+			token, _ = tokens.LoadOrStore(key.GetID(), minted)
+		}
+		return token.(string)
+	}
+}
+
 // signClaims sets the TokenID and ExpireTime of claims, and returns the token.
 func signClaims(key clusterkey.Key, claims *Claims, now time.Time, lifetime time.Duration) (string, error) {
-	claims.TokenID = newTokenID(key)
+	claims.TokenID, claims.KeyID = newTokenID(key), key.GetID()
 	claims.setLifetime(now.Truncate(time.Second), now.Add(lifetime).Truncate(time.Second))
 	subject := "all"
 	if claims.NodeID != 0 {
@@ -119,64 +135,75 @@ func signClaims(key clusterkey.Key, claims *Claims, now time.Time, lifetime time
 	} else if claims.TenantID != 0 {
 		subject = fmt.Sprintf("tenant:%d", claims.TenantID)
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{
 			Issuer: issuer, Subject: subject, ID: claims.TokenID,
 			IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(claims.ExpireTime),
 		},
 		Scopes: claims.Scopes.GetNames(), Name: claims.Subject,
-	}).SignedString(key.GetTokenSecret())
+	})
+	if !key.IsFirst() {
+		token.Header[keyHeader] = formatKeyHeader(key)
+	}
+	return token.SignedString(key.GetTokenSecret())
 }
 
 // Verifier checks tokens. It is safe for concurrent use.
-//
-// Its cache is valid only for its secret, so a change of the accepted keys must replace the Verifier.
 type Verifier struct {
-	secret  []byte
+	keys    *clusterkey.Store
 	parser  *jwt.Parser
 	getTime func() time.Time
 	cache   claimsCache
 }
 
-// NewVerifier returns a Verifier for the tokens of key's cluster. getTime decides their expiry.
+// NewVerifier returns a Verifier for the tokens of keys. getTime decides their expiry.
 // It keeps the claims of up to cachedTokenCount tokens, which must be positive, in about 250 bytes each.
-func NewVerifier(key clusterkey.Key, getTime func() time.Time, cachedTokenCount int) *Verifier {
+func NewVerifier(keys *clusterkey.Store, getTime func() time.Time, cachedTokenCount int) *Verifier {
 	return &Verifier{
-		secret: key.GetTokenSecret(), getTime: getTime,
+		keys: keys, getTime: getTime,
 		cache: claimsCache{capacity: cachedTokenCount, claims: map[tokenDigest]*Claims{}},
 		parser: jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
 			jwt.WithIssuer(issuer), jwt.WithExpirationRequired(), jwt.WithTimeFunc(getTime)),
 	}
 }
 
-// Verify checks the signature and expiry of token. The caller checks revocation, and must not modify the claims.
+// Verify checks the signature and expiry of token. It returns only the claims of a key that is in the key file.
+// The caller checks revocation and the retirement of that key, and must not modify the claims.
 func (v *Verifier) Verify(token string) (*Claims, error) {
 	if len(token) > maxTokenBytes {
 		return nil, fmt.Errorf("token has %d bytes, above the limit of %d", len(token), maxTokenBytes)
 	}
 	digest := computeDigest(token)
-	if claims := v.cache.findClaims(digest); claims != nil && v.getTime().Before(claims.ExpireTime) {
+	ring := v.keys.GetRing()
+	if claims := v.cache.findClaims(digest); claims != nil && ring.IsAccepted(claims.KeyID) && v.getTime().Before(claims.ExpireTime) {
 		return claims, nil
 	}
-	claims, err := v.parseToken(token)
-	if err == nil {
+	claims, err := v.parseToken(ring, token)
+	if err == nil && ring.IsAccepted(claims.KeyID) {
 		v.cache.addClaims(digest, claims)
 	}
 	return claims, err
 }
 
-func (v *Verifier) parseToken(token string) (*Claims, error) {
+func (v *Verifier) parseToken(ring *clusterkey.Ring, token string) (*Claims, error) {
 	var parsed jwtClaims
-	_, err := v.parser.ParseWithClaims(token, &parsed, func(*jwt.Token) (any, error) { return v.secret, nil })
+	var key clusterkey.Key
+	var keyErr error
+	_, err := v.parser.ParseWithClaims(token, &parsed, func(unverified *jwt.Token) (any, error) {
+		key, keyErr = findSigningKey(ring, unverified.Header[keyHeader])
+		return key.GetTokenSecret(), keyErr
+	})
 	switch {
+	case keyErr != nil:
+		return nil, keyErr
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, fmt.Errorf("%w at %s", ErrExpired, parsed.ExpiresAt.UTC().Format(time.RFC3339))
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
-		return nil, errors.New("token was not signed by this cluster")
+		return nil, errForeignToken
 	case err != nil:
 		return nil, errors.New("token is malformed")
 	}
-	claims := &Claims{TokenID: parsed.ID, Subject: parsed.Name}
+	claims := &Claims{TokenID: parsed.ID, KeyID: key.GetID(), Subject: parsed.Name}
 	claims.setLifetime(cmp.Or(parsed.IssuedAt, &jwt.NumericDate{}).Time, parsed.ExpiresAt.Time)
 	if claims.Scopes, err = ParseScopes(parsed.Scopes); err != nil {
 		return nil, fmt.Errorf("token: %w", err)

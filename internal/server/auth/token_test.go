@@ -16,7 +16,7 @@ func TestVerifyReturnsMintedClaims(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual, err := NewVerifier(key, time.Now, 1).Verify(token)
+	actual, err := NewVerifier(clusterkey.NewFixedStore(key), time.Now, 1).Verify(token)
 	if err != nil || *actual != *expected || ValidateTokenID(actual.TokenID) != nil {
 		t.Fatalf("Verify = %+v, %v, expected %+v", actual, err, expected)
 	}
@@ -39,7 +39,7 @@ func TestVerifyNamesWhyTokenIsInvalid(t *testing.T) {
 		foreign: "not signed by this cluster", spliced: "not signed by this cluster", unsigned: "not signed by this cluster",
 		expired: "expired at", "text": "malformed", strings.Repeat("a", 2000): "above the limit",
 	} {
-		if _, err := NewVerifier(key, time.Now, 1).Verify(token); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := NewVerifier(clusterkey.NewFixedStore(key), time.Now, 1).Verify(token); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Verify(%.40q) = %v, expected an error with %q", token, err, expected)
 		}
 	}
@@ -59,7 +59,7 @@ func TestMintRefusesInvalidGrant(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	foreign, _ := MintAdminToken(clusterkey.New())
 	f.Add(foreign)
-	verifier := NewVerifier(clusterkey.New(), time.Now, 1)
+	verifier := NewVerifier(clusterkey.NewFixedStore(clusterkey.New()), time.Now, 1)
 	f.Fuzz(func(t *testing.T, token string) {
 		if claims, err := verifier.Verify(token); err == nil {
 			t.Fatalf("Verify accepted %q as %+v", token, claims)

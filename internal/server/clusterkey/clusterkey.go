@@ -1,93 +1,63 @@
-// Package clusterkey reads and writes the secret that every node of a cluster shares, and derives
-// the cluster's ID and its other secrets from it with HKDF-SHA256.
-//
-// Format version 1 is one line of text:
-//
-//	fairlog-cluster-key-v1:SECRET:CHECKSUM
-//
-// SECRET is 32 random bytes and CHECKSUM is their CRC-32 (IEEE), both in hexadecimal.
+// Package clusterkey reads and writes the secrets that every node of a cluster shares, and derives the others from them
+// with HKDF-SHA256. docs/formats/key-file.md specifies the file.
 package clusterkey
 
 import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
-	"errors"
+	"encoding/binary"
 	"fmt"
-	"hash/crc32"
-	"io"
-	"os"
-	"path/filepath"
-	"strings"
+	"strconv"
 )
 
-const (
-	formatPrefix = "fairlog-cluster-key-v1:"
-	secretBytes  = 32
-	maxFileBytes = 1024
-)
+const secretBytes = 32
 
-// Key is a cluster's root secret.
+// ID names a key, and reveals nothing of it. It is not 0.
+type ID uint64
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseID is the inverse of ID.String.
+func ParseID(text string) (ID, error) {
+	value, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || value == 0 || ID(value).String() != text {
+		return 0, fmt.Errorf("key ID is %.40q: expected 16 lowercase hexadecimal digits", text)
+	}
+	return ID(value), nil
+}
+
+// identity derives from a cluster's first key, and outlasts it. It grants no access.
+type identity struct {
+	clusterID  [16]byte
+	hashSecret [16]byte
+}
+
+// Key signs tokens and authenticates nodes.
 type Key struct {
-	secret [secretBytes]byte
+	identity identity
+	id       ID
+	secret   [secretBytes]byte
+	isFirst  bool // identity derives from secret.
 }
 
-// New returns a random key.
-func New() Key {
-	var key Key
-	_, _ = rand.Read(key.secret[:])
+// New returns the random first key of a new cluster.
+func New() Key { return newKey(drawSecret(), nil) }
+
+func drawSecret() (secret [secretBytes]byte) {
+	_, _ = rand.Read(secret[:])
+	return secret
+}
+
+// newKey derives the identity from secret if inherited is nil.
+func newKey(secret [secretBytes]byte, inherited *identity) Key {
+	key := Key{secret: secret}
+	key.id = max(ID(binary.BigEndian.Uint64(key.deriveSecret("key id", 8))), 1)
+	key.identity = identity{[16]byte(key.deriveSecret("cluster id", 16)), [16]byte(key.deriveSecret("key hash", 16))}
+	if key.isFirst = inherited == nil || *inherited == key.identity; !key.isFirst {
+		key.identity = *inherited
+	}
 	return key
-}
-
-// Generate writes a random key to a new file with mode 0600. It fails if path exists.
-func Generate(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("create cluster key file: %w", err)
-	}
-	_, err = file.WriteString(New().encode() + "\n")
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("write cluster key file: %w", err), os.Remove(path))
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return fmt.Errorf("sync cluster key directory: %w", err)
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// Load reads the key in the file at path.
-func Load(path string) (Key, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Key{}, fmt.Errorf("read cluster key file: %w", err)
-	}
-	defer func() { _ = file.Close() }()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
-	if err != nil {
-		return Key{}, fmt.Errorf("read cluster key file: %w", err)
-	}
-	key, ok := decode(string(text))
-	if !ok {
-		return Key{}, fmt.Errorf("cluster key file %q is damaged or was not written by \"fairlog key create\"", path)
-	}
-	return key, nil
-}
-
-func (k Key) encode() string {
-	return fmt.Sprintf("%s%x:%08x", formatPrefix, k.secret, crc32.ChecksumIEEE(k.secret[:]))
-}
-
-func decode(text string) (Key, bool) {
-	text = strings.TrimSpace(text)
-	hexSecret, _, _ := strings.Cut(strings.TrimPrefix(text, formatPrefix), ":")
-	secret, err := hex.DecodeString(hexSecret)
-	if err != nil || len(secret) != secretBytes {
-		return Key{}, false
-	}
-	key := Key{secret: [secretBytes]byte(secret)}
-	return key, key.encode() == text
 }
 
 func (k Key) deriveSecret(purpose string, sizeBytes int) []byte {
@@ -98,17 +68,23 @@ func (k Key) deriveSecret(purpose string, sizeBytes int) []byte {
 	return secret
 }
 
-// GetClusterID returns the cluster's ID, which is not secret.
-func (k Key) GetClusterID() [16]byte { return [16]byte(k.deriveSecret("cluster id", 16)) }
+// GetID returns the key's ID.
+func (k Key) GetID() ID { return k.id }
+
+// IsFirst reports whether k is the key from Generate.
+func (k Key) IsFirst() bool { return k.isFirst }
+
+// GetClusterID returns the cluster's ID, which is not secret. It is the same for all keys of a file.
+func (k Key) GetClusterID() [16]byte { return k.identity.clusterID }
+
+// GetHashSecret returns the key of the idempotency key hash. It is the same for all keys of a file.
+func (k Key) GetHashSecret() [16]byte { return k.identity.hashSecret }
 
 // GetPeerSecret returns the secret with which nodes authenticate each other.
 func (k Key) GetPeerSecret() []byte { return k.deriveSecret("peer", 32) }
-
-// GetHashSecret returns the key of the idempotency key hash.
-func (k Key) GetHashSecret() [16]byte { return [16]byte(k.deriveSecret("key hash", 16)) }
 
 // GetTokenSecret returns the secret that signs tokens.
 func (k Key) GetTokenSecret() []byte { return k.deriveSecret("token", 32) }
 
 // String keeps the secret out of logs.
-func (k Key) String() string { return fmt.Sprintf("key of cluster %x", k.GetClusterID()) }
+func (k Key) String() string { return fmt.Sprintf("key %s of cluster %x", k.id, k.GetClusterID()) }

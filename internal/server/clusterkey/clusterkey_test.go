@@ -29,7 +29,7 @@ func TestGenerateWritesPrivateFileOnce(t *testing.T) {
 }
 
 func TestLoadRefusesDamagedKey(t *testing.T) {
-	path, valid := filepath.Join(t.TempDir(), "cluster.key"), Key{}.encode()
+	path, valid := filepath.Join(t.TempDir(), "cluster.key"), NewFile(newKey([secretBytes]byte{}, nil)).encode()
 	for _, text := range []string{"", valid[:len(valid)-1], strings.Replace(valid, "00", "01", 1), strings.Replace(valid, "v1", "v2", 1)} {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -53,9 +53,10 @@ func TestDerivedSecretsAreDistinct(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Key{}.encode())
+	f.Add(NewFile(New()).encode())
+	f.Add(must(must(NewFile(New()).AddKey()).RetireKey(1)).encode())
 	f.Fuzz(func(t *testing.T, text string) {
-		if key, ok := decode(text); ok && key.encode() != strings.TrimSpace(text) {
+		if file := decodeFile(text); file != nil && file.encode() != strings.TrimSpace(text) {
 			t.Fatalf("decode accepted %q", text)
 		}
 	})

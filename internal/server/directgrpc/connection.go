@@ -11,6 +11,7 @@
 //   - The send window. Connection counts the DATA of both sides, and withholds its own bytes from the client's
 //     WINDOW_UPDATE frames. A frame of the library waits if direct responses have taken its part of the window.
 //   - PING. The library permits frequent ones only after its own responses, so Connection answers after a direct call.
+//   - The library's queue of control frames. Connection bounds it with SETTINGS frames of its own: see pacePassedFrames.
 //
 // See journal/direct-path.md.
 package directgrpc
@@ -42,6 +43,8 @@ type Config struct {
 	HoldTimeout time.Duration
 	// SendTimeout closes a connection whose client accepts no part of a direct response for that long.
 	SendTimeout time.Duration
+	// Refusal is the status of the calls that arrive while the library has too many unsent frames.
+	Refusal error
 
 	// IsDirect reports whether a call may be direct.
 	IsDirect func(Header) bool
@@ -49,6 +52,9 @@ type Config struct {
 	StartCall func(*Call, Header)
 	// ReportHeaderBlock is called with true before a header block is read, and with false afterwards.
 	ReportHeaderBlock func(isUnfinished bool)
+	// ReserveBytes returns nil if the connection's client may not have byteCount more bytes of memory. Neither function may block,
+	// and any goroutine may call release.
+	ReserveBytes func(byteCount int) (release func())
 	// Go runs a task on another goroutine. Any goroutine may call it.
 	Go func(task func())
 }
@@ -72,6 +78,13 @@ type Connection struct {
 	isFlushPosted bool // Config.Go has flushTask.
 	waiters       []*waiter
 
+	markerCount        int  // The markers in pendingSettings.
+	isWritingData      bool // The library's Write is at a DATA frame that needs the send window.
+	isLibraryWriteDone bool // The library has called Close.
+
+	markerReleases []func()    // Of reserveMarker.
+	markerTimer    *time.Timer // Runs while there are any.
+
 	windowBytes     int              // The send window, after output.
 	withheldBytes   int              // What the library's view of that window exceeds it by.
 	clientSettings                   // The acknowledged ones.
@@ -81,6 +94,7 @@ type Connection struct {
 type clientSettings struct {
 	streamWindowBytes int
 	tableBytes        uint32 // The lowest SETTINGS_HEADER_TABLE_SIZE so far, because the library's encoder never enlarges its table.
+	isMarker          bool   // The frame is from pacePassedFrames, not from the client.
 }
 
 // NewConnection wraps a socket from which http2.ClientPreface is read next.
@@ -102,7 +116,7 @@ func NewConnection(socket net.Conn, config Config) *Connection {
 // Close cancels the direct calls. After a graceful GOAWAY it first waits for their responses, or for the socket to fail.
 func (c *Connection) Close() error {
 	c.mutex.Lock()
-	if c.isDraining {
+	if c.isLibraryWriteDone = true; c.isDraining {
 		_ = c.await(context.Background(), 0, func() bool { return len(c.calls) == 0 && c.output == nil && !c.isFlushing })
 	}
 	c.unlock()
@@ -118,6 +132,9 @@ func (c *Connection) fail(err error) {
 		c.err = err
 		for _, call := range c.calls {
 			call.reset()
+		}
+		for len(c.markerReleases) > 0 {
+			c.releaseMarker()
 		}
 	}
 }

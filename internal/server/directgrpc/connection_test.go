@@ -58,6 +58,7 @@ func (rawCodec) Unmarshal(data mem.BufferSlice, value any) error {
 // fixture is a gRPC server behind a Connection, and a client that checks each frame against its own windows. Time is simulated.
 type fixture struct {
 	*testing.T
+	freeBytes                  atomic.Int64 // For Config.ReserveBytes.
 	server                     *grpc.Server
 	unblock                    chan struct{}
 	directCount, canceledCount atomic.Int32
@@ -104,6 +105,7 @@ func newTestConfig(start func(*Call, Header)) Config {
 		ReadBufferBytes: 2 << 10, MaxHeaderBytes: testMaxHeaderBytes, HoldTimeout: time.Millisecond, SendTimeout: time.Minute,
 		IsDirect: func(header Header) bool { return header.GetValue(":path") == directPath }, StartCall: start,
 		ReportHeaderBlock: func(bool) {}, Go: func(task func()) { go task() },
+		ReserveBytes: func(int) func() { return nil }, Refusal: status.Error(codes.ResourceExhausted, "full"),
 	}
 }
 
@@ -158,7 +160,9 @@ func runFixture(t *testing.T, test func(*fixture)) {
 				return stream.SendMsg(response)
 			}))
 		listener := bufconn.Listen(1 << 12)
-		go func() { _ = f.server.Serve(wrappingListener{listener, newTestConfig(f.startCall)}) }()
+		config := newTestConfig(f.startCall)
+		config.ReserveBytes = f.reserveBytes
+		go func() { _ = f.server.Serve(wrappingListener{listener, config}) }()
 		f.socket = must(listener.Dial())
 		defer time.Sleep(time.Minute)
 		defer f.server.Stop()
@@ -188,12 +192,13 @@ func (f *fixture) readFrames() {
 		} else {
 			data = bytes.Clone(f.received.Bytes()[http2frame.HeaderBytes:])
 		}
-		f.frames <- func() { f.applyFrame(frame, data) }
+		header := frame.Header() // The next ReadFrame changes it.
+		f.frames <- func() { f.applyFrame(frame, header, data) }
 	}
 }
 
-func (f *fixture) applyFrame(received http2.Frame, data []byte) {
-	s := f.streams[received.Header().StreamID]
+func (f *fixture) applyFrame(received http2.Frame, header http2.FrameHeader, data []byte) {
+	s := f.streams[header.StreamID]
 	switch frame := received.(type) {
 	case *http2.DataFrame:
 		s.response, s.windowOffsetBytes, f.windowBytes = append(s.response, data...), s.windowOffsetBytes-len(data), f.windowBytes-len(data)
@@ -207,7 +212,7 @@ func (f *fixture) applyFrame(received http2.Frame, data []byte) {
 			s.status = frame.ErrCode.String()
 		}
 	case *http2.SettingsFrame:
-		if frame.IsAck() {
+		if header.Flags.Has(http2.FlagSettingsAck) {
 			f.streamWindowBytes, f.pendingWindows = f.pendingWindows[0], f.pendingWindows[1:]
 		}
 	case *http2.WindowUpdateFrame:

@@ -37,6 +37,9 @@ type input struct {
 	// The library reads queued, and then passedBytes from reader.
 	queued      *frameBuffer
 	passedBytes int
+	// unmarkedCount is the frames and header blocks that the library has got since the last marker, other than DATA.
+	unmarkedCount int
+	isLibraryFull bool // See refuseIfLibraryFull.
 
 	hasSettings  bool // The client has sent a SETTINGS frame, which ends the library's handshake.
 	lastStreamID uint32
@@ -52,7 +55,11 @@ type input struct {
 // Read returns the client's frames that are for the library, and serves the others meanwhile.
 func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 	for c.queued == nil && c.passedBytes == 0 && err == nil {
-		err = c.handleFrame()
+		if c.unmarkedCount >= framesPerMarker {
+			err = c.pacePassedFrames()
+		} else {
+			err = c.handleFrame()
+		}
 	}
 	switch {
 	case err != nil:
@@ -93,7 +100,9 @@ func (c *Connection) handleFrame() error {
 	heldIndex := slices.IndexFunc(c.held, func(call *Call) bool { return call.streamID == header.GetStreamID() })
 	if c.isForLibrary(&header, heldIndex) {
 		c.passHeldCalls()
-		c.passedBytes = http2frame.HeaderBytes + header.GetLength()
+		if c.passedBytes = http2frame.HeaderBytes + header.GetLength(); header.GetType() != http2.FrameData {
+			c.unmarkedCount++
+		}
 		return nil
 	}
 	if header.GetType() == http2.FrameHeaders {
@@ -155,7 +164,11 @@ func (c *Connection) readHeaderBlock() error {
 		return fmt.Errorf("HEADERS has the stream ID %d, expected an odd one above %d", first.StreamID, c.lastStreamID)
 	}
 	call := &Call{connection: c, streamID: first.StreamID, header: c.fields[firstIndex:], hasEnded: first.Flags.Has(http2.FlagHeadersEndStream)}
-	c.lastStreamID, c.held, c.heldBytes = call.streamID, append(c.held, call), c.heldBytes+c.fieldBytes
+	if c.lastStreamID = call.streamID; c.refuseIfLibraryFull(call) {
+		c.fields = c.fields[:firstIndex]
+		return nil
+	}
+	c.held, c.heldBytes = append(c.held, call), c.heldBytes+c.fieldBytes
 	if call.hasEnded || c.fieldBytes > c.config.MaxHeaderBytes || c.heldBytes > maxHeldBytes || !call.parseHeader() || !c.config.IsDirect(call.header) {
 		c.passHeldCalls()
 	}
@@ -194,7 +207,7 @@ func (c *Connection) passHeldCalls() {
 		for _, field := range call.header {
 			_ = c.encoder.WriteField(field)
 		}
-		queued := ensureBuffer(&c.queued)
+		queued := c.addPassedFrame()
 		queued.writeHeaderBlock(call.streamID, c.block.Bytes(), call.hasEnded && len(call.Request) == 0)
 		if c.block.Reset(); c.block.Cap() > maxKeptBlockBytes {
 			c.block = bytes.Buffer{}
@@ -252,12 +265,13 @@ func (c *Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame, heldInde
 		return
 	}
 	if frame.StreamID == 0 {
+		c.restartMarkerTimer() // Direct responses that have waited for longer get the window first.
 		repaidBytes := min(passedBytes, c.withheldBytes)
 		c.windowBytes += passedBytes
 		c.withheldBytes, passedBytes = c.withheldBytes-repaidBytes, passedBytes-repaidBytes
 	}
 	if passedBytes > 0 {
-		_ = ensureBuffer(&c.queued).framer.WriteWindowUpdate(frame.StreamID, uint32(passedBytes))
+		_ = c.addPassedFrame().framer.WriteWindowUpdate(frame.StreamID, uint32(passedBytes))
 	}
 }
 
@@ -269,16 +283,13 @@ func (c *Connection) handleReset(frame *http2.RSTStreamFrame) {
 		return
 	}
 	c.passHeldCalls()
-	_ = ensureBuffer(&c.queued).framer.WriteRSTStream(frame.StreamID, frame.ErrCode)
+	_ = c.addPassedFrame().framer.WriteRSTStream(frame.StreamID, frame.ErrCode)
 }
 
 func (c *Connection) handleSettings(frame *http2.SettingsFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	settings, next := make([]http2.Setting, frame.NumSettings()), c.clientSettings
-	if len(c.pendingSettings) > 0 {
-		next = c.pendingSettings[len(c.pendingSettings)-1]
-	}
+	settings, next := make([]http2.Setting, frame.NumSettings()), c.getLatestSettings()
 	for index := range settings {
 		switch settings[index] = frame.Setting(index); settings[index].ID {
 		case http2.SettingInitialWindowSize:
@@ -289,5 +300,15 @@ func (c *Connection) handleSettings(frame *http2.SettingsFrame) {
 		}
 	}
 	c.pendingSettings = append(c.pendingSettings, next)
-	_ = ensureBuffer(&c.queued).framer.WriteSettings(settings...)
+	_ = c.addPassedFrame().framer.WriteSettings(settings...)
+}
+
+// getLatestSettings returns the client's settings once all its frames are acknowledged. It requires c.mutex.
+func (c *Connection) getLatestSettings() clientSettings {
+	for _, pending := range slices.Backward(c.pendingSettings) {
+		if !pending.isMarker {
+			return pending
+		}
+	}
+	return c.clientSettings
 }

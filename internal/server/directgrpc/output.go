@@ -176,13 +176,19 @@ func (c *Connection) queueLibraryFrames(frames []byte) error {
 	if header.GetType() == http2.FrameData {
 		return c.queueLibraryData(header, frames[http2frame.HeaderBytes:])
 	}
+	isSettingsAck := header.GetType() == http2.FrameSettings && header.HasFlag(http2.FlagSettingsAck) && len(c.pendingSettings) > 0
+	if isSettingsAck && c.pendingSettings[0].isMarker {
+		c.markerCount, c.pendingSettings = c.markerCount-1, c.pendingSettings[1:]
+		c.releaseMarker()
+		return nil
+	}
 	if err := c.await(context.Background(), 0, func() bool { return c.hasRoom(len(frames)) }); err != nil {
 		return err
 	}
 	output := ensureBuffer(&c.output)
 	_, _ = output.Write(frames)
 	switch {
-	case header.GetType() == http2.FrameSettings && header.HasFlag(http2.FlagSettingsAck) && len(c.pendingSettings) > 0:
+	case isSettingsAck:
 		c.clientSettings, c.pendingSettings = c.pendingSettings[0], c.pendingSettings[1:]
 	case header.GetType() == http2.FrameGoAway: // A client repeats each call above the last stream ID as unprocessed.
 		payload := output.Bytes()[output.Len()-header.GetLength():]
@@ -195,6 +201,8 @@ func (c *Connection) queueLibraryFrames(frames []byte) error {
 // queueLibraryData requires c.mutex. It splits a frame that exceeds the send window, because a client need not
 // enlarge a window that is partly unused. The library pads no frame.
 func (c *Connection) queueLibraryData(header *http2frame.Header, data []byte) error {
+	c.isWritingData = len(data) > 0
+	defer func() { c.isWritingData = false }()
 	isReady := func() bool { return c.hasRoom(len(data)) && (c.windowBytes > 0 || len(data) == 0) }
 	for isLast := false; !isLast; {
 		if err := c.await(context.Background(), 0, isReady); err != nil {

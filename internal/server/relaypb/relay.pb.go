@@ -143,7 +143,7 @@ type RelayRequest_Subscription struct {
 	LogEpoch        uint64 `protobuf:"varint,3,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	Offset          uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	MaxBacklogBytes uint32 `protobuf:"varint,5,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
-	// Of the client. Its revocation ends the subscription.
+	// Of the client, as in AppendRequest.forwarded_token_id. Its revocation ends the subscription.
 	TokenId       string `protobuf:"bytes,6,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

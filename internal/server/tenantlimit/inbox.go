@@ -2,6 +2,7 @@ package tenantlimit
 
 import (
 	"container/heap"
+	"runtime"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	keyCheckWork = roundWork / 16
 	eventWork    = 8
 	bytesPerWork = 4 << 10
+
+	// busyCallInterval is below the round trip of a sequential caller.
+	busyCallInterval = 100 * time.Microsecond
 
 	// maxInboxTime is the wait at which a tenant that is above its share is throttled.
 	maxInboxTime = 500 * time.Millisecond
@@ -35,13 +39,15 @@ type Inbox struct {
 	loop       eventloop.Loop
 	roundEvent func() // runRound.
 
-	mutex       sync.Mutex
-	next        []entry // The next round, as far as it was filled while no account had a queue.
-	nextWork    int
-	backlogged  queueHeap
-	virtualTime float64
-	keyChecks   []entry // Bounded by the pool KeyChecks.
-	isPosted    bool
+	mutex        sync.Mutex
+	next         []entry // The next round, as far as it was filled while no account had a queue.
+	nextWork     int
+	backlogged   queueHeap
+	virtualTime  float64
+	keyChecks    []entry // Bounded by the pool KeyChecks.
+	isPosted     bool
+	isYielding   bool // A goroutine in unlockAndPostCall will post.
+	lastCallTime time.Duration
 
 	// Used on the loop only.
 	spare    []entry
@@ -69,7 +75,7 @@ func newInbox(index int, shard nodeapi.Shard) *Inbox {
 	return b
 }
 
-// SubmitAppends passes admitted appends to their tenants' shards. If the last one's loop is idle, the caller runs it briefly.
+// SubmitAppends passes admitted appends to their tenants' shards. The caller may run their loops briefly.
 // It overwrites the elements of requests.
 func (l *Limiter) SubmitAppends(requests ...*Append) {
 	for _, request := range requests {
@@ -79,6 +85,8 @@ func (l *Limiter) SubmitAppends(requests ...*Append) {
 	}
 	scratch := submissionPool.Get().(*submission)
 	defer submissionPool.Put(scratch)
+	dispatch := eventloop.NewDispatch()
+	defer dispatch.Run()
 	// A shard may reuse its requests as soon as it has them, so those of the others are set aside first.
 	for len(requests) > 0 {
 		b, otherCount := requests[0].inbox, 0
@@ -91,11 +99,25 @@ func (l *Limiter) SubmitAppends(requests ...*Append) {
 			}
 		}
 		b.Shard.PrepareAppends(scratch.appends...)
-		b.addAppends(scratch.requests, otherCount == 0)
+		b.addAppends(scratch.requests, dispatch)
 		clear(scratch.requests)
 		clear(scratch.appends)
 		requests, scratch.requests, scratch.appends = requests[:otherCount], scratch.requests[:0], scratch.appends[:0]
 	}
+}
+
+// SubmitAppend is SubmitAppends for the goroutine of one call.
+func (l *Limiter) SubmitAppend(request *Append) {
+	b := request.account.FindInbox()
+	request.inbox = b
+	scratch := submissionPool.Get().(*submission)
+	scratch.appends = append(scratch.appends, &request.Append)
+	b.Shard.PrepareAppends(scratch.appends...)
+	scratch.appends[0], scratch.appends = nil, scratch.appends[:0]
+	submissionPool.Put(scratch)
+	b.mutex.Lock()
+	b.addAppend(request)
+	b.unlockAndPostCall()
 }
 
 // submission is the scratch space of SubmitAppends: one shard's requests, and their embedded appends.
@@ -106,19 +128,21 @@ type submission struct {
 
 var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 
-func (b *Inbox) addAppends(requests []*Append, mayRun bool) {
+func (b *Inbox) addAppends(requests []*Append, dispatch *eventloop.Dispatch) {
 	b.mutex.Lock()
 	for _, request := range requests {
-		if request.Refusal != nil {
-			b.keyChecks = append(b.keyChecks, entry{request: request, work: 1})
-		} else {
-			b.addEntry(request.account, entry{request: request, work: 1 + request.chargedBytes/bytesPerWork})
-		}
+		b.addAppend(request)
 	}
-	if mayRun {
-		b.unlockAndPost()
-	} else if b.unlock() {
-		b.loop.Post(b.roundEvent)
+	if b.unlock() {
+		dispatch.Post(b.loop, b.roundEvent)
+	}
+}
+
+func (b *Inbox) addAppend(request *Append) {
+	if request.traceDecoding(); request.Refusal != nil {
+		b.keyChecks = append(b.keyChecks, entry{request: request, work: 1})
+	} else {
+		b.addEntry(request.account, entry{request: request, work: 1 + request.chargedBytes/bytesPerWork})
 	}
 }
 
@@ -131,7 +155,7 @@ func (b *Inbox) Post(account *Account, event func()) {
 	}
 	b.mutex.Lock()
 	b.addEntry(account, entry{event: event, work: eventWork})
-	b.unlockAndPost()
+	b.unlockAndPostCall()
 }
 
 func (b *Inbox) addEntry(account *Account, added entry) {
@@ -186,6 +210,25 @@ func (b *Inbox) unlockAndPost() {
 	if b.unlock() {
 		b.loop.PostAndRun(b.roundEvent)
 	}
+}
+
+// unlockAndPostCall is unlockAndPost for the work of one call. While those arrive in quick succession, it first lets the
+// runnable goroutines add theirs, because a batch of the loop costs more than a call's own work there.
+func (b *Inbox) unlockAndPostCall() {
+	now := ReadClock()
+	isBusy := now-b.lastCallTime < busyCallInterval
+	if b.lastCallTime = now; b.isYielding {
+		b.mutex.Unlock()
+		return
+	}
+	if isBusy && !b.isPosted {
+		b.isYielding = true
+		b.mutex.Unlock()
+		runtime.Gosched()
+		b.mutex.Lock()
+		b.isYielding = false
+	}
+	b.unlockAndPost()
 }
 
 func (b *Inbox) runRound() {

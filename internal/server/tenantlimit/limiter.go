@@ -112,7 +112,6 @@ func (l *Limiter) newAccount(tenantID uint64) *Account {
 		account.queues[index].account = account
 	}
 	account.weight.Store(minWeight)
-	account.meter.firstWaiter, account.meter.firstDecoder = make(chan struct{}, 1), make(chan struct{}, 1)
 	for resource := range account.holders {
 		account.holders[resource] = fairpool.Holder{Pool: l.pools[resource].Pool, IsShared: tenantID == 0}
 	}

@@ -162,7 +162,7 @@ func TestWorkOfAllCallersOfATenantIsLimitedTogether(t *testing.T) {
 func TestDecodingWaitsForTheDebtButNotBehindSockets(t *testing.T) {
 	l, _, _ := newTestGate()
 	account := l.GetAccount(1)
-	account.meter.firstWaiter <- struct{}{} // As by a socket that waits.
+	account.meter.firstWaiter.getChannel() <- struct{}{} // As by a socket that waits.
 	account.ChargeWork(2 * workBurstTime)
 	account.AwaitDecoding(nil, 0)
 	if actual, limit := account.meter.getDelay(), workBurstTime/4; actual > limit {

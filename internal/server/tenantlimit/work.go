@@ -7,7 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 )
 
-// Estimates of the processor time that serving takes off the event loop. See journal/tenant-limiter.md.
+// Estimates of the processor time that serving takes off the event loop. See journal/tenant-gate.md.
 const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
 	SocketReadWork = 25 * time.Microsecond
@@ -50,10 +50,25 @@ type workMeter struct {
 	fullTime      atomic.Int64 // When the bucket was last full.
 	totalWork     atomic.Int64
 	waiterCount   atomic.Int32
-	isSaturated   atomic.Bool   // The node had no idle processor at the last turn.
-	delayedWeight atomic.Int64  // The account's part of Limiter.delayedWeight.
-	firstWaiter   chan struct{} // A FIFO lock. Only its holder watches paidTime.
-	firstDecoder  chan struct{} // The same for AwaitDecoding.
+	isSaturated   atomic.Bool  // The node had no idle processor at the last turn.
+	delayedWeight atomic.Int64 // The account's part of Limiter.delayedWeight.
+	firstWaiter   fifoLock     // Only its holder watches paidTime.
+	firstDecoder  fifoLock     // The same for AwaitDecoding.
+}
+
+// fifoLock is a channel with room for one holder. Most tenants never wait, so it is allocated at its first use.
+type fifoLock struct{ channel atomic.Pointer[chan struct{}] }
+
+func (l *fifoLock) getChannel() chan struct{} {
+	if l.channel.Load() == nil {
+		l.channel.CompareAndSwap(nil, new(make(chan struct{}, 1)))
+	}
+	return *l.channel.Load()
+}
+
+func (l *fifoLock) isHeld() bool {
+	channel := l.channel.Load()
+	return channel != nil && len(*channel) > 0
 }
 
 // ChargeWork adds work to the tenant's debt. The shared account has no limit.
@@ -99,17 +114,17 @@ func (a *Account) AwaitWork(canceled <-chan struct{}, work time.Duration) {
 		a.ChargeWork(work)
 		return
 	}
-	a.chargeInTurn(m.firstWaiter, 0, canceled, work)
+	a.chargeInTurn(m.firstWaiter.getChannel(), 0, canceled, work)
 }
 
 // AwaitDecoding is AwaitWork for data that a socket has delivered already. A read of 32 KiB can have a thousand appends,
 // so without a wait, all of a tenant's streams would submit theirs at once. It tolerates a larger debt than AwaitWork,
 // which therefore reads no socket while a stream waits here.
 func (a *Account) AwaitDecoding(canceled <-chan struct{}, work time.Duration) {
-	if m := &a.meter; a.IsShared() || len(m.firstDecoder) == 0 && m.getDelay() <= maxStartedWorkDelay {
+	if m := &a.meter; a.IsShared() || !m.firstDecoder.isHeld() && m.getDelay() <= maxStartedWorkDelay {
 		a.ChargeWork(work)
 	} else {
-		a.chargeInTurn(m.firstDecoder, maxStartedWorkDelay, canceled, work)
+		a.chargeInTurn(m.firstDecoder.getChannel(), maxStartedWorkDelay, canceled, work)
 	}
 }
 

@@ -23,7 +23,7 @@ func TestOnlyALastingBacklogPaysMoreWhileNoProcessorIsIdle(t *testing.T) {
 		for account, backlogTime := range map[*Account]time.Duration{limited: time.Minute, other: -time.Minute} {
 			account.ChargeWork(10 * time.Minute)
 			account.meter.fullTime.Store(int64(ReadClock() - backlogTime))
-			account.chargeInTurn(account.meter.firstWaiter, time.Hour, nil, time.Hour)
+			account.chargeInTurn(account.meter.firstWaiter.getChannel(), time.Hour, nil, time.Hour)
 		}
 		limitedDelay, otherDelay := limited.meter.getDelay().Round(time.Hour), other.meter.getDelay().Round(time.Hour)
 		if limitedDelay != expected || otherDelay != time.Hour {
@@ -49,10 +49,10 @@ func TestPausedInboxQueueWaitsInTurnWithTheTenantsCalls(t *testing.T) {
 	l, _, _ := newTestGate()
 	account := l.GetAccount(1)
 	account.ChargeSharedStreamWork(time.Hour)
-	for len(account.meter.firstWaiter)+len(account.meter.firstDecoder) == 0 {
+	for len(account.meter.firstWaiter.getChannel())+len(account.meter.firstDecoder.getChannel()) == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	if len(account.meter.firstWaiter) != 1 {
+	if len(account.meter.firstWaiter.getChannel()) != 1 {
 		t.Error("the queue waits for firstDecoder, expected firstWaiter")
 	}
 }

@@ -80,11 +80,12 @@ func compareBlockNames(a, b blockName) int {
 // encodeBlock sorts at most maxRecordCount tenants, and returns their encoding.
 func encodeBlock(tenants []*usage.Counts) []byte {
 	slices.SortFunc(tenants, func(a, b *usage.Counts) int { return cmp.Compare(a.GetTenantID(), b.GetTenantID()) })
-	var index, chunks []byte
+	var index, chunks, encoded []byte
+	builder := new(usage.RecordBuilder)
 	for chunk := range slices.Chunk(tenants, recordsPerChunk) {
 		startByte := len(chunks)
 		for _, counts := range chunk {
-			encoded, _ := counts.BuildRecord().MarshalVT() // A message of integers always has an encoding.
+			encoded = codec.AppendMessage(encoded[:0], builder.Build(counts))
 			chunks = codec.AppendBytes(chunks, encoded)
 		}
 		lastTenantID := chunk[len(chunk)-1].GetTenantID()
@@ -96,7 +97,7 @@ func encodeBlock(tenants []*usage.Counts) []byte {
 
 // appendCoverage adds the trailer to a result of encodeBlock.
 func appendCoverage(block []byte, coverage usage.Coverage) []byte {
-	if len(coverage) == 0 {
+	if coverage.IsEmpty() {
 		return block
 	}
 	encoded := codec.MustMarshal(coverage.BuildRecord())

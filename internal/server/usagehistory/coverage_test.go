@@ -13,7 +13,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // leadGroup covers group 1 from start to end after testStart, with one append of tenant 7 in each period.
@@ -27,6 +26,36 @@ func (n *testNode) leadGroup(start, end time.Duration) {
 		meter.CountPoint(600, time.Millisecond, true)
 	}
 	recorder.EndPeriod()
+}
+
+// recordTerm calls record, which is Recorder.EndTerm or Recorder.ReplaceTerm, for group 1 at sinceStart after testStart.
+func (n *testNode) recordTerm(record func(*usage.Recorder, uint32, uint64, int64), term uint64, sinceStart time.Duration) {
+	recorder, unixNano := usage.Recorder{OnPeriod: n.AddPeriod}, testStart.Add(sinceStart).UnixNano()
+	recorder.Tick(unixNano, 20*time.Millisecond)
+	record(&recorder, 1, term, unixNano)
+	recorder.EndPeriod()
+}
+
+// leadEmptyGroup is leadGroup for a group without appends.
+func (n *testNode) leadEmptyGroup(groupID uint32, start, end time.Duration) {
+	recorder := usage.Recorder{OnPeriod: n.AddPeriod}
+	for sinceStart := start; sinceStart < end; sinceStart += usage.PeriodDuration {
+		recorder.Tick(testStart.Add(sinceStart).UnixNano(), 20*time.Millisecond)
+		recorder.CoverGroup(groupID, testStart.Add(start).UnixNano(), end-start)
+	}
+	recorder.EndPeriod()
+}
+
+// recordMove records a move from group 1 to group 2 at sinceStart after testStart.
+func (n *testNode) recordMove(tenantID uint64, sinceStart time.Duration) {
+	recorder, unixNano := usage.Recorder{OnPeriod: n.AddPeriod}, testStart.Add(sinceStart).UnixNano()
+	recorder.Tick(unixNano, 20*time.Millisecond)
+	recorder.RecordMove(tenantID, 1, 2, unixNano)
+	recorder.EndPeriod()
+}
+
+func (c *testCluster) readNodeRecords(ctx context.Context, nodeID uint32, request *fairlogv1.GetNodeUsageRequest) (*fairlogv1.GetNodeUsageResponse, error) {
+	return c.nodes[nodeID].ReadRecords(ctx, request)
 }
 
 func (c *testCluster) expectOutages(isSummary bool, expected string) {
@@ -61,9 +90,6 @@ func TestMinutesWhoseCountsCanBeLostAreIncomplete(t *testing.T) {
 	c.nodes[1].leadGroup(time.Minute, 2*time.Minute)
 	c.nodes[2].leadGroup(185*time.Second, 5*time.Minute)
 	c.flushNodes()
-	readNode := func(ctx context.Context, nodeID uint32, request *fairlogv1.GetNodeUsageRequest) (*fairlogv1.GetNodeUsageResponse, error) {
-		return c.nodes[nodeID].ReadRecords(ctx, request)
-	}
 	for _, test := range []struct {
 		firstMinute, lastMinute int
 		isSummary               bool
@@ -80,7 +106,7 @@ func TestMinutesWhoseCountsCanBeLostAreIncomplete(t *testing.T) {
 			Summary: test.isSummary,
 		}, 7, testStart.Add(305*time.Second))
 		c.requireNoError(err)
-		page, actual := query.CollectPage(t.Context(), []uint32{1, 2}, readNode), ""
+		page, actual := query.CollectPage(t.Context(), []uint32{1, 2}, c.readNodeRecords), ""
 		for _, row := range page.Rows {
 			actual += fmt.Sprintf("%s %t; ", row.StartTime.AsTime().Format("15:04"), row.Incomplete)
 		}
@@ -97,20 +123,49 @@ func TestMinutesWhoseCountsCanBeLostAreIncomplete(t *testing.T) {
 func TestCrashMarksItsMinuteIfTheSuccessorsClockIsBehind(t *testing.T) {
 	c := startCluster(t, 2, 0)
 	c.nodes[1].leadGroup(0, 20*time.Second)
+	c.nodes[2].recordTerm((*usage.Recorder).ReplaceTerm, 1, 19900*time.Millisecond)
 	c.nodes[2].leadGroup(19900*time.Millisecond, time.Minute)
 	c.flushNodes()
 	rows, _ := c.queryAllPages(7, false)
-	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
+	if !rows[0].Incomplete {
+		t.Errorf("row = %v, expected incomplete", rows[0])
+	}
 }
 
 // The first leader transfers the group at 20 s and stops. The second crashes with its counts, and the third starts at 20.2 s.
 func TestCrashMarksItsMinuteIfThePredecessorHasStopped(t *testing.T) {
 	c := startCluster(t, 2, 0)
 	c.nodes[1].leadGroup(0, 20*time.Second+usage.MaxInterruption)
+	c.nodes[1].recordTerm((*usage.Recorder).EndTerm, 1, 20*time.Second)
+	c.nodes[2].recordTerm((*usage.Recorder).ReplaceTerm, 2, 20200*time.Millisecond)
 	c.nodes[2].leadGroup(20200*time.Millisecond, time.Minute)
 	c.flushNodes()
 	rows, _ := c.queryAllPages(7, false)
-	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
+	if !rows[0].Incomplete {
+		t.Errorf("row = %v, expected incomplete", rows[0])
+	}
+}
+
+// Each event of the change of leader lies in another minute than the selected one, or at its bound.
+func TestChangeOfLeaderAtTheBoundOfAQueryIsIncompleteOnlyAfterACrash(t *testing.T) {
+	for _, offset := range []time.Duration{-100 * time.Millisecond, 100 * time.Millisecond} {
+		for replacedTerm, isExpectedIncomplete := range map[uint64]bool{1: false, 2: true} {
+			c := startCluster(t, 3, 0)
+			c.nodes[1].leadGroup(0, 2*time.Minute)
+			c.nodes[2].recordTerm((*usage.Recorder).EndTerm, 1, time.Minute-offset)
+			c.nodes[3].recordTerm((*usage.Recorder).ReplaceTerm, replacedTerm, time.Minute+offset)
+			c.flushNodes()
+			for minute := range 2 {
+				instant := timestamppb.New(testStart.Add(time.Duration(minute) * time.Minute))
+				query, err := NewQuery(&fairlogv1.GetUsageHistoryRequest{From: instant, To: instant}, 7, testStart.Add(time.Hour))
+				c.requireNoError(err)
+				page := query.CollectPage(t.Context(), []uint32{1, 2, 3}, c.readNodeRecords)
+				if page.Rows[0].Incomplete != isExpectedIncomplete || len(page.IncompleteIntervals) > 0 != isExpectedIncomplete {
+					t.Errorf("offset %v, replacedTerm %d: page = %v, expected incomplete %t", offset, replacedTerm, page, isExpectedIncomplete)
+				}
+			}
+		}
+	}
 }
 
 // Tenant 7 moves to group 2 at 50 s, whose leader crashes with the counts of that period.
@@ -121,9 +176,28 @@ func TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant(t *testing.T) {
 	recorder.Tick(testStart.Add(40*time.Second).UnixNano(), 20*time.Millisecond)
 	recorder.CoverGroup(2, testStart.UnixNano(), 50*time.Second)
 	recorder.EndPeriod()
+	c.nodes[1].recordMove(7, 50*time.Second)
+	c.flushNodes()
+	for _, isSummary := range []bool{false, true} {
+		if rows, _ := c.queryAllPages(7, isSummary); !rows[0].Incomplete {
+			t.Errorf("summary=%t: row = %v, expected incomplete", isSummary, rows[0])
+		}
+	}
+}
+
+// Group 2 has a gap from 50 s to 70 s. Tenant 7 moves there in the third minute, and another tenant in the first.
+func TestGapInTheTargetGroupMarksNoRowBeforeTheMove(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[1].leadGroup(0, 3*time.Minute)
+	c.nodes[2].leadEmptyGroup(2, 0, 50*time.Second)
+	c.nodes[2].leadEmptyGroup(2, 70*time.Second, 3*time.Minute)
+	c.nodes[2].recordMove(7, 170*time.Second)
+	c.nodes[1].recordMove(8, 40*time.Second)
 	c.flushNodes()
 	rows, _ := c.queryAllPages(7, false)
-	knownissue.ExpectFailure(t, "usage-omits-unacknowledged-appends", !rows[0].Incomplete, "row = %v, expected incomplete", rows[0])
+	if len(rows) != 3 || slices.ContainsFunc(rows, (*fairlogv1.UsageRow).GetIncomplete) {
+		t.Errorf("rows = %v, expected 3 complete ones", rows)
+	}
 }
 
 func TestUnavailableTimeIsWhatNoRandomLeaderHasCovered(t *testing.T) {

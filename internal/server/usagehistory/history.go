@@ -140,8 +140,9 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 		h.addOpenBlock(peers)
 	}
 	h.openBlocks[0].coverage.AddRecord(period.Coverage.BuildRecord())
+	builder := new(usage.RecordBuilder)
 	for _, counts := range period.Tenants {
-		h.openTenant(counts.GetTenantID(), peers).AddRecord(counts.BuildRecord())
+		h.openTenant(counts.GetTenantID(), peers).AddRecord(builder.Build(counts))
 	}
 	for _, open := range slices.Backward(h.openBlocks) { // The coverage claims that the counts are stored, so its block is last.
 		open.revision++
@@ -157,7 +158,7 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 }
 
 func (h *History) addOpenBlock(peers Peers) {
-	h.openBlocks = append(h.openBlocks, &openBlock{blockID: rand.Uint64(), copyNodeID: peers.ChooseUsageCopyNode(), coverage: usage.Coverage{}})
+	h.openBlocks = append(h.openBlocks, &openBlock{blockID: rand.Uint64(), copyNodeID: peers.ChooseUsageCopyNode()})
 }
 
 // openTenant returns the tenant's counts in the current minute, which it adds to a block if they are new.

@@ -70,8 +70,9 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 		}
 	}
 	coverage := usage.Coverage{}
-	if request.CopiedSource == nil { // It reveals a group that the selected minutes lack entirely.
-		coverage = h.readCoverage(request.FirstMinute - 1)
+	if request.CopiedSource == nil { // These reveal a group that the selected minutes lack entirely, and a change of leader at their bounds.
+		h.readCoverage(request.FirstMinute-1, &coverage)
+		h.readCoverage(request.LastMinute+1, &coverage)
 	}
 	for _, name := range names {
 		if selected := request.CopiedSource.GetBlocks(); selected != nil && !containsBlock(selected, name.blockID) {
@@ -116,9 +117,8 @@ func (h *History) scanBlocks(ctx context.Context, request *fairlogv1.GetNodeUsag
 	return response
 }
 
-// readCoverage returns the coverage in the readable blocks of minute, copies included.
-func (h *History) readCoverage(minute int64) usage.Coverage {
-	coverage := usage.Coverage{}
+// readCoverage adds the coverage in the readable blocks of minute to coverage, copies included.
+func (h *History) readCoverage(minute int64, coverage *usage.Coverage) {
 	names, unsaved := h.listBlocks(&fairlogv1.GetNodeUsageRequest{FirstMinute: minute, LastMinute: minute})
 	for _, name := range names {
 		var blockCoverage fairlogv1.UsageCoverage
@@ -126,7 +126,6 @@ func (h *History) readCoverage(minute int64) usage.Coverage {
 			coverage.AddRecord(&blockCoverage)
 		}
 	}
-	return coverage
 }
 
 // getFirstKey returns the lowest key that request selects among the records of minute.

@@ -4,6 +4,7 @@ package disktest
 import (
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
@@ -18,6 +19,10 @@ type Loop struct {
 	*eventloop.Manual
 	// SyncTime is added to a job for each file or directory sync that it performs.
 	SyncTime time.Duration
+	// JobDelay postpones the work of each job that starts while it is set, as a stalled write does.
+	JobDelay time.Duration
+	// IsOutOfSpace makes each write and file sync fail with ENOSPC, as on a full copy-on-write filesystem.
+	IsOutOfSpace bool
 
 	random         *rand.Rand
 	remainingCount int // Operations until the crash; negative for none.
@@ -32,6 +37,9 @@ func NewLoop(random *rand.Rand, disk *vfs.Memory) *Loop {
 			return ErrCrashed
 		}
 		loop.remainingCount--
+		if loop.IsOutOfSpace && (operation == vfs.OperationWrite || operation == vfs.OperationSync) {
+			return syscall.ENOSPC
+		}
 		if operation == vfs.OperationSync || operation == vfs.OperationSyncDirectory {
 			loop.syncCount++
 		}
@@ -46,9 +54,9 @@ func (l *Loop) FailAfter(operationCount int) { l.remainingCount = operationCount
 // HasCrashed reports whether the operations allowed by FailAfter are used up.
 func (l *Loop) HasCrashed() bool { return l.remainingCount == 0 }
 
-// Go runs work within 500 microseconds, and done within 500 microseconds after its syncs end.
+// Go runs work within 500 microseconds after JobDelay, and done within 500 microseconds after its syncs end.
 func (l *Loop) Go(work, done func()) {
-	l.After(l.drawDelay(), func() {
+	l.After(l.JobDelay+l.drawDelay(), func() {
 		l.syncCount = 0
 		work()
 		l.After(l.drawDelay()+time.Duration(l.syncCount)*l.SyncTime, done)

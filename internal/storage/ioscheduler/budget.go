@@ -58,7 +58,7 @@ func (r *resource) weigh(l load) float64 {
 type account struct {
 	usage     load
 	isWaiting bool // Its next job waits for the budget.
-	// isSlowed is set while the window or a learned limit slows its jobs. That counts as waiting, or floods would take its part.
+	// isSlowed is set while the window slows its jobs. That counts as waiting, or floods would take its part.
 	isSlowed bool
 	// waitFractions are the parts of the time in which it has waited for each resource.
 	waitFractions [resourceCount]float64
@@ -77,17 +77,22 @@ type budget struct {
 	walBytes        float64 // Per second.
 	flushOperations float64 // Per second, without those that follow from walBytes.
 	urgentUsage     load
+
+	// walArrivalRate is walBytes as of lastFlushStart, with each flush spread over the time since its predecessor.
+	// So a stall neither lowers nor raises it.
+	walArrivalRate float64
+	lastFlushStart time.Duration
 }
 
-func (b *budget) setLimits(limits Limits) {
-	getPrice := func(limit uint64) float64 {
+func (b *budget) setLimits(limits rates) {
+	getPrice := func(limit float64) float64 {
 		if limit == 0 {
 			return 0
 		}
-		return 1 / (utilization * float64(limit))
+		return 1 / (utilization * limit)
 	}
-	b.resources[byteResource].price = load{bytes: getPrice(limits.BytesPerSecond)}
-	b.resources[operationResource].price = load{operations: getPrice(limits.OperationsPerSecond)}
+	b.resources[byteResource].price = load{bytes: getPrice(limits[byteResource])}
+	b.resources[operationResource].price = load{operations: getPrice(limits[operationResource])}
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -128,6 +133,9 @@ func (b *budget) chargeFlush(now time.Duration, sizeBytes int, operationCount fl
 	b.charge(now, getTransferLoad(float64(sizeBytes)).add(load{operations: operationCount}))
 	b.walBytes += float64(sizeBytes) / averagingTime.Seconds()
 	b.flushOperations += operationCount / averagingTime.Seconds()
+	elapsed := max(now-b.lastFlushStart, 1).Seconds()
+	b.walArrivalRate += (b.walArrivalRate - float64(sizeBytes)/elapsed) * math.Expm1(-elapsed/averagingTime.Seconds())
+	b.lastFlushStart = now
 	// Flushes leave room for the other operations to grow, but never wait for longer than they must on new blocks.
 	price := b.resources[operationResource].price.operations
 	otherShare := price * (b.getUsage().operations - b.flushOperations)
@@ -185,13 +193,13 @@ func (b *budget) getUsage() load {
 //
 // A priority claims what it uses, and half of the budget for the time in which it waits. So the grant falls until jobs
 // rarely wait, and a retained byte pays for its sort. Tenants' reads claim at most half, since they are neighbors too.
-func (b *budget) getGrant(elasticRate float64) (grant float64) {
+func (b *budget) getGrant(elasticRate float64, isCalibrating bool) (grant float64) {
 	for index := range b.resources {
 		r := &b.resources[index]
 		if r.price == (load{}) {
 			continue
 		}
-		spare := 1 - max(r.weigh(b.getForegroundUsage())-r.weigh(getTransferLoad(elasticRate)), 0)
+		spare := 1 - r.weigh(b.getForegroundUsage()) + r.weigh(getTransferLoad(min(elasticRate, b.walBytes)))
 		var readClaim, backgroundClaim float64
 		for priority, a := range b.accounts {
 			if claim := r.weigh(a.usage) + a.waitFractions[index]/2; Priority(priority) <= Read {
@@ -200,7 +208,9 @@ func (b *budget) getGrant(elasticRate float64) (grant float64) {
 				backgroundClaim += claim
 			}
 		}
-		spare -= backgroundClaim
+		if spare -= backgroundClaim; isCalibrating { // It takes what there is.
+			spare = 0
+		}
 		if rate := max(spare-min(readClaim, spare/2), minShare) / r.weigh(getTransferLoad(1)); grant == 0 || rate < grant {
 			grant = rate
 		}

@@ -36,13 +36,6 @@ func (s *Scheduler) GetJobBytes() int {
 	return max(sizeBytes-sizeBytes%minOperationBytes, minOperationBytes)
 }
 
-// GetFlushInterval returns the least time between the starts of two small WAL flushes. It is 0 unless operations are scarce.
-func (s *Scheduler) GetFlushInterval() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.bucket.getFlushInterval(s.loop.Now())
-}
-
 // IsIdle reports whether the WAL has not flushed recently, so that jobs delay nothing.
 func (s *Scheduler) IsIdle() bool {
 	s.mutex.Lock()
@@ -52,16 +45,24 @@ func (s *Scheduler) IsIdle() bool {
 
 func (s *Scheduler) isIdle() bool { return s.loop.Now() >= s.busyUntil }
 
-// IsCongested reports whether the disk has so little room that sorts do not keep up with the WAL.
+// IsCongested reports whether the disk has so little room that postponable work does not keep up with the WAL.
 func (s *Scheduler) IsCongested() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.isCongested()
 }
 
+// IsBusy reports whether further I/O would displace appends: the disk is congested, or the WAL takes over half of its budget.
+func (s *Scheduler) IsBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.budget.advance(s.loop.Now())
+	return s.isCongested() || s.budget.weigh(getTransferLoad(s.budget.walBytes)) > 0.5
+}
+
 func (s *Scheduler) isCongested() bool {
 	writeTime := divideByRate(OperationBytes, s.getReferenceRate())
-	return !s.isIdle() && s.getCostTime(Sort, GetSequentialCost(OperationBytes)) > writeTime
+	return !s.isIdle() && s.getCostTime(Maintenance, GetSequentialCost(OperationBytes)) > writeTime
 }
 
 // HasJobs reports whether a job of priority is queued or running.
@@ -102,16 +103,24 @@ func (s *Scheduler) RecordFlush(flush Flush) {
 	isWindowFull := s.isWindowFull()
 	s.window.recordBaseline(elapsed, flush.Baseline)
 	s.window.recordHandoff(elapsed, flush.HandoffTime)
-	s.bucket.recordFlush(now, elapsed, sizeBytes)
-	isDelayed := s.window.getExcess(flushTime) > 0
-	isStall := isDelayed && !s.wasDelayed && s.window.size <= 1 // Under a larger window, the cause can be a queue.
-	if s.wasDelayed = isDelayed; isStall {
-		s.bucket.recordStall(now, flushTime)
-	}
-	if !isStall || !s.bucket.areStallsPeriodic() { // A smaller window would end the series, and then cause the next one.
-		s.window.adjustSize(elapsed, flushTime, isWindowFull)
-	}
+	s.window.adjustSize(elapsed, flushTime, isWindowFull)
+	s.capacity.recordCost(Cost{Bytes: sizeBytes / 2})
+	s.updateCapacity(now, elapsed, flushTime)
 	if isWindowFull {
 		s.startJobs()
 	}
+}
+
+// SetElasticRate states the bytes per second that floods and imports write to the WAL. Sorts get at least that rate.
+func (s *Scheduler) SetElasticRate(elasticRate float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.elasticRate = elasticRate
+}
+
+// GetWriteRate returns the bytes that the WAL has synced in about the second before its last flush.
+func (s *Scheduler) GetWriteRate() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeRate
 }

@@ -6,8 +6,8 @@ import "time"
 func (s *Scheduler) SetLimits(limits Limits) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.limits = limits
-	s.budget.setLimits(limits)
+	s.capacity.declared = rates{byteResource: float64(limits.BytesPerSecond), operationResource: float64(limits.OperationsPerSecond)}
+	s.budget.setLimits(s.capacity.getLimits())
 }
 
 // GetGrant returns the bytes per second that floods and imports may write to the WAL, or 0 if no limit is known.
@@ -16,7 +16,7 @@ func (s *Scheduler) GetGrant(elasticRate float64) float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.budget.advance(s.loop.Now())
-	return s.budget.getGrant(elasticRate)
+	return s.budget.getGrant(elasticRate, s.calibration.measurement != nil)
 }
 
 // ChargeUrgent counts I/O that an append waits for, and that therefore is no job.
@@ -30,16 +30,22 @@ func (s *Scheduler) ChargeUrgent(cost Cost) {
 func (s *Scheduler) StartFlush(sizeBytes int, hasNewBlocks bool) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	operationCount := float64(flushOperationCount)
+	operationCount := flushOperationCount
 	if hasNewBlocks {
 		operationCount = newBlockFlushOperationCount
 	}
-	return s.budget.chargeFlush(s.loop.Now(), sizeBytes, operationCount)
+	s.capacity.recordCost(Cost{sizeBytes / 2, operationCount + sizeBytes/OperationBytes})
+	interval := s.budget.chargeFlush(s.loop.Now(), sizeBytes, float64(operationCount))
+	var declaredInterval time.Duration
+	if declared := s.capacity.declared[operationResource]; declared > 0 {
+		declaredInterval = time.Duration(float64(interval) * s.capacity.getLimits()[operationResource] / declared)
+	}
+	return max(min(interval, s.window.delayTarget), declaredInterval) // A measurement that is too low must not delay the payments.
 }
 
 // Report describes the budget. Its rates are per second.
 type Report struct {
-	Source                                string // "declared", or "unknown" without a budget.
+	Source                                string // "measured" if any limit is, otherwise "declared", or "unknown" without a budget.
 	Bytes, Operations                     uint64 // The budget. 0 is no limit.
 	WALBytes, JobBytes, UsedOperationRate uint64
 }
@@ -49,12 +55,14 @@ func (s *Scheduler) GetReport() Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.budget.advance(s.loop.Now())
-	usage := s.budget.getUsage()
+	usage, limits := s.budget.getUsage(), s.capacity.getLimits()
 	report := Report{
-		Source: "unknown", Bytes: uint64(utilization * float64(s.limits.BytesPerSecond)), Operations: uint64(utilization * float64(s.limits.OperationsPerSecond)),
+		Source: "unknown", Bytes: uint64(utilization * limits[byteResource]), Operations: uint64(utilization * limits[operationResource]),
 		WALBytes: uint64(s.budget.walBytes), JobBytes: uint64(usage.bytes - s.budget.walBytes), UsedOperationRate: uint64(usage.operations),
 	}
-	if s.limits != (Limits{}) {
+	if limits != s.capacity.declared {
+		report.Source = "measured"
+	} else if limits != (rates{}) {
 		report.Source = "declared"
 	}
 	return report

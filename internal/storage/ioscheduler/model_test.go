@@ -3,6 +3,7 @@ package ioscheduler
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,6 +23,7 @@ type volume struct {
 	byteRate, operationRate float64
 	refillInterval          time.Duration // 0 for a FIFO queue.
 	syncTime                time.Duration
+	seed                    uint64
 	hasNewBlocks            bool
 	paymentRate             float64 // In bytes per second.
 }
@@ -34,7 +36,7 @@ func forEachVolume(t *testing.T, check func(t *testing.T, v volume)) {
 		for _, refillInterval := range []time.Duration{0, 100 * time.Millisecond} {
 			random := rand.New(rand.NewPCG(seed, 0))
 			v := volume{
-				byteRate: 125e6 + 375e6*random.Float64(), refillInterval: refillInterval,
+				byteRate: 125e6 + 375e6*random.Float64(), refillInterval: refillInterval, seed: seed,
 				syncTime: time.Duration(200+random.IntN(800)) * time.Microsecond, hasNewBlocks: random.IntN(2) == 0,
 			}
 			v.operationRate, v.paymentRate = v.byteRate/125e6*(3000+3000*random.Float64()), v.byteRate*(0.05+0.15*random.Float64())
@@ -52,11 +54,15 @@ type model struct {
 	volume
 	scheduler         *Scheduler
 	bytes, operations vfs.Throttle
-	jobCost           Cost // Set by the work of the job that is starting.
+	jobCost           Cost          // Set by the work of the job that is starting.
+	stalledUntil      time.Duration // The end of a stall that the load has not caused.
+	lateRefill        time.Duration // The operations that wait for this refill end 20 ms later.
+	calibrationBytes  int
+	spacedTime        time.Duration // For which the scheduler has delayed flushes.
 
 	hasFloods, isRetained bool
 	floodRate             float64 // The grant, as the leaders last heard it.
-	averageFloodRate      float64
+	averageFloodRate      float64 // Of what they have written, as of lastFlushStart.
 	lastFlushStart        time.Duration
 	unsortedBytes         int
 	sortCount             int
@@ -75,17 +81,42 @@ func newModel(v volume, limits Limits) *model {
 	return m
 }
 
+// newCalibratedModel returns a model whose first calibration has ended.
+func newCalibratedModel(v volume, limits Limits) *model {
+	m := newModel(v, limits)
+	m.enableCalibration()
+	m.Advance(4 * time.Second)
+	return m
+}
+
+func (m *model) enableCalibration() {
+	m.scheduler.EnableCalibration(func(sizeBytes int, done func(start, end time.Duration, err error)) {
+		start := m.Now()
+		m.calibrationBytes += sizeBytes
+		m.runOperations(Cost{sizeBytes, 1}, func() { done(start, m.Now(), nil) })
+	})
+}
+
+// addStalls stalls the disk from now on, whatever its load. drawStall returns the time between two starts, and a length.
+func (m *model) addStalls(drawStall func() (interval, length time.Duration)) {
+	interval, length := drawStall()
+	m.stalledUntil = max(m.stalledUntil, m.Now()+length)
+	m.After(interval, func() { m.addStalls(drawStall) })
+}
+
 func (m *model) runOperations(cost Cost, done func()) {
 	end := max(m.bytes.Reserve(m.Now(), convertSeconds(float64(cost.Bytes)/m.byteRate), m.refillInterval),
 		m.operations.Reserve(m.Now(), convertSeconds(float64(cost.OperationCount)/m.operationRate), m.refillInterval))
-	m.After(end-m.Now()+100*time.Microsecond, done)
+	if end > m.Now() && end == m.lateRefill {
+		end += 20 * time.Millisecond
+	}
+	m.After(max(end, m.stalledUntil)-m.Now()+100*time.Microsecond, done)
 }
 
 // sendGrant gives the floods the grant of 100 ms ago. Without one, they offer 1.5 times the disk's bandwidth.
 func (m *model) sendGrant() {
 	const statusPeriod = 100 * time.Millisecond
-	m.averageFloodRate += (m.floodRate - m.averageFloodRate) * float64(statusPeriod) / float64(averagingTime+statusPeriod/2)
-	grant := m.scheduler.GetGrant(m.averageFloodRate)
+	grant := m.scheduler.GetGrant(m.averageFloodRate * math.Exp(-float64(m.Now()-m.lastFlushStart)/float64(averagingTime)))
 	m.After(statusPeriod, func() {
 		if m.floodRate = 0; m.hasFloods {
 			if m.floodRate = 1.5 * m.byteRate; grant > 0 {
@@ -102,17 +133,19 @@ func (m *model) startFlush() {
 	previousStart, start := m.lastFlushStart, m.Now()
 	m.lastFlushStart = start
 	floodBytes := m.floodRate * min(start-previousStart, creditTime).Seconds()
+	m.averageFloodRate = m.averageFloodRate*math.Exp(-float64(start-previousStart)/float64(averagingTime)) + floodBytes/averagingTime.Seconds()
 	sizeBytes := int(m.paymentRate*(start-previousStart).Seconds() + floodBytes)
 	cost := Cost{sizeBytes, sizeBytes/OperationBytes + flushOperationCount}
 	if m.hasNewBlocks {
 		cost.OperationCount += newBlockFlushOperationCount - flushOperationCount
 	}
-	interval := max(m.scheduler.StartFlush(sizeBytes, m.hasNewBlocks), m.scheduler.GetFlushInterval())
+	interval := m.scheduler.StartFlush(sizeBytes, m.hasNewBlocks)
 	m.runOperations(cost, func() {
 		nextStart := m.Now() + m.syncTime
 		if sizeBytes >= minOverlapBytes {
 			nextStart = m.Now()
 		}
+		m.spacedTime += max(start+interval-nextStart, 0)
 		m.After(max(nextStart, start+interval)-m.Now(), m.startFlush)
 		m.After(m.syncTime, func() {
 			for arrival := previousStart.Truncate(time.Millisecond) + time.Millisecond; arrival <= start; arrival += time.Millisecond {
@@ -191,6 +224,12 @@ func (m *model) measure(warmup, duration time.Duration) (r result) {
 	slices.Sort(m.latencies)
 	r.paymentP99, r.floodRate = m.latencies[len(m.latencies)*99/100], m.floodBytes/duration.Seconds()
 	return r
+}
+
+// getLateShare returns the share of the last measure's payments that took limit or longer.
+func (m *model) getLateShare(limit time.Duration) float64 {
+	fastCount, _ := slices.BinarySearch(m.latencies, limit)
+	return 1 - float64(fastCount)/float64(len(m.latencies))
 }
 
 func checkAtLeast(t *testing.T, name string, actual, minimum float64) {

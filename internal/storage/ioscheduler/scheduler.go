@@ -1,14 +1,14 @@
 // Package ioscheduler schedules background I/O and cold reads so that they do not delay WAL flushes.
 //
-// With declared limits, one budget pays for the flushes, then for the jobs, and grants the rest to floods and imports
+// With declared or measured limits, one budget pays for the flushes, then for the jobs, and grants the rest to floods and imports
 // (budget.go). The following applies with or without it.
 //
 // A flush waits for the operations that are in the device's queue, so the I/O scheduler limits those, by a window that
 // shrinks while flushes are delayed (window.go). The rate follows from the device's own speed. Work that something
 // waits for always keeps one large operation in the queue, so delay of another cause cannot stop it.
 //
-// A volume that refills a token bucket in slices stalls without any queue. Only there does the I/O scheduler learn and limit
-// rates (token_bucket.go). While the WAL is idle, neither applies. See journal/disk-budget.md.
+// A volume that refills a token bucket in slices stalls without any queue. Its limits are measured (calibration.go)
+// and kept up to date (capacity.go). While the WAL is idle, the window does not apply. See journal/disk-budget.md.
 package ioscheduler
 
 import (
@@ -46,6 +46,11 @@ const (
 // isProportional reports whether the work only has to keep up with the WAL, so that a burst gains nothing.
 func (p Priority) isProportional() bool { return p >= Checkpoint }
 
+// isComputeBound reports whether a job usually takes a processor for milliseconds, and the disk for less.
+func (p Priority) isComputeBound(cost Cost) bool {
+	return (p == OverdueMerge || p == Checkpoint || p == Maintenance) && cost.Bytes >= OperationBytes
+}
+
 // isPostponable reports whether nothing waits for the work.
 func (p Priority) isPostponable() bool { return p >= Sort }
 
@@ -58,6 +63,9 @@ const (
 	minOperationBytes = OperationBytes / 4
 	// maxJobCount bounds the running jobs of one priority.
 	maxJobCount = 8
+	// A compute-bound job overlaps the previous one of its priority only after maxComputeTime, when that must be waiting for
+	// the disk. Go has no priorities, so the jobs of all shards at once would take every processor from the appends.
+	maxComputeTime = 20 * time.Millisecond
 	// minReferenceRate replaces a lower write rate of the WAL, in bytes per second.
 	minReferenceRate = 32e6
 	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
@@ -90,6 +98,9 @@ type class struct {
 	runningCount int
 	queuedBytes  int           // The sum of Cost.getQueuedBytes over the running jobs.
 	nextStart    time.Duration // When the class's rate has paid for the jobs that have started.
+
+	computingCount int           // The compute-bound part of runningCount.
+	computeStart   time.Duration // Of the last such job.
 }
 
 // Scheduler is one event loop's handle of the schedule of a disk. Its methods must be called on that loop. Its
@@ -104,22 +115,23 @@ type schedule struct {
 	mutex   sync.Mutex // Protects all fields. No function of a Job runs with it.
 	classes [priorityCount]class
 	window  window
-	bucket  tokenBucket
-	limits  Limits
 	budget  budget
+
+	capacity    capacity
+	calibration calibration
 
 	queuedBytes  int           // Of all classes.
 	writeRate    float64       // Of the WAL, in bytes per second over about a second.
+	elasticRate  float64       // The part of writeRate that floods and imports cause.
 	transferRate float64       // Likewise, of the WAL and the jobs.
 	lastFlush    time.Duration // When it ended.
-	wasDelayed   bool          // The last flush.
 	busyUntil    time.Duration // The WAL is idle from this time on.
 	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
 }
 
 // New returns a Scheduler that runs its jobs on loop.
 func New(loop eventloop.Loop) *Scheduler {
-	s := &Scheduler{loop: loop, schedule: &schedule{window: window{size: 1}, bucket: newTokenBucket()}}
+	s := &Scheduler{loop: loop, schedule: &schedule{window: window{size: 1}}}
 	s.setLatencyTarget(diskmonitor.DefaultLatencyTarget)
 	return s
 }
@@ -157,6 +169,7 @@ func (s *Scheduler) charge(priority Priority, cost Cost) {
 		activeCount = 1
 	}
 	s.budget.chargeJob(s.loop.Now(), priority, cost, activeCount)
+	s.capacity.recordCost(cost)
 	if s.isIdle() {
 		return
 	}
@@ -164,7 +177,6 @@ func (s *Scheduler) charge(priority Priority, cost Cost) {
 	earliest := now - s.window.delayTarget // The unused time that is kept absorbs late timers.
 	class.nextStart = max(class.nextStart, earliest) + s.getCostTime(priority, cost)
 	s.transferRate += float64(cost.Bytes)
-	s.bucket.recordUsage(now, cost)
 }
 
 func divideByRate(amount int, rate float64) time.Duration {
@@ -173,21 +185,20 @@ func divideByRate(amount int, rate float64) time.Duration {
 
 // getCostTime returns the time in which the rate of priority pays for cost. It is 0 if only the window limits priority.
 func (s *Scheduler) getCostTime(priority Priority, cost Cost) time.Duration {
-	// Twice the WAL's rate keeps up with it, and ends a backlog in the time that it took to form.
-	sizeBytes, fullRate := max(cost.Bytes, cost.OperationCount*minOperationBytes), 2*s.getReferenceRate()
-	costTime := time.Duration(s.countActiveClasses()) * s.bucket.getCostTime(cost, s.writeRate)
-	costTime = min(costTime, divideByRate(sizeBytes, minWindowSize*fullRate))
 	if !priority.isProportional() {
-		return costTime
+		return 0
 	}
-	rate := min(s.window.size, 1) * fullRate
+	// Twice the WAL's rate keeps up with it, and ends a backlog in the time that it took to form.
+	rate := min(s.window.size, 1) * 2 * s.getReferenceRate()
 	if class := &s.classes[priority]; priority == Sort && class.runningCount+len(class.queue) <= 1 {
 		rate = min(rate, loneSortFactor*s.getReferenceRate())
 	}
 	if !priority.isPostponable() {
 		rate = max(rate, s.getReferenceRate())
+	} else if priority == Sort { // Floods and imports yield to the delay that it adds, and a skipped run would keep their bytes.
+		rate = max(rate, min(s.elasticRate, s.getReferenceRate()))
 	}
-	return max(costTime, divideByRate(sizeBytes, rate))
+	return divideByRate(max(cost.Bytes, cost.OperationCount*minOperationBytes), rate)
 }
 
 // getReferenceRate returns the bytes per second with which a priority keeps up with the WAL.
@@ -204,9 +215,11 @@ func (s *Scheduler) countActiveClasses() (count int) {
 }
 
 // getWindowBytes returns the room in the device's queue. Whatever delays the flushes, the device has shown that it
-// serves transferRate, and a flush passes the queue twice: for its write and for its sync.
+// serves transferRate, and a flush passes the queue twice: for its write and for its sync. A job also counts
+// while it waits for a thread and for its loop, so busy processors would otherwise leave the device idle.
 func (s *Scheduler) getWindowBytes() float64 {
-	return max(s.window.size*OperationBytes, s.transferRate*s.window.delayTarget.Seconds()/operationsPerFlush)
+	deviceBytes := max(s.window.size*OperationBytes, s.transferRate*s.window.delayTarget.Seconds()/flushOperationCount)
+	return deviceBytes + s.transferRate*s.window.handoffTime.Seconds()
 }
 
 // isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
@@ -228,6 +241,9 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 			continue
 		}
 		classStart := max(now, min(class.nextStart, s.busyUntil))
+		if class.computingCount > 0 && priority.isComputeBound(class.queue[0].Cost) {
+			classStart = max(classStart, class.computeStart+maxComputeTime)
+		}
 		if budgetStart := s.budget.getStartTime(priority); budgetStart > classStart {
 			classStart, account.isWaiting = budgetStart, true
 		}
@@ -241,7 +257,7 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 // hasUsedLess orders two priorities that may start a job, so that they divide the budget, or else the window, equally.
 // Maintenance gets only what the others leave of the budget, and its minimum.
 func (s *Scheduler) hasUsedLess(first, second Priority) bool {
-	if first == Maintenance && s.limits != (Limits{}) {
+	if first == Maintenance && s.capacity.getLimits() != (rates{}) {
 		return false
 	}
 	return cmp.Or(
@@ -281,6 +297,11 @@ func (s *Scheduler) startJob(priority Priority) {
 	class.queue = class.queue[1:]
 	queuedBytes := next.Cost.getQueuedBytes()
 	class.runningCount++
+	computingCount := 0
+	if priority.isComputeBound(next.Cost) {
+		computingCount, class.computeStart = 1, s.loop.Now()
+	}
+	class.computingCount += computingCount
 	class.queuedBytes += queuedBytes
 	s.queuedBytes += queuedBytes
 	s.charge(priority, next.Cost)
@@ -288,6 +309,7 @@ func (s *Scheduler) startJob(priority Priority) {
 	finish := func() {
 		s.mutex.Lock()
 		class.runningCount--
+		class.computingCount -= computingCount
 		class.queuedBytes -= queuedBytes
 		s.queuedBytes -= queuedBytes
 		s.mutex.Unlock()

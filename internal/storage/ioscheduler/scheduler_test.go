@@ -23,9 +23,6 @@ type modelDisk struct {
 	addedDelay              time.Duration // Of each flush, whatever the load.
 	handoffTime             time.Duration
 	queueEnd                time.Duration
-	bucketByteRate          float64 // If not 0, the disk stalls when it has transferred this much per second in a slice of 100 ms.
-	sliceEnd                time.Duration
-	sliceBytes              float64
 	jobCost                 Cost // Set by the work of the job that is starting.
 
 	flushTimes []time.Duration
@@ -41,13 +38,6 @@ func newModelDisk(byteRate, operationRate, writeRate float64) *modelDisk {
 
 func (d *modelDisk) runOperation(sizeBytes int, done func()) {
 	d.queueEnd = max(d.queueEnd, d.Now()) + max(divideByRate(sizeBytes, d.byteRate), divideByRate(1, d.operationRate))
-	const sliceTime = 100 * time.Millisecond
-	isEmpty := d.bucketByteRate > 0 && d.sliceBytes >= d.bucketByteRate*sliceTime.Seconds()
-	if isEmpty || d.queueEnd >= d.sliceEnd {
-		d.queueEnd = max(d.queueEnd, d.sliceEnd)
-		d.sliceEnd, d.sliceBytes = d.queueEnd+sliceTime, 0
-	}
-	d.sliceBytes += float64(sizeBytes)
 	d.After(d.queueEnd-d.Now(), done)
 }
 
@@ -306,13 +296,30 @@ func TestJobDoesNotWaitForTheLaterTimerOfAnotherPriority(t *testing.T) {
 	}
 }
 
-func TestLearnedLimitThatTheWALUsesUpStopsNoWork(t *testing.T) {
-	const writeRate = 80e6
-	for _, priority := range []Priority{Read, Maintenance} {
-		d := newModelDisk(2000e6, 100_000, writeRate)
-		d.ioScheduler.bucket.bytes.rate = writeRate / 2
-		d.keepBusy(priority, GetSequentialCost(stepBytes))
-		rates, _ := d.measure()
-		checkRate(t, fmt.Sprintf("rate of priority %d", priority), rates[priority].Bytes, 10e6)
+func TestSortKeepsUpDespiteOccasionalStallsOfAnotherCause(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 70e6)
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	for second := 3 * time.Second; second < 20*time.Second; second += 3 * time.Second {
+		for _, start := range []time.Duration{second, second + 100*time.Millisecond, second + 200*time.Millisecond} {
+			d.After(start, func() { d.addedDelay = 15 * time.Millisecond })
+			d.After(start+5*time.Millisecond, func() { d.addedDelay = 0 })
+		}
+	}
+	if rates, _ := d.measure(); rates[Sort].Bytes < 100e6 {
+		t.Fatalf("sort = %+v/s, expected at least 100 MB", rates[Sort])
+	}
+}
+
+func TestOneSecondOfStallsDoesNotLimitReads(t *testing.T) {
+	d := newModelDisk(2000e6, 100_000, 70e6)
+	d.keepBusy(Sort, GetSequentialCost(stepBytes))
+	for start := 3300 * time.Millisecond; start < 3600*time.Millisecond; start += 100 * time.Millisecond {
+		d.After(start, func() { d.addedDelay = 15 * time.Millisecond })
+		d.After(start+5*time.Millisecond, func() { d.addedDelay = 0 })
+	}
+	d.Advance(5 * time.Second)
+	d.keepBusy(Read, GetSequentialCost(stepBytes))
+	if rates, _ := d.measure(); rates[Read].Bytes < 300e6 {
+		t.Fatalf("reads = %+v/s, expected at least 300 MB", rates[Read])
 	}
 }

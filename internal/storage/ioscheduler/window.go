@@ -15,6 +15,8 @@ const (
 	// maxPenalty bounds how long one stall of another cause keeps the window small.
 	maxPenalty    = 4 * doublingTime
 	minWindowSize = 1.0 / 16
+	// maxHandoffWeight bounds the part of the mean handoff time that one flush determines, as after a pause of the process.
+	maxHandoffWeight = 1.0 / 64
 	// baselineRiseTime is long, so that a standing queue does not pass for a slower disk.
 	baselineRiseTime = 40 * time.Second
 )
@@ -29,6 +31,7 @@ type window struct {
 	// processorExcess is the mean excess that handoffs would have as a flush's delay, over about a second. A lack of
 	// processor time delays them as it does system calls, and postponing disk work would not help.
 	processorExcess float64
+	handoffTime     time.Duration // The mean over the flushes of about a second.
 }
 
 func (w *window) recordBaseline(elapsed, baseline time.Duration) {
@@ -39,6 +42,7 @@ func (w *window) recordBaseline(elapsed, baseline time.Duration) {
 }
 
 func (w *window) recordHandoff(elapsed, handoffTime time.Duration) {
+	w.handoffTime += time.Duration(float64(handoffTime-w.handoffTime) * min(elapsed.Seconds(), maxHandoffWeight))
 	w.processorExcess = w.processorExcess*math.Exp(-elapsed.Seconds()) + w.weighExcess(elapsed, w.baseline+handoffTime).Seconds()
 }
 

@@ -38,7 +38,7 @@ func FilterPage(page []byte, isSelected func(Hash, Value) bool) (filtered []byte
 	var prefixes prefixRange
 	err = visitPage(page, func(current *entry, pageBounds *bounds) {
 		key := *current
-		if key.value.RecordCount == 0 && key.value.Digest > discardedDigest {
+		if key.value.RecordCount == 0 && key.value.Digest > discardedDigest && !IsStreamsPage(page) {
 			key = entry{Hash{key.hash[0], key.hash[1] - 1}, Value{CommitTime: int64(key.value.Digest)}}
 		}
 		if isSelected(key.hash, key.value) {

@@ -95,11 +95,7 @@ func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
 				output.markSectionDead(index)
 			}
 		}
-		for index := range output.sections {
-			if horizon, found := x.horizons[output.sections[index].logID]; found && output.sections[index].maxTime < horizon {
-				output.markSectionDead(index)
-			}
-		}
+		x.markExpiredSections(output)
 		output.referenceCount++
 		x.runs, x.openRuns = slices.Insert(x.runs, start, output), append(x.openRuns, output)
 	}
@@ -111,6 +107,19 @@ func (x *Index) replaceRuns(start, end int, output *run, droppedLogs []uint64) {
 	}
 	x.requestFilterPlan()
 	x.scheduleMergePlanning()
+}
+
+func (x *Index) markExpiredSections(r *run) {
+	if r.minEndTime >= x.maxHorizon {
+		return
+	}
+	for index := range r.sections {
+		if s := &r.sections[index]; s.maxTime < x.maxHorizon {
+			if log := x.logs.Get(s.logID); log != nil && s.maxTime < log.horizon {
+				r.markSectionDead(index)
+			}
+		}
+	}
 }
 
 // releaseRun removes a reference, and deletes the file with the last one.

@@ -3,10 +3,12 @@ package keyindex
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/snapshotlist"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -29,8 +31,8 @@ type checkpointState struct {
 func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, filesystem vfs.FS, directory string, manifest []byte, options Options) (*Index, error) {
 	x := &Index{
 		loop: loop, ioScheduler: ioScheduler, filesystem: filesystem, directory: directory, options: options.applyDefaults(),
-		horizons: map[uint64]int64{}, runsVersion: 1, nextRunID: 1,
-		filterState: filterState{demands: map[uint64]demand{}},
+		policies:   snapshotlist.New(func(log *logState) logPolicy { return logPolicy{log.horizon, log.demand} }),
+		maxHorizon: math.MinInt64, runsVersion: 1, nextRunID: 1,
 	}
 	if err := x.openRunFiles(manifest); err != nil {
 		return nil, errors.Join(err, x.Close())
@@ -130,6 +132,8 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 		manifest = appendManifestRun(manifest, r)
 	}
 	x.pinRuns(runs)
+	source := newFlushSource(x.memtables)
+	source.extension = x.planGroupExtension(x.flushingKeyCount)
 	b := &build{priority: ioscheduler.Checkpoint, costBytes: min(stepBytes, x.flushingKeyCount*maxEntryBytes)}
 	b.done = func(output *run, err error) {
 		x.flushing, x.flushingKeyCount = false, 0
@@ -139,7 +143,9 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 			return
 		}
 		if output != nil {
-			output.lastPutCount = putCount
+			if output.lastPutCount = putCount; source.extension != nil {
+				source.extension.addRun(output)
+			}
 			manifest, runs = appendManifestRun(manifest, output), append(runs, output)
 			x.pinRuns(runs)
 			x.replaceRuns(len(x.runs), len(x.runs), output, b.droppedLogs)
@@ -152,7 +158,7 @@ func (x *Index) Flush(done func(manifest []byte, err error)) {
 		x.memtables, x.manifestRuns = slices.Delete(x.memtables, 0, frozenCount), runs
 		done(finishEnvelope(manifest), nil)
 	}
-	x.startBuild(b, newFlushSource(x.memtables))
+	x.startBuild(b, source)
 }
 
 func (x *Index) pinRuns(runs []*run) {

@@ -15,7 +15,7 @@ const (
 	// minWeight keeps the filters of idle logs in memory while no other needs the space.
 	minWeight = 1e-3
 	// maxEventSectionCount is the most sections of a flush whose demands one event records, at about 1 µs each.
-	maxEventSectionCount = 1024
+	maxEventSectionCount = 256
 )
 
 // demand predicts the lookups of a log from its latest flushed keys.
@@ -24,7 +24,42 @@ type demand struct {
 	maxTime     int64
 	flushedAt   time.Duration
 	isAscending bool    // Both limits of prefixes have advanced since the log's previous section.
-	weight      float64 // Proportional to the rate.
+	weight      float64 // Proportional to the rate, as of the flush with flushNumber. 0 if the log has had none.
+	flushNumber uint64
+}
+
+// decayUntil returns the demand after the flush with flushNumber.
+func (d demand) decayUntil(flushNumber uint64) demand {
+	for ; d.flushNumber < flushNumber && d.weight > minWeight; d.flushNumber++ {
+		d.weight = max(d.weight*demandDecay, minWeight)
+	}
+	return d
+}
+
+func (x *Index) findDemand(logID uint64) demand {
+	if log := x.logs.Get(logID); log != nil {
+		return log.demand.decayUntil(x.flushCount)
+	}
+	return demand{}
+}
+
+// newDemandFinder returns findDemand for a job. The result is fast for ascending IDs, as a run's sections have them.
+func newDemandFinder(policies policySnapshot, flushCount uint64) func(logID uint64) demand {
+	logIDs, demands := make([]uint64, 0, policies.GetCount()), make([]demand, 0, policies.GetCount())
+	for logID, policy := range policies.IterateValues {
+		logIDs, demands = append(logIDs, logID), append(demands, policy.demand.decayUntil(flushCount))
+	}
+	index := 0
+	return func(logID uint64) demand {
+		exists := true
+		if index++; index >= len(logIDs) || logIDs[index] != logID {
+			index, exists = slices.BinarySearch(logIDs, logID)
+		}
+		if !exists {
+			return demand{}
+		}
+		return demands[index]
+	}
 }
 
 // getWeight returns the weight of the lookups that will probe s.
@@ -38,7 +73,7 @@ func (d demand) getWeight(s *section, now time.Duration) float64 {
 
 // recordDemand updates the demands from a run of new keys, in as many events as that takes. No plan starts meanwhile.
 func (x *Index) recordDemand(flushed *run) {
-	x.decayDemands()
+	x.flushCount++
 	var recordFrom func(first int)
 	recordFrom = func(first int) {
 		// Only a current run marks the sections of the logs that are dropped.
@@ -54,15 +89,6 @@ func (x *Index) recordDemand(flushed *run) {
 	recordFrom(0)
 }
 
-func (x *Index) decayDemands() {
-	for logID, d := range x.demands {
-		if d.weight != minWeight {
-			d.weight = max(d.weight*demandDecay, minWeight)
-			x.demands[logID] = d
-		}
-	}
-}
-
 // recordSections updates the demands of the logs of flushed.sections[first:end].
 func (x *Index) recordSections(flushed *run, first, end int) {
 	now := x.loop.Now()
@@ -73,11 +99,12 @@ func (x *Index) recordSections(flushed *run, first, end int) {
 			continue
 		}
 		s := &flushed.sections[index]
-		previous, isKnown := x.demands[s.logID]
-		hasAdvanced := previous.prefixes.first.isBelow(s.prefixes.first) && previous.prefixes.last.isBelow(s.prefixes.last)
 		log := x.getLog(s.logID)
-		x.demands[s.logID] = demand{
-			prefixes: s.prefixes, maxTime: s.maxTime, flushedAt: now,
+		previous, isKnown := log.demand.decayUntil(x.flushCount), log.demand.weight > 0
+		hasAdvanced := previous.prefixes.first.isBelow(s.prefixes.first) && previous.prefixes.last.isBelow(s.prefixes.last)
+		x.policies.PrepareChange(s.logID)
+		log.demand = demand{
+			prefixes: s.prefixes, maxTime: s.maxTime, flushedAt: now, flushNumber: x.flushCount,
 			isAscending: isKnown && hasAdvanced && x.isAboveEarlierSections(s, log),
 			weight:      previous.weight + float64(log.lookupCount) + keyWeight*float64(s.keyCount),
 		}
@@ -97,20 +124,20 @@ func (x *Index) restoreDemand() {
 	maxKeyCount := uint64(x.options.MemtableKeys * x.options.MergeFanout * x.options.MergeFanout)
 	for _, r := range x.runs {
 		if r.liveKeyCount <= maxKeyCount {
-			x.decayDemands()
+			x.flushCount++
 			x.recordSections(r, 0, len(r.sections))
 		}
 	}
 }
 
 // weighPartition returns the weight of the lookups that will probe a partition of r. deadSections may be nil.
-func weighPartition(r *run, partitionIndex int, deadSections []bool, demands map[uint64]demand, now time.Duration) (weight float64) {
+func weighPartition(r *run, partitionIndex int, deadSections []bool, findDemand func(logID uint64) demand, now time.Duration) (weight float64) {
 	first, end := r.findSections(partitionIndex)
 	for index := first; index < end; index++ {
 		if s := &r.sections[index]; deadSections == nil || !deadSections[index] {
 			startSlot := max(int(s.firstSlot), partitionIndex*partitionSlots)
 			endSlot := min(int(s.firstSlot+s.slotCount), (partitionIndex+1)*partitionSlots)
-			weight += demands[s.logID].getWeight(s, now) * float64(endSlot-startSlot) / float64(s.slotCount)
+			weight += findDemand(s.logID).getWeight(s, now) * float64(endSlot-startSlot) / float64(s.slotCount)
 		}
 	}
 	return weight

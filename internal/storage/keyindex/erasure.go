@@ -25,8 +25,8 @@ func (x *Index) HasErasedKeys() bool {
 }
 
 func (x *Index) needsErasure(r *run) bool {
-	for index, isDead := range r.deadSections {
-		if isDead && r.sections[index].keyCount > 0 && x.isErased(r.sections[index].logID) {
+	for _, index := range r.deadIndexes {
+		if r.sections[index].keyCount > 0 && x.isErased(r.sections[index].logID) {
 			return true
 		}
 	}

@@ -18,6 +18,7 @@ func (f *fixture) collectPage(values map[Hash]Value, page []byte) {
 }
 
 func TestExportBatchHasTheKeysOfExport(t *testing.T) {
+	t.Parallel()
 	const logCount, roundCount, longLogID = 600, 6, 7
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 1))

@@ -2,7 +2,6 @@ package keyindex
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,9 +20,9 @@ const (
 // filterState is the part of Index that decides which filters are in memory, and with how many columns.
 // It alternates between a plan and its changes.
 type filterState struct {
-	demands        map[uint64]demand
-	recordingCount int  // Calls of recordDemand that have not ended.
-	isMemoryShort  bool // As of the last plan.
+	flushCount     uint64 // The demands decay with each.
+	recordingCount int    // Calls of recordDemand that have not ended.
+	isMemoryShort  bool   // As of the last plan.
 
 	isPlanning         bool // A plan, its changes or planInterval is in progress.
 	isPlanOutdated     bool
@@ -64,7 +63,7 @@ func (x *Index) keepBuiltFilters(b *build) {
 	w, r, isMerge := &b.writer, b.writer.run, b.priority != ioscheduler.Checkpoint
 	for index, built := range w.builtFilters {
 		partitionIndex := len(r.partitions) - len(w.builtFilters) + index
-		if isMerge && weighPartition(r, partitionIndex, nil, x.demands, x.loop.Now()) == 0 {
+		if isMerge && weighPartition(r, partitionIndex, nil, x.findDemand, x.loop.Now()) == 0 {
 			continue
 		}
 		// A large merge leaves half of the free memory to the builds that start meanwhile.
@@ -110,7 +109,7 @@ func (x *Index) startFilterPlan() {
 		return
 	}
 	x.isPlanOutdated, x.isPlanUrgent = false, false
-	planner := &filterPlanner{demands: maps.Clone(x.demands), now: x.loop.Now()}
+	planner := &filterPlanner{policies: x.policies.TakeSnapshot(), flushCount: x.flushCount, now: x.loop.Now()}
 	buildBytes := x.getFilterBytes()
 	for _, r := range slices.Backward(x.runs) {
 		planner.runs = append(planner.runs, runSnapshot{r, r.filters, slices.Clone(r.deadSections)})
@@ -141,6 +140,7 @@ func (x *Index) scheduleIdlePlan() {
 // changeFilters applies changes in steps. If isPartial, the next plan follows at once.
 func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 	if len(changes) == 0 || x.closed {
+		x.releaseGroups()
 		delay := planInterval
 		x.isWarmingUp = x.isWarmingUp && isPartial
 		if isPartial || x.isPlanUrgent {

@@ -40,7 +40,8 @@ type runSnapshot struct {
 // filterPlanner divides the memory of the filters, in a job.
 type filterPlanner struct {
 	runs        []runSnapshot
-	demands     map[uint64]demand
+	policies    policySnapshot
+	flushCount  uint64
 	now         time.Duration
 	budgetBytes int
 
@@ -49,9 +50,10 @@ type filterPlanner struct {
 
 // listCandidates returns the partitions that have a filter in memory or will be probed.
 func (p *filterPlanner) listCandidates() (candidates []filterChange) {
+	findDemand := newDemandFinder(p.policies, p.flushCount)
 	for _, snapshot := range p.runs {
 		r := snapshot.run
-		isProbed := func(s section) bool { return p.demands[s.logID].getWeight(&s, p.now) > 0 }
+		isProbed := func(s section) bool { return findDemand(s.logID).getWeight(&s, p.now) > 0 }
 		if snapshot.filters == nil && !slices.ContainsFunc(r.sections, isProbed) {
 			continue
 		}
@@ -64,7 +66,7 @@ func (p *filterPlanner) listCandidates() (candidates []filterChange) {
 			}
 			weight := 0.0
 			if tableBytes <= p.budgetBytes/buildReserveDivisor {
-				weight = weighPartition(r, index, snapshot.deadSections, p.demands, p.now)
+				weight = weighPartition(r, index, snapshot.deadSections, findDemand, p.now)
 			}
 			// The dither keeps equal partitions from gaining a column all at once, which could not fit.
 			dither := float64(mixBits(r.id<<32+uint64(index))>>11) / (1 << 53)

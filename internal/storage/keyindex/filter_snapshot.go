@@ -20,9 +20,12 @@ type FilterSnapshot struct {
 type runSummary struct {
 	// omitted is the newest of the log's first sections whose runs have no filters in memory, or nil. They are most
 	// of the history of time-ordered keys, and the summary says nothing about a key that they can hold.
-	omitted  *probe
-	probes   []probe
-	sections []sectionSummary // For each probe.
+	omitted *probe
+	// greatestPrefix is that of all sections. A time-ordered key is above it.
+	greatestPrefix Prefix
+	groupFilters   []bloomFilter // They stand for the sections that probes lacks.
+	probes         []probe
+	sections       []sectionSummary // For each probe.
 }
 
 type sectionSummary struct {
@@ -54,7 +57,10 @@ func MarkAbsentKeys(snapshots []*FilterSnapshot, keys []*Key) {
 		case summary == nil:
 		case summary.omitted != nil && !summary.omitted.greatestPrefix.isBelow(key.Prefix):
 			summaries[index] = nil
+		case summary.greatestPrefix.isBelow(key.Prefix):
+			key.absentFrom, summaries[index] = summary, nil
 		default:
+			cpucache.PrefetchSlice(summary.groupFilters)
 			cpucache.PrefetchSlice(summary.probes)
 			cpucache.PrefetchSlice(summary.sections)
 		}
@@ -75,13 +81,18 @@ func markFirstKeys(summaries []*runSummary, keys []*Key) (keyCount int) {
 				break
 			}
 			selected = summary.selectProbes(selected, keys[keyCount])
+			for _, f := range summary.groupFilters {
+				cpucache.PrefetchValue(f.getWord(keys[keyCount].Hash))
+			}
 		}
 		starts[keyCount+1] = len(selected)
 	}
 	prefetchFilters(selected)
 	for index, key := range keys[:keyCount] {
-		if summaries[index] != nil && len(keepMatches(selected[starts[index]:starts[index+1]], key.Hash)) == 0 {
-			key.absentFrom = summaries[index]
+		summary, isInGroup := summaries[index], func(f bloomFilter) bool { return f.mayContain(key.Hash) }
+		if summary != nil && !slices.ContainsFunc(summary.groupFilters, isInGroup) &&
+			len(keepMatches(selected[starts[index]:starts[index+1]], key.Hash)) == 0 {
+			key.absentFrom = summary
 		}
 	}
 	return keyCount
@@ -100,20 +111,31 @@ func (s *runSummary) selectProbes(selected []selectedProbe, key *Key) []selected
 
 // countRunSearch publishes the log's summary once its runs have been searched often enough.
 func (x *Index) countRunSearch(log *logState) {
-	if log.runSearchCount++; log.runSearchCount == 1 {
-		x.searchedLogs = append(x.searchedLogs, log)
+	if log.withdrawalNumber != x.withdrawalCount {
+		log.withdrawalNumber, log.runSearchCount = x.withdrawalCount, 0
 	}
-	if log.runSearchCount != minSummaryLookups {
+	if log.runSearchCount++; log.runSearchCount != minSummaryLookups {
 		return
 	}
+	x.summarizedLogs = append(x.summarizedLogs, log)
 	omittedCount := 0
 	for omittedCount < len(log.probes) && x.runs[log.probes[omittedCount].runIndex].filters == nil {
 		omittedCount++
 	}
-	summary := &runSummary{probes: slices.Clone(log.probes[omittedCount:]), sections: make([]sectionSummary, len(log.probes)-omittedCount)}
+	summary := &runSummary{}
 	if omittedCount > 0 {
 		summary.omitted = new(log.probes[omittedCount-1])
 	}
+	var lastGroup *runGroup
+	for _, p := range log.probes[omittedCount:] {
+		if group := x.runs[p.runIndex].group; group == nil {
+			summary.probes = append(summary.probes, p)
+		} else if group != lastGroup {
+			summary.groupFilters, lastGroup = append(summary.groupFilters, group.filter), group
+		}
+		summary.greatestPrefix = p.greatestPrefix
+	}
+	summary.sections = make([]sectionSummary, len(summary.probes))
 	filters := make([]filter, 0, len(summary.probes))
 	for index, p := range summary.probes {
 		r, start := x.runs[p.runIndex], len(filters)
@@ -127,10 +149,10 @@ func (x *Index) countRunSearch(log *logState) {
 
 // withdrawSummaries follows each change of the runs, and each release of a filter's memory.
 func (x *Index) withdrawSummaries() {
-	for _, log := range x.searchedLogs {
-		log.runSearchCount = 0
+	for _, log := range x.summarizedLogs {
 		log.filterSnapshot.summary.Store(nil)
 	}
-	clear(x.searchedLogs)
-	x.searchedLogs = x.searchedLogs[:0]
+	clear(x.summarizedLogs)
+	x.summarizedLogs = x.summarizedLogs[:0]
+	x.withdrawalCount++
 }

@@ -85,3 +85,22 @@ func TestKeysOfOneBatchAreMarkedIndependently(t *testing.T) {
 		}
 	}
 }
+
+func TestUnmergedRunsShareAFilterThatHasAllTheirKeys(t *testing.T) {
+	const runCount, runKeyCount = 2*defaultMergeFanout + 1, 500
+	f := newFixture(t, Options{MergeFanout: 64})
+	for runIndex := range runCount {
+		f.putKeys(1, runIndex*runKeyCount, (runIndex+1)*runKeyCount)
+		if err := f.runCheckpoint(); err != nil {
+			t.Fatal(err)
+		}
+		for number := 0; number < (runIndex+1)*runKeyCount; number += 7 {
+			if markKey(f, 1, number).absentFrom != nil {
+				t.Fatalf("after %d flushes, stored key %d is marked as absent", runIndex+1, number)
+			}
+		}
+	}
+	if summary := f.GetFilterSnapshot(1).summary.Load(); len(summary.groupFilters) != 3 || len(summary.probes) != 0 {
+		t.Errorf("a lookup reads %d shared filters and %d others, expected 3 and 0", len(summary.groupFilters), len(summary.probes))
+	}
+}

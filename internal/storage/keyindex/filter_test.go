@@ -10,6 +10,7 @@ import (
 )
 
 func TestEachColumnHalvesFalsePositivesAndRejectsNoStoredKey(t *testing.T) {
+	t.Parallel()
 	const keyCount, groupCount = 29_000, (partitionSlots - 1 + ribbonSlots) / 8
 	builder := newFilterBuilder(groupCount, 1)
 	makeHash := func(number uint64) Hash { return makeTestKey(int(number)).Hash }
@@ -37,6 +38,7 @@ func TestEachColumnHalvesFalsePositivesAndRejectsNoStoredKey(t *testing.T) {
 }
 
 func TestMemoryStaysWithinItsBudgetAsHistoryGrows(t *testing.T) {
+	t.Parallel()
 	const flushKeys, budgetBytes = 4000, 200_000
 	f := newFixture(t, Options{MemtableKeys: 64, MemoryBudgetBytes: budgetBytes})
 	for index := range 80 {
@@ -79,6 +81,7 @@ func TestBudgetWithoutRoomForFiltersKeepsAnswers(t *testing.T) {
 }
 
 func TestShortMemoryGoesToTheLogThatIsLookedUp(t *testing.T) {
+	t.Parallel()
 	const keyCount = 150_000
 	f := newFixture(t, Options{MemtableKeys: 64, MemoryBudgetBytes: 250_000})
 	f.putKeys(1, 0, keyCount)
@@ -103,6 +106,7 @@ func makeOrderedKey(number int) Key {
 }
 
 func TestTimeOrderedKeysNeedNoFilterAndNoRead(t *testing.T) {
+	t.Parallel()
 	const flushKeys, flushCount = 5000, 41
 	f := newFixture(t, Options{MemtableKeys: 64})
 	for number := range flushKeys * flushCount {
@@ -163,6 +167,7 @@ func TestSyntheticKeysAreDurableAndHideNoRealKey(t *testing.T) {
 }
 
 func TestMergedRunGetsItsFiltersAtOnceWhenMemoryIsShort(t *testing.T) {
+	t.Parallel()
 	const flushKeyCount = 50_000
 	f := newFixture(t, Options{MemtableKeys: 64, MemoryBudgetBytes: 300_000})
 	for index := range f.options.MergeFanout {

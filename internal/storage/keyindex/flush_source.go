@@ -1,7 +1,6 @@
 package keyindex
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
@@ -10,7 +9,8 @@ import (
 // flushSource sorts frozen memtables into the content of a run.
 type flushSource struct {
 	memtables []*memtable
-	logs      [][]memtableLog // A copy of each memtable's logs, which the loop may still change.
+	logs      [][]memtableLog // Of each memtable, at the start of the flush.
+	extension *groupExtension // Or nil.
 
 	// grouped has a number for each entry, by section and then by age: its memtable's index times maxMemtableKeys, plus its own.
 	grouped       []uint32
@@ -25,13 +25,16 @@ type flushSource struct {
 func newFlushSource(memtables []*memtable) *flushSource {
 	source := &flushSource{memtables: slices.Clone(memtables)}
 	for _, table := range memtables {
-		source.logs = append(source.logs, slices.Clone(table.logs))
+		source.logs, table.isShared = append(source.logs, table.logs), true
 	}
 	return source
 }
 
 // planSections groups the entries by section. startSection then copies and sorts each group in the CPU's cache.
 func (f *flushSource) planSections() ([]section, error) {
+	if f.extension != nil {
+		f.extension.addKeys(f.memtables)
+	}
 	sections, sectionIndexes := f.listSections()
 	f.sectionStarts = make([]uint32, len(sections)+1)
 	entrySections := make([][]int32, len(f.memtables))
@@ -100,24 +103,28 @@ func accumulateCounts(counts []uint32) {
 
 // listSections returns a section for each log, and for each memtableLog its section's index or -1.
 func (f *flushSource) listSections() ([]section, [][]int) {
-	indexByLog := map[uint64]int{}
+	var logIDs []uint64
 	for _, logs := range f.logs {
+		logIDs = slices.Grow(logIDs, len(logs))
 		for _, log := range logs {
 			if !log.dropped {
-				indexByLog[log.logID] = 0
+				logIDs = append(logIDs, log.logID)
 			}
 		}
 	}
-	sections := make([]section, len(indexByLog))
-	for index, logID := range slices.Sorted(maps.Keys(indexByLog)) {
-		sections[index], indexByLog[logID] = section{bounds: emptyBounds, logID: logID}, index
+	slices.Sort(logIDs)
+	logIDs = slices.Compact(logIDs)
+	sections := make([]section, len(logIDs))
+	for index, logID := range logIDs {
+		sections[index] = section{bounds: emptyBounds, logID: logID}
 	}
 	sectionIndexes := make([][]int, len(f.logs))
 	for tableIndex, logs := range f.logs {
+		sectionIndexes[tableIndex] = make([]int, 0, len(logs))
 		for _, log := range logs {
 			index := -1
 			if !log.dropped {
-				index = indexByLog[log.logID]
+				index, _ = slices.BinarySearch(logIDs, log.logID)
 				sections[index].prefixes.includeRange(log.prefixes)
 			}
 			sectionIndexes[tableIndex] = append(sectionIndexes[tableIndex], index)

@@ -23,6 +23,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
+	"github.com/hollowmere/fairlog/internal/platform/snapshotlist"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -30,6 +31,8 @@ import (
 // memtableBytesPerKey is the memory for each of Options.MemtableKeys: the memtables up to IsFlushBehind,
 // a spare one, and the sorted copy of a flush.
 const memtableBytesPerKey = 200
+
+const defaultMergeFanout = 8
 
 // Options configures an Index. A zero field selects its default.
 type Options struct {
@@ -56,7 +59,7 @@ func (o Options) applyDefaults() Options {
 	o.MemoryBudgetBytes = cmp.Or(o.MemoryBudgetBytes, 16<<30)
 	fittingKeyCount := 1 << bits.Len64(o.MemoryBudgetBytes/4/memtableBytesPerKey)
 	o.MemtableKeys = max(1, cmp.Or(o.MemtableKeys, min(1<<19, fittingKeyCount)))
-	o.MergeFanout = max(2, cmp.Or(o.MergeFanout, 8))
+	o.MergeFanout = max(2, cmp.Or(o.MergeFanout, defaultMergeFanout))
 	o.MaxRunKeys = min(1<<30, cmp.Or(o.MaxRunKeys, 1<<30))
 	if o.OnFatal == nil {
 		o.OnFatal = func(err error) { panic(err) }
@@ -76,6 +79,24 @@ type Stats struct {
 
 // logState holds what the index caches for one log.
 type logState struct {
+	logLookup
+	loads     []loadRequest // Waiting for a job.
+	loadCount int           // Running.
+	isWaiting bool          // In waitingLogs.
+	demand    demand
+}
+
+// logPolicy is what the jobs that merge runs and plan filters know of a log. Index.policies.PrepareChange must precede
+// a change of those fields of logState.
+type logPolicy struct {
+	horizon int64
+	demand  demand
+}
+
+type policySnapshot = snapshotlist.Snapshot[logState, logPolicy]
+
+// logLookup is the part of logState that Get and Put use.
+type logLookup struct {
 	// memtableSequence and memtableLogIndex locate the log in the memtable that takes entries.
 	memtableSequence uint64
 	memtableLogIndex uint32
@@ -83,13 +104,11 @@ type logState struct {
 	horizon          int64
 	lookupCount      uint64 // Calls of Get since the log's last flush.
 	filterSnapshot   FilterSnapshot
-	runSearchCount   uint64 // Since withdrawSummaries.
+	runSearchCount   uint64 // Since the withdrawSummaries with withdrawalNumber.
+	withdrawalNumber uint64
 	// probes lists the log's live sections, oldest first, as of Index.runsVersion == probesVersion.
 	probesVersion uint64
 	probes        []probe
-	loads         []loadRequest // Waiting for a job.
-	loadCount     int           // Running.
-	isWaiting     bool          // In waitingLogs.
 }
 
 // Index is the key index of one node. Its methods must be called on the loop, where it also calls
@@ -102,9 +121,10 @@ type Index struct {
 	options     Options
 	closed      bool
 
-	logs     idmap.Map[logState]
-	horizons map[uint64]int64 // Kept apart from logs so that a merge can copy it quickly.
-	putCount uint64
+	logs       idmap.Map[logState]
+	policies   *snapshotlist.List[logState, logPolicy] // Has the same logs.
+	maxHorizon int64                                   // At least the horizon of each log.
+	putCount   uint64
 
 	memtables        []*memtable // Oldest first.
 	activeMemtable   *memtable   // The last of memtables if it takes entries, else nil.
@@ -131,8 +151,9 @@ type Index struct {
 func (x *Index) getLog(logID uint64) *logState {
 	log := x.logs.Get(logID)
 	if log == nil {
-		log = &logState{horizon: math.MinInt64}
+		log = &logState{logLookup: logLookup{horizon: math.MinInt64}}
 		x.logs.Set(logID, log)
+		x.policies.Set(logID, log)
 	}
 	return log
 }
@@ -179,7 +200,8 @@ func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 	if commitTime <= log.horizon {
 		return
 	}
-	log.horizon, x.horizons[logID] = commitTime, commitTime
+	x.policies.PrepareChange(logID)
+	log.horizon, x.maxHorizon = commitTime, max(x.maxHorizon, commitTime)
 	for _, p := range x.getProbes(logID, log) {
 		if p.maxTime < commitTime {
 			x.removeSection(x.runs[p.runIndex], int(p.sectionIndex))
@@ -199,14 +221,9 @@ func (x *Index) Drop(logID uint64) {
 
 func (x *Index) dropNamespace(logID uint64) {
 	x.logs.Delete(logID)
-	delete(x.horizons, logID)
-	delete(x.demands, logID)
+	x.policies.Delete(logID)
 	for _, table := range x.memtables {
-		for index := range table.logs {
-			if table.logs[index].logID == logID {
-				table.logs[index].dropped = true
-			}
-		}
+		table.dropLog(logID)
 	}
 	for _, r := range x.runs {
 		if index, found := r.findLiveSection(logID); found {
@@ -235,7 +252,7 @@ func (x *Index) getMemtableKeyCount() (keyCount int) {
 // GetStats returns the current sizes.
 func (x *Index) GetStats() Stats {
 	stats := Stats{MemtableKeyCount: uint64(x.getMemtableKeyCount()), RunCount: len(x.runs), MergeCount: x.mergeCount}
-	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, uint64(x.getFilterBytes()+x.getMetadataBytes()+x.streamCache.sizeBytes)
+	stats.KeyCount, stats.MemoryBytes = stats.MemtableKeyCount, uint64(x.getFilterBytes()+x.getGroupBytes()+x.getMetadataBytes()+x.streamCache.sizeBytes)
 	for _, r := range x.runs {
 		stats.KeyCount += r.liveKeyCount
 	}

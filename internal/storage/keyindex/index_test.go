@@ -40,6 +40,7 @@ func TestHashDependsOnSecretTenantAndKey(t *testing.T) {
 }
 
 func TestFiltersMeetMemoryAndFalsePositiveGoals(t *testing.T) {
+	t.Parallel()
 	const flushKeys, flushCount = 2000, 63 // Seven runs of each of two sizes: the most before a merge.
 	f := newFixture(t, Options{MemtableKeys: 256})
 	for index := range flushCount {
@@ -93,6 +94,7 @@ func TestExpiryAndDropFreeSpace(t *testing.T) {
 }
 
 func TestSizeStaysFlatUnderRetention(t *testing.T) {
+	t.Parallel()
 	const flushKeys, retainedKeys = 200, 20_000
 	f := newFixture(t, Options{MemtableKeys: flushKeys})
 	for index := range 600 {
@@ -162,6 +164,7 @@ func TestLargeMergeWithoutSpaceDoesNotHoldBackSmallOnes(t *testing.T) {
 }
 
 func TestDamageIsReportedAndNeverServed(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, Options{})
 	f.putKeys(1, 0, 300)
 	f.checkpointAndMerge()

@@ -49,7 +49,8 @@ type lookupState struct {
 	selectedProbes []selectedProbe
 	matchedProbes  []*probe
 
-	searchedLogs []*logState // Those whose runSearchCount is above 0.
+	summarizedLogs  []*logState // Those whose FilterSnapshot has a summary.
+	withdrawalCount uint64      // Calls of withdrawSummaries.
 
 	waitingLogs []*logState // Logs that may start a load, served round-robin.
 	loadCount   int         // Running jobs.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -43,14 +44,9 @@ func openEnvelope(kind string, data []byte, maxVersion byte) (codec.Reader, erro
 }
 
 func appendManifestRun(manifest []byte, r *run) []byte {
-	var deadSections []uint64
-	for index, dead := range r.deadSections {
-		if dead {
-			deadSections = append(deadSections, uint64(index))
-		}
-	}
-	manifest = codec.AppendUvarints(manifest, r.id, r.metadataOffset, r.metadataBytes, uint64(r.metadataChecksum), uint64(len(deadSections)))
-	return codec.AppendUvarints(manifest, deadSections...)
+	manifest = codec.AppendUvarints(manifest, r.id, r.metadataOffset, r.metadataBytes, uint64(r.metadataChecksum), uint64(len(r.deadIndexes)))
+	slices.Sort(r.deadIndexes)
+	return codec.AppendUvarints(manifest, r.deadIndexes...)
 }
 
 func decodeManifest(manifest []byte) ([]manifestRun, error) {

@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
@@ -45,6 +46,7 @@ type memtable struct {
 	chunks     [][]memtableEntry
 	entryCount int
 	logs       []memtableLog
+	isShared   bool // A flush may be reading logs.
 }
 
 func newMemtable(capacity int) *memtable {
@@ -53,7 +55,18 @@ func newMemtable(capacity int) *memtable {
 
 func (m *memtable) removeAll() {
 	clear(m.buckets)
-	m.entryCount, m.logs = 0, m.logs[:0]
+	m.entryCount, m.logs, m.isShared = 0, m.logs[:0], false
+}
+
+func (m *memtable) dropLog(logID uint64) {
+	for index := range m.logs {
+		if m.logs[index].logID == logID {
+			if m.isShared {
+				m.logs, m.isShared = slices.Clone(m.logs), false
+			}
+			m.logs[index].dropped = true
+		}
+	}
 }
 
 func (m *memtable) isFull() bool { return m.entryCount == len(m.buckets)/2 }

@@ -1,9 +1,9 @@
 package keyindex
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -121,7 +121,7 @@ func chooseMergeInputCount(runs []*run, options Options) int {
 }
 
 func (x *Index) startMerge(inputs []*run) {
-	source := &mergeSource{filesystem: x.filesystem, directory: x.directory, inputs: inputs, horizons: maps.Clone(x.horizons)}
+	source := &mergeSource{filesystem: x.filesystem, directory: x.directory, inputs: inputs, policies: x.policies.TakeSnapshot()}
 	for _, r := range inputs {
 		r.merging = true
 		source.deadSections = append(source.deadSections, slices.Clone(r.deadSections))
@@ -179,7 +179,7 @@ type mergeSource struct {
 	directory    string
 	inputs       []*run
 	deadSections [][]bool // A copy for each input.
-	horizons     map[uint64]int64
+	policies     policySnapshot
 
 	sectionInputs [][]mergeInput // For each section of the output, oldest first.
 	mergingReader
@@ -188,33 +188,36 @@ type mergeSource struct {
 type mergeInput struct {
 	reader       *runReader
 	sectionIndex int
+	inputIndex   int
+	logID        uint64
 }
 
 func (m *mergeSource) planSections() ([]section, error) {
-	inputsByLog := map[uint64][]mergeInput{}
+	var inputs []mergeInput
 	for inputIndex, r := range m.inputs {
 		reader := newRunReader(r, min(mergeBufferBlocks, r.blockCount))
-		reader.readAheadEnd = r.blockCount
+		reader.readAheadEnd, inputs = r.blockCount, slices.Grow(inputs, len(r.sections))
 		for index, dead := range m.deadSections[inputIndex] {
-			if logID := r.sections[index].logID; !dead {
-				inputsByLog[logID] = append(inputsByLog[logID], mergeInput{reader, index})
+			if !dead {
+				inputs = append(inputs, mergeInput{reader, index, inputIndex, r.sections[index].logID})
 			}
 		}
 	}
+	slices.SortFunc(inputs, func(a, b mergeInput) int { return cmp.Or(cmp.Compare(a.logID, b.logID), a.inputIndex-b.inputIndex) })
 	var sections []section
 	var outputBytes uint64
-	for _, logID := range slices.Sorted(maps.Keys(inputsByLog)) {
-		merged := section{bounds: emptyBounds, logID: logID}
-		for _, input := range inputsByLog[logID] {
-			s := &input.reader.run.sections[input.sectionIndex]
+	for len(inputs) > 0 {
+		merged, count := section{bounds: emptyBounds, logID: inputs[0].logID}, 0
+		for ; count < len(inputs) && inputs[count].logID == merged.logID; count++ {
+			s := &inputs[count].reader.run.sections[inputs[count].sectionIndex]
 			merged.includeBounds(&s.bounds)
 			merged.keyCount += s.keyCount
 		}
-		if horizon, found := m.horizons[logID]; found {
-			merged.minTime = max(merged.minTime, horizon) // A live section has maxTime >= horizon.
+		if policy := m.policies.Find(merged.logID); policy != nil {
+			merged.minTime = max(merged.minTime, policy.horizon) // A live section has maxTime >= horizon.
 		}
 		outputBytes += uint64(merged.keyCount) * maxEntryBytes
-		sections, m.sectionInputs = append(sections, merged), append(m.sectionInputs, inputsByLog[logID])
+		sections, m.sectionInputs, inputs = append(sections, merged), append(m.sectionInputs, inputs[:count]), inputs[count:]
 	}
 	return sections, m.checkFreeSpace(outputBytes)
 }

@@ -191,6 +191,7 @@ func (m *modelRun) runOperation() {
 }
 
 func TestIndexMatchesModelThroughCrashes(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct {
 		options                                       Options
 		logCount, keyCount, operationCount, seedCount int

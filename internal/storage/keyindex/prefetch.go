@@ -26,4 +26,8 @@ func (x *Index) PrefetchStreamVersion(stream StreamKey, version uint64) {
 }
 
 // PrefetchLog prefetches the state of a log.
-func (x *Index) PrefetchLog(logID uint64) { cpucache.PrefetchValue(x.logs.Get(logID)) }
+func (x *Index) PrefetchLog(logID uint64) {
+	if log := x.logs.Get(logID); log != nil {
+		cpucache.PrefetchValue(&log.logLookup)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"math/bits"
 	"path/filepath"
 	"slices"
@@ -62,6 +63,7 @@ type run struct {
 	file        vfs.File
 	sections    []section             // Sorted by logID.
 	spans       map[uint32][]hashSpan // By section index, of the sections whose hashes are not uniform. Usually nil.
+	minEndTime  int64                 // The lowest maxTime of the sections.
 	slotCount   uint32
 	partitions  []partition
 	blockCount  int
@@ -70,12 +72,14 @@ type run struct {
 	// These fields belong to the loop.
 	filters     []filter // By partition. Nil if none is in memory.
 	filterBytes int
+	group       *runGroup // Or nil.
 	// stableVersion is the Index.runsVersion since which the runs up to this one are unchanged.
 	stableVersion  uint64
-	deadSections   []bool // Sections that are expired or whose log was dropped.
-	liveKeyCount   uint64 // Keys in the other sections.
-	referenceCount int    // Index.runs, manifests and readers. At 0 the file is deleted.
-	lastPutCount   uint64 // No key of the run was put after this Index.putCount. 0 for the keys from before Open.
+	deadSections   []bool   // Sections that are expired or whose log was dropped.
+	deadIndexes    []uint64 // Of those sections, in no order.
+	liveKeyCount   uint64   // Keys in the other sections.
+	referenceCount int      // Index.runs, manifests and readers. At 0 the file is deleted.
+	lastPutCount   uint64   // No key of the run was put after this Index.putCount. 0 for the keys from before Open.
 	merging        bool
 	isReplaced     bool // It has left Index.runs.
 }
@@ -149,17 +153,19 @@ func (r *run) findLiveSection(logID uint64) (int, bool) {
 
 func (r *run) markSectionDead(index int) {
 	if !r.deadSections[index] {
-		r.deadSections[index] = true
+		r.deadSections[index], r.deadIndexes = true, append(r.deadIndexes, uint64(index))
 		r.liveKeyCount -= uint64(r.sections[index].keyCount)
 	}
 }
 
 // initializeLiveness sets the liveness fields from sections.
 func (r *run) initializeLiveness() {
-	r.deadSections = make([]bool, len(r.sections))
+	r.deadSections, r.minEndTime = make([]bool, len(r.sections)), math.MaxInt64
 	for index := range r.sections {
-		r.liveKeyCount += uint64(r.sections[index].keyCount)
-		r.deadSections[index] = r.sections[index].keyCount == 0
+		s := &r.sections[index]
+		if r.liveKeyCount, r.minEndTime = r.liveKeyCount+uint64(s.keyCount), min(r.minEndTime, s.maxTime); s.keyCount == 0 {
+			r.markSectionDead(index)
+		}
 	}
 }
 

@@ -12,11 +12,21 @@ func (x *Index) SetMemoryBudget(budgetBytes uint64) {
 	}
 }
 
+// ComputeMemtableKeys returns Options.MemtableKeys for each of shardCount indexes that divide budgetBytes. The shards divide
+// the keys too, so their memtables take no more than the largest of one index, or than a sixteenth of a large budget.
+func ComputeMemtableKeys(budgetBytes, shardCount int) int {
+	keyCount := Options{MemoryBudgetBytes: uint64(budgetBytes / shardCount)}.applyDefaults().MemtableKeys
+	totalCount := max(Options{}.applyDefaults().MemtableKeys, budgetBytes/16/memtableBytesPerKey)
+	for keyCount > 1 && keyCount*shardCount > totalCount {
+		keyCount /= 2
+	}
+	return keyCount
+}
+
 // ComputeFixedBytes returns how much of budgetBytes the indexes of shardCount shards can keep after SetMemoryBudget
-// has lowered it: their memtables and their stream caches, which do not shrink.
-func ComputeFixedBytes(budgetBytes, shardCount int) int {
-	options := Options{MemoryBudgetBytes: uint64(budgetBytes / shardCount)}.applyDefaults()
-	return shardCount*options.MemtableKeys*memtableBytesPerKey + budgetBytes/streamCacheDivisor
+// has lowered it: their memtables, and their stream caches if those had filled before.
+func ComputeFixedBytes(budgetBytes, shardCount int) (memtableBytes, streamCacheBytes int) {
+	return shardCount * ComputeMemtableKeys(budgetBytes, shardCount) * memtableBytesPerKey, budgetBytes / streamCacheDivisor
 }
 
 // GetMemoryBudget returns the budget that is in effect.

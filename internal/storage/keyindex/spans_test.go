@@ -13,6 +13,7 @@ func (f *fixture) countFilterMatches(logID uint64) (matchCount int) {
 }
 
 func TestFiltersOfCopiedKeysRejectNewKeys(t *testing.T) {
+	t.Parallel()
 	const keyCount, pageBytes, maxMatchCount = 200_000, 64 << 10, 100
 	for _, fanout := range []int{2, 3, 64} {
 		source, target := newFixture(t, Options{}), newFixture(t, Options{MergeFanout: fanout})

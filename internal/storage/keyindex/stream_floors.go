@@ -41,7 +41,7 @@ func (s *floorScan) addCandidate(current *entry, _ *bounds) {
 	case value.CommitTime >= s.horizon:
 	case value.RecordCount > 0:
 		s.candidates = append(s.candidates, StreamFloor{extractStreamKey(current.hash, value.Digest), value.Digest})
-	case value.IsFence():
+	case value.IsFence() && !isFloorBackup(value) && value.FirstOffset > 0:
 		s.candidates = append(s.candidates, StreamFloor{extractStreamKey(current.hash, 0), value.FirstOffset})
 	}
 }
@@ -79,7 +79,7 @@ func (s *floorScan) loadEntry(stream StreamKey, version uint64, resume func(Valu
 	})
 }
 
-// EncodeStreamFloors returns a page for Import. commitTime must exceed that of the log's earlier floors.
+// EncodeStreamFloors returns a page for PutStreamFloors. commitTime must exceed that of the log's earlier floors.
 func EncodeStreamFloors(floors []StreamFloor, commitTime int64) []byte {
 	entries := make([]entry, len(floors))
 	for index, floor := range floors {

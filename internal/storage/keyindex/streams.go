@@ -7,11 +7,11 @@ import (
 )
 
 // The streams of a log have their own namespace: its ID with streamsBit. So they have their own horizon, and do not widen
-// the prefix ranges of its keys. The namespace has two kinds of entries:
+// the prefix ranges of its keys. The namespace has two kinds of entries, and the backups of floors:
 //
 //	         hash                CommitTime     FirstOffset    Digest   RecordCount
 //	version  of name and version of the append  of the append  version  size of the append's body
-//	floor    of name and 0       of the renewal a version      0        0
+//	floor    of name and 0       of the renewal a version      varies   0
 //
 // A version entry is immutable, so a recovery discards it like the key of its append. A floor states that the versions up
 // to its own exist and are trimmed, so their entries may expire. The version of a stream is the last of the consecutive

@@ -94,7 +94,7 @@ func TestStartedSearchDoesNotQueueAgain(t *testing.T) {
 func (f *streamFixture) expireEntries(horizon, commitTime int64) {
 	for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
 		f.ListStreamFloors(streamLogID, horizon, cursor, func(floors []StreamFloor, nextCursor []byte, err error) {
-			if cursor = nextCursor; err != nil || f.Import(streamLogID, EncodeStreamFloors(floors, commitTime)) != nil {
+			if cursor = nextCursor; err != nil || f.PutStreamFloors(streamLogID, EncodeStreamFloors(floors, commitTime), f.endOffset) != nil {
 				f.t.Fatalf("list or import floors: %v", err)
 			}
 		})
@@ -110,8 +110,8 @@ func TestFloorsReplaceExpiredVersions(t *testing.T) {
 		f.expireEntries(horizon, max(horizon, 10_000)+int64(index))
 		f.checkVersions(streamLogID, f.endOffset, 0)
 	}
-	if actual, expected := f.GetStats().KeyCount, uint64(len(f.offsets)); actual != expected {
-		t.Errorf("entries = %d, expected one for each of the %d streams", actual, expected)
+	if actual, expected := f.GetStats().KeyCount, uint64(2*len(f.offsets)); actual != expected {
+		t.Errorf("entries = %d, expected %d: a floor and its backup for each stream", actual, expected)
 	}
 }
 

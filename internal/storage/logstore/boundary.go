@@ -30,10 +30,9 @@ func (l BoundaryLimit) SelectsAppend(start, end Boundary) bool {
 }
 
 type boundaryRequest struct {
-	log      *openLog
-	snapshot logState
-	limit    BoundaryLimit
-	done     func(Boundary, error)
+	log   *openLog
+	limit BoundaryLimit
+	done  func(Boundary, error)
 
 	start, end Boundary // Of the first append that limit does not select. Both are the log's end if there is none.
 	err        error
@@ -81,7 +80,7 @@ func (s *Store) FindBoundary(logID uint64, limit BoundaryLimit, done func(Bounda
 		return
 	}
 	limit.Offset = max(limit.Offset, log.startOffset)
-	request := &boundaryRequest{log: log, snapshot: log.logState, limit: limit, done: done}
+	request := &boundaryRequest{log: log, limit: limit, done: done}
 	switch {
 	case limit.SelectsAllBelow(log.end):
 		request.start, request.end = log.end, log.end
@@ -106,23 +105,25 @@ func (s *Store) startBoundaryJob() {
 		return
 	}
 	batch := make([]*boundaryRequest, min(queue.requestCount, boundaryBatchSize))
+	views := make([]logView, len(batch))
 	queue.isRunning = true
 	for index := range batch {
 		request := queue.popRequest()
 		batch[index] = request
 		// The tables may no longer hold what was trimmed while the request was queued.
-		request.snapshot = request.log.logState
 		request.limit.Offset = max(request.limit.Offset, request.log.startOffset)
-		if request.log.isDropped {
-			request.snapshot = logState{}
+		if !request.log.isDropped {
+			views[index] = s.viewLog(request.log)
 		}
 	}
 	tables := s.acquireTables(s.tables.current)
 	files := fileCache{directory: s.directory}
 	s.loop.Go(func() {
 		defer files.closeFiles()
-		for _, request := range batch {
-			request.findBoundary(&files, tables)
+		var entries cursor // Its buffers are reused.
+		for index, request := range batch {
+			entries.files, entries.incarnation, entries.tables, entries.log = &files, views[index].incarnation, tables, &views[index]
+			request.findBoundary(&entries)
 		}
 	}, func() {
 		s.ioScheduler.ChargeUrgent(files.indexCost)
@@ -135,19 +136,19 @@ func (s *Store) startBoundaryJob() {
 	})
 }
 
-func (r *boundaryRequest) findBoundary(files *fileCache, tables []*table) {
-	entries := cursor{files: files, incarnation: r.snapshot.incarnation, tables: tables, log: &r.snapshot}
+func (r *boundaryRequest) findBoundary(entries *cursor) {
+	log := entries.log
 	found, err := entries.seekBlock(r.limit.SelectsAllBelow)
 	for found && err == nil && r.limit.SelectsAppend(entries.entry.start, entries.entry.end) {
 		found, err = entries.advance()
 	}
 	switch {
 	case err != nil:
-		r.err = fmt.Errorf("find boundary in log %d: %w", r.snapshot.id, err)
+		r.err = fmt.Errorf("find boundary in log %d: %w", log.id, err)
 	case found:
 		r.start, r.end = entries.entry.start, entries.entry.end
 	default:
-		r.start, r.end = r.snapshot.end, r.snapshot.end
+		r.start, r.end = log.end, log.end
 	}
 }
 

@@ -69,6 +69,8 @@ type compaction struct {
 	isPartial  bool    // inputs lacks some logs of the sources.
 	isOptional bool
 	isStopping bool // The compaction ends after the current window.
+	// overdueTime is maintenancePlan.overdueTime of a compaction at the lowest priority, which then stops for a new plan.
+	overdueTime int64
 
 	view          wal.CacheView
 	walReader     *wal.Reader // Of the current step.
@@ -127,7 +129,7 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 	s.recordDamages(c.damages, c.window.hasUnreadable)
 	c.damages = nil
 	delaysMerge := !c.isRun && len(s.tables.current) > maxTableCount
-	if s.maintenance.isSpaceLow || c.isOptional && s.isDiskBusy() || delaysMerge {
+	if s.maintenance.isSpaceLow || c.isOptional && s.isDiskBusy() || delaysMerge || s.isOverdue(c.overdueTime) {
 		c.isStopping = true
 	}
 	c.releaseWALReader()

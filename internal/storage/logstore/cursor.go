@@ -21,8 +21,8 @@ type cursor struct {
 	blockDecoder
 	files       *fileCache
 	incarnation uint64
-	tables      []*table  // Those not yet visited, oldest first.
-	log         *logState // If it is not nil, a snapshot whose entries in the open memtable are not visited yet.
+	tables      []*table // Those not yet visited, oldest first.
+	log         *logView // If it is not nil, a snapshot whose entries in the open memtable are not visited yet.
 
 	// The current source is section, in memtable or, if that is nil, in the index file with tableNumber.
 	section     section
@@ -85,23 +85,24 @@ func (c *cursor) selectSource(isPassed func(Boundary) bool) bool {
 	for len(c.tables) > 0 {
 		candidate := c.tables[0]
 		c.tables = c.tables[1:]
-		index, isFound := candidate.findSectionIndex(c.incarnation)
-		if !isFound || isPassed(candidate.sections[index].end) {
+		found, index, exists := candidate.findSection(c.incarnation)
+		if !exists || isPassed(found.end) {
 			continue
 		}
-		c.section, c.memtable = candidate.sections[index], candidate.memtable
+		c.section, c.memtable = found, candidate.memtable
 		c.tableNumber, c.blockCount = candidate.number, int(c.section.blockHandleCount)
-		if c.memtable != nil {
+		if c.memtable != nil && index >= 0 {
 			if order := c.memtable.order.Load(); order != nil {
 				c.slots = order.getNumbers(index)
 			}
 		}
 		return true
 	}
-	if c.log == nil || c.log.lastSlot == 0 || isPassed(c.log.end) {
+	if c.log == nil || c.log.memtable == nil || isPassed(c.log.end) {
 		return false
 	}
-	c.section, c.memtable, c.blockCount = c.log.getMemtableSection(), c.log.memtable, 0
+	c.section, _ = c.log.findSection(c.log.memtable)
+	c.memtable, c.blockCount = c.log.memtable, 0
 	return true
 }
 

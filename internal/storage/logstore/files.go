@@ -188,7 +188,7 @@ func (w *fileWriter) writeStep() error {
 		return nil
 	}
 	if len(w.buffer) < size {
-		w.buffer = vfs.AllocateAligned(size)
+		w.buffer = vfs.AllocateAligned(size + size/8)[:size] // The block that completes a step ends beyond it.
 	}
 	copiedBytes := copy(w.buffer[:size], w.pending)
 	clear(w.buffer[copiedBytes:size])

@@ -40,7 +40,7 @@ func (s *Store) recordFreeingChange() {
 // flushTask writes the memtables of a snapshot of the store, and encodes its manifest.
 type flushTask struct {
 	counters  counters
-	logs      []logState
+	logs      logSnapshot
 	tables    []*table
 	dropped   []DroppedLog
 	groups    []flushGroup
@@ -121,10 +121,10 @@ func (t *flushTask) runStep() (bool, error) {
 	}
 	t.deadTables = findDeadTables(t.tables, t.logs)
 	t.listed = t.applyChanges(t.tables, true)
-	content := manifestContent{counters: t.counters, dropped: t.dropped}
-	for index := range t.logs {
-		if t.logs[index].end.Offset > 0 {
-			content.logs = append(content.logs, t.logs[index].logBounds)
+	content := manifestContent{counters: t.counters, dropped: t.dropped, logs: make([]logBounds, 0, t.logs.GetCount())}
+	for _, log := range t.logs.IterateValues {
+		if log.end.Offset > 0 {
+			content.logs = append(content.logs, log.logBounds)
 		}
 	}
 	for _, listed := range t.listed {
@@ -171,7 +171,7 @@ func (s *Store) CommitManifest() {
 	s.replaceTables(&s.tables.uncertain, nil)
 	s.removeObsoletePatches()
 	s.tables.hasFlushed, s.hasReleasedSegments, s.committedChangeCount = false, false, s.flushedChangeCount
-	s.tables.committedLogs, s.tables.flushedLogs = s.tables.flushedLogs, nil
+	s.tables.committedLogs, s.tables.flushedLogs = s.tables.flushedLogs, logSnapshot{}
 	if s.maintenance.isSpaceLow && s.maintenance.timerNumber != 0 {
 		s.planMaintenance()
 	}

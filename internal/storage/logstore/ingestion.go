@@ -177,6 +177,7 @@ func (i *Ingestion) installTable() {
 		if target.entries.getBlockCount() == 0 {
 			continue
 		}
+		s.logs.PrepareChange(target.log.incarnation)
 		if start := target.entries.getBlock(0).start; start.Offset > target.log.end.Offset {
 			target.log.startOffset = start.Offset
 		}
@@ -188,8 +189,11 @@ func (i *Ingestion) installTable() {
 
 func (i *Ingestion) hasEntriesInOpenRun() bool {
 	for _, target := range i.logs {
-		hasSection := func(t *table) bool { return t.findSection(target.log.incarnation) != nil }
-		if target.log.lastSlot != 0 || slices.ContainsFunc(i.store.sorting.tables, hasSection) {
+		hasSection := func(t *table) bool {
+			_, _, exists := t.findSection(target.log.incarnation)
+			return exists
+		}
+		if target.log.isInMemtable(i.store.memtable) || slices.ContainsFunc(i.store.sorting.tables, hasSection) {
 			return true
 		}
 	}

@@ -15,7 +15,7 @@ type tableSet struct {
 	uncertain  []*table // Listed by earlier manifests that were not committed, and may be durable.
 	hasFlushed bool     // A Flush has succeeded since the last CommitManifest.
 	// The logs in the manifests of flushed and committed. They are immutable too.
-	flushedLogs, committedLogs []logState
+	flushedLogs, committedLogs logSnapshot
 
 	referenced         []*table // Every table whose referenceCount is above 0.
 	dataFileReferences map[dataFile]int
@@ -163,29 +163,30 @@ func (s *Store) removeUnlistedFiles() error {
 // liveOffsets tracks, during a pass over the tables in order, the first offset of each log that is
 // neither trimmed nor held by an earlier table.
 type liveOffsets struct {
-	logs    []logState // Sorted by incarnation.
+	logs    []*logState // Sorted by incarnation.
 	offsets []uint64
 	known   []Boundary // The boundary at each offset, if it has that offset.
 }
 
-func newLiveOffsets(logs []logState) liveOffsets {
-	offsets, known := make([]uint64, len(logs)), make([]Boundary, len(logs))
-	for index := range logs {
-		offsets[index], known[index] = logs[index].startOffset, logs[index].knownStart
+func newLiveOffsets(logs logSnapshot) liveOffsets {
+	count := logs.GetCount()
+	l := liveOffsets{make([]*logState, 0, count), make([]uint64, 0, count), make([]Boundary, 0, count)}
+	for _, log := range logs.IterateValues {
+		l.logs, l.offsets, l.known = append(l.logs, log), append(l.offsets, log.startOffset), append(l.known, log.knownStart)
 	}
-	return liveOffsets{logs, offsets, known}
+	return l
 }
 
 // visitTable calls visit for each section of t that has live appends, with their size. It returns their record count.
 func (l liveOffsets) visitTable(t *table, visit func(log *logState, live *section, liveBytes uint64)) (recordCount uint64) {
-	logIndex := 0
-	for sectionIndex := range t.sections {
-		current := &t.sections[sectionIndex]
+	logIndex, sections := 0, t.getSections()
+	for sectionIndex := range sections {
+		current := &sections[sectionIndex]
 		for logIndex < len(l.logs) && l.logs[logIndex].incarnation < current.incarnation {
 			logIndex++
 		}
 		if logIndex < len(l.logs) && l.logs[logIndex].incarnation == current.incarnation && current.end.Offset > l.offsets[logIndex] {
-			visit(&l.logs[logIndex], current, current.estimateBytesFrom(l.offsets[logIndex], l.known[logIndex]))
+			visit(l.logs[logIndex], current, current.estimateBytesFrom(l.offsets[logIndex], l.known[logIndex]))
 			recordCount += current.end.Offset - max(current.start.Offset, l.offsets[logIndex])
 			l.offsets[logIndex], l.known[logIndex] = current.end.Offset, current.end
 		}
@@ -194,7 +195,7 @@ func (l liveOffsets) visitTable(t *table, visit func(log *logState, live *sectio
 }
 
 // findDeadTables returns the tables that have no live append.
-func findDeadTables(tables []*table, logs []logState) []*table {
+func findDeadTables(tables []*table, logs logSnapshot) []*table {
 	var dead []*table
 	offsets := newLiveOffsets(logs)
 	for _, candidate := range tables {

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,11 +23,23 @@ type maintenanceState struct {
 	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
 	timerCount        uint64
 	outputChangeCount uint64 // Store.changeCount after the last merge or compaction.
+	// backlogAt is 0 unless the last plan has found sparse WAL segments to compact. It is set by the first of a series of such plans.
+	backlogAt time.Duration
+}
+
+// HasBacklog reports whether sparse WAL segments have waited for their compaction without a break for 30 s, by default.
+func (s *Store) HasBacklog() bool {
+	return s.maintenance.backlogAt != 0 && s.loop.Now() >= s.maintenance.backlogAt
 }
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
 func (s *Store) isDiskBusy() bool {
 	return s.ioScheduler.IsCongested() || s.options.WAL.IsSlow() || s.loop.Now() < s.sorting.behindUntil
+}
+
+// isOverdue reports whether overdueTime has passed, and the lowest priority would not keep up with the WAL.
+func (s *Store) isOverdue(overdueTime int64) bool {
+	return overdueTime != 0 && s.loop.UnixNano() >= overdueTime && s.ioScheduler.IsCongested()
 }
 
 func (s *Store) makePolicy() policy {
@@ -102,7 +115,7 @@ func (s *Store) planMaintenance() {
 	s.closeOldRun(&rules)
 	tables := s.tables.current
 	if len(tables) == 0 {
-		s.maintenance.unsortedBytes = 0
+		state.unsortedBytes, state.backlogAt = 0, 0
 		s.options.Siblings.publishDensities(s, nil)
 		s.eraseOrWait()
 		return
@@ -116,9 +129,13 @@ func (s *Store) planMaintenance() {
 	var inputs []tableInput
 	var unsortedBytes uint64
 	var densities []walDensity
+	backlogAt := cmp.Or(state.backlogAt, rules.loopTime+2*rules.getSettleAge())
 	s.loop.Go(func() {
 		chooser := newPlanner(rules, tables, logs)
 		unsortedBytes, densities = chooser.sumUnsortedBytes(), chooser.listDensities()
+		if sparse, _ := chooser.chooseSparseCompaction(); sparse.overdueTime == 0 {
+			backlogAt = 0
+		}
 		if mayPunch {
 			if punching = chooser.chooseHolePunching(durable); punching != nil {
 				return
@@ -129,7 +146,7 @@ func (s *Store) planMaintenance() {
 			inputs = makeInputs(plan, tables, logs)
 		}
 	}, func() {
-		s.maintenance.unsortedBytes = unsortedBytes
+		state.unsortedBytes, state.backlogAt = unsortedBytes, backlogAt
 		s.options.Siblings.publishDensities(s, densities)
 		state.isPunchingRequested = state.isPunchingRequested && (!mayPunch || punching != nil)
 		switch {
@@ -163,8 +180,10 @@ func (s *Store) startMerge(sources []*table, inputs []tableInput) {
 
 func (s *Store) startCompaction(sources []*table, inputs []tableInput, plan maintenancePlan) {
 	task, priority := s.newCompaction(sources, inputs), ioscheduler.Maintenance
-	if task.isOptional = plan.isOptional; plan.isForReaders {
+	if task.isOptional = plan.isOptional; plan.isForReaders || s.isOverdue(plan.overdueTime) {
 		priority = ioscheduler.OverdueMerge
+	} else {
+		task.overdueTime = plan.overdueTime
 	}
 	s.runCompaction(priority, task, func(err error) {
 		if vfs.IsNoSpace(err) && s.maintenance.isSpaceLow && s.options.OnNoSpace != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -30,7 +31,7 @@ type manifestContent struct {
 }
 
 func (m *manifestContent) encode() []byte {
-	buffer := codec.AppendUvarints([]byte(manifestHeader),
+	buffer := codec.AppendUvarints(slices.Grow([]byte(manifestHeader), len(m.logs)*typicalBoundsBytes),
 		m.counters.incarnation, m.counters.tableNumber, m.counters.dataFileNumber, uint64(len(m.logs)))
 	for _, bounds := range m.logs {
 		buffer = bounds.end.encode(codec.AppendUvarints(buffer, bounds.id, bounds.incarnation, bounds.startOffset))

@@ -31,12 +31,15 @@ type slot struct {
 // write. Each log's entries are linked backward. A slot never changes, so jobs can read it meanwhile.
 type memtable struct {
 	chunks    [maxSlotCount / chunkSlotCount]*[chunkSlotCount]slot
+	number    uint64 // Counts the memtables of the store.
 	slotCount uint32
 	positions positionRange             // Spans all pieces. Its start is noPosition while there is none.
 	order     atomic.Pointer[slotOrder] // Nil until a job has called orderSlots.
 }
 
-func newMemtable() *memtable { return &memtable{positions: positionRange{start: noPosition}} }
+func newMemtable() *memtable {
+	return &memtable{number: 1, positions: positionRange{start: noPosition}}
+}
 
 func (m *memtable) getSizeBytes() int { return int(m.slotCount) * slotBytes }
 
@@ -80,6 +83,7 @@ func (s *Store) Add(logID uint64, a *record.Append, pieces []wal.Location) {
 	if a.FirstOffset < log.end.Offset {
 		return
 	}
+	s.logs.PrepareChange(log.incarnation)
 	if log.startOffset == log.end.Offset {
 		log.end.Byte, log.lastSlot = a.FirstByte, 0 // Trim does not know the byte of an offset.
 	}
@@ -89,9 +93,13 @@ func (s *Store) Add(logID uint64, a *record.Append, pieces []wal.Location) {
 	}
 	if pieces[0].Position >= s.sorting.duePosition || int(s.memtable.slotCount)+len(pieces) > s.sorting.dueSlotCount {
 		s.startNextRun(pieces[0].Position)
+		s.logs.PrepareChange(log.incarnation) // The sealed memtable has a snapshot.
 	}
-	if log.lastSlot == 0 {
-		log.memtable, log.memtableStart = s.memtable, log.end
+	if !log.isInMemtable(s.memtable) {
+		if log.memtableNumber != s.memtable.number && !s.expiresBeforeSort(log) {
+			s.mayLastLogs = append(s.mayLastLogs, log)
+		}
+		log.memtableNumber, log.memtableStart, log.lastSlot = s.memtable.number, log.end, 0
 	}
 	previous := log.lastSlot
 	log.lastSlot = s.memtable.slotCount + 1
@@ -103,13 +111,30 @@ func (s *Store) Add(logID uint64, a *record.Append, pieces []wal.Location) {
 	s.changeCount++
 }
 
-func (l *logState) isInOpenMemtable(offset uint64) bool {
-	return l.lastSlot != 0 && offset >= l.memtableStart.Offset
+// findSection describes the log's entries in m, which is the open memtable or has been since l was copied.
+func (l *logState) findSection(m *memtable) (_ section, exists bool) {
+	return section{incarnation: l.incarnation, start: l.memtableStart, end: l.end, lastSlot: l.lastSlot}, l.isInMemtable(m)
 }
 
-// getMemtableSection describes the log's entries in the open memtable. It must have one.
-func (l *logState) getMemtableSection() section {
-	return section{incarnation: l.incarnation, start: l.memtableStart, end: l.end, lastSlot: l.lastSlot}
+func (l *logState) isInMemtable(m *memtable) bool {
+	return l.lastSlot != 0 && l.memtableNumber == m.number
+}
+
+func (s *Store) isInOpenMemtable(log *openLog, offset uint64) bool {
+	return log.isInMemtable(s.memtable) && offset >= log.memtableStart.Offset
+}
+
+// logView is what a job needs to read a log, besides the tables of the same time.
+type logView struct {
+	logState
+	memtable *memtable // The open one, or nil if it has no entry of the log.
+}
+
+func (s *Store) viewLog(log *openLog) logView {
+	if !log.isInMemtable(s.memtable) {
+		return logView{logState: log.logState}
+	}
+	return logView{log.logState, s.memtable}
 }
 
 // sealMemtable turns the open memtable, unless it is empty, into the last table.
@@ -122,19 +147,16 @@ func (s *Store) sealMemtable() {
 	sealed := &table{
 		memtable: s.memtable, flushTime: rules.now,
 		walRanges: []positionRange{{firstSegment * rules.segmentBytes, (lastSegment + 1) * rules.segmentBytes}},
-		sections:  make([]section, 0, min(len(s.logs), int(s.memtable.slotCount))),
 	}
-	hasLastingAppends := false
-	for _, log := range s.logs {
-		if log.lastSlot != 0 {
-			added := log.getMemtableSection()
-			sealed.sections = append(sealed.sections, added)
-			hasLastingAppends = hasLastingAppends || !rules.isExpiring(&log.logState, &added, rules.getSortHorizon())
-		}
-		log.memtable, log.lastSlot = nil, 0
-	}
+	sealed.sealedLogs.Store(new(s.snapshotLogs()))
+	hasLastingAppends := slices.ContainsFunc(s.mayLastLogs, func(log *openLog) bool {
+		added, exists := log.findSection(s.memtable)
+		return exists && !log.isDropped && !rules.isExpiring(&log.logState, &added, rules.getSortHorizon())
+	})
+	clear(s.mayLastLogs)
 	s.sealedBytes += s.memtable.getSizeBytes()
-	s.memtable = newMemtable()
+	s.memtable, s.mayLastLogs = newMemtable(), s.mayLastLogs[:0]
+	s.memtable.number = sealed.memtable.number + 1
 	s.recentTables = append(slices.Clone(s.recentTables[max(len(s.recentTables)-1, 0):]), sealed)
 	s.addToRun(sealed, hasLastingAppends)
 	s.replaceTables(&s.tables.current, append(slices.Clip(s.tables.current), sealed))

@@ -129,6 +129,8 @@ type maintenancePlan struct {
 	isOptional bool
 	// isForReaders marks one that costs a busy disk less than the scattered reads that it ends.
 	isForReaders bool
+	// overdueTime, if not 0, is the wall clock from which the WAL segments that a compaction frees count as a backlog.
+	overdueTime int64
 }
 
 // planner chooses the next maintenance task from a snapshot.
@@ -137,14 +139,14 @@ type planner struct {
 	usages []tableUsage
 }
 
-func newPlanner(rules policy, tables []*table, logs []logState) *planner {
+func newPlanner(rules policy, tables []*table, logs logSnapshot) *planner {
 	p := &planner{policy: rules, usages: make([]tableUsage, len(tables))}
 	offsets := newLiveOffsets(logs)
 	for index, measured := range tables {
 		// The absolute value keeps a clock that has jumped back from suspending maintenance.
 		usage := tableUsage{table: measured, age: time.Duration(p.now - measured.flushTime).Abs(), isPostponed: p.loopTime < measured.retryTime}
-		for sectionIndex := range measured.sections {
-			usage.indexedBytes += measured.sections[sectionIndex].estimateBytesFrom(0, Boundary{})
+		for _, indexed := range measured.getSections() {
+			usage.indexedBytes += indexed.estimateBytesFrom(0, Boundary{})
 		}
 		usage.liveRecordCount = offsets.visitTable(measured, func(log *logState, live *section, liveBytes uint64) {
 			usage.liveBytes += liveBytes
@@ -298,7 +300,12 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 	if p.isSpaceLow {
 		minAge = 0
 	}
-	return p.chooseCompaction(minAge, func(usage *tableUsage) bool { return usage.isSparse })
+	plan, found := p.chooseCompaction(minAge, func(usage *tableUsage) bool { return usage.isSparse })
+	isPinningWAL := func(usage tableUsage) bool { return usage.isInWAL() && usage.liveBytes > 0 }
+	if index := slices.IndexFunc(p.usages[plan.first:plan.end], isPinningWAL); index >= 0 {
+		plan.overdueTime = p.now + int64(p.getMergeAge()-p.usages[plan.first+index].age)
+	}
+	return plan, found
 }
 
 // chooseCompactionForReaders sorts the first table that readers have not passed, unless it is about to expire.
@@ -351,20 +358,22 @@ func (p *planner) chooseCompaction(minAge time.Duration, isEligible func(*tableU
 }
 
 // makeInputs returns the live part of each log in the tables of plan.
-func makeInputs(plan maintenancePlan, tables []*table, logs []logState) []tableInput {
+func makeInputs(plan maintenancePlan, tables []*table, logs logSnapshot) []tableInput {
 	offsets := newLiveOffsets(logs)
 	skipSection := func(*logState, *section, uint64) {}
 	for _, earlier := range tables[:plan.first] {
 		offsets.visitTable(earlier, skipSection)
 	}
 	startOffsets := slices.Clone(offsets.offsets)
+	maxSectionCount := 0
 	for _, selected := range tables[plan.first:plan.end] {
 		offsets.visitTable(selected, skipSection)
+		maxSectionCount = max(maxSectionCount, len(selected.getSections()))
 	}
-	var inputs []tableInput
+	inputs := make([]tableInput, 0, maxSectionCount)
 	for index, startOffset := range startOffsets {
-		if offsets.offsets[index] > startOffset {
-			inputs = append(inputs, tableInput{logID: logs[index].id, incarnation: logs[index].incarnation, startOffset: startOffset, groupID: logs[index].groupID})
+		if log := offsets.logs[index]; offsets.offsets[index] > startOffset {
+			inputs = append(inputs, tableInput{logID: log.id, incarnation: log.incarnation, startOffset: startOffset, groupID: log.groupID})
 		}
 	}
 	return inputs

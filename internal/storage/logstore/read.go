@@ -40,7 +40,7 @@ type readRequest struct {
 	flow           *logReads
 	reservedBytes  int
 	tables         []*table
-	snapshot       logState      // Of log when the read became active.
+	snapshot       logView       // Of log when the read became active.
 	view           wal.CacheView // While the read is planned.
 	changeCount    uint64        // Of the store when the read became active.
 	operationLimit int           // The plan ends once it has this many disk operations.
@@ -139,10 +139,10 @@ func (s *Store) readCached(request *readRequest) bool {
 		return false
 	}
 	tables := s.recentTables
-	if log.isInOpenMemtable(request.offset) {
+	if s.isInOpenMemtable(log, request.offset) {
 		tables = nil
 	}
-	entries := &cursor{incarnation: log.incarnation, tables: tables, log: &log.logState}
+	entries := &cursor{incarnation: log.incarnation, tables: tables, log: new(s.viewLog(log))}
 	plan, isComplete, err := request.makePlan(entries, func(plan *readPlan) bool {
 		return plan.getSizeBytes() >= maxCachedReadBytes
 	})

@@ -115,11 +115,11 @@ func (s *Store) getStreamLimit() int {
 }
 
 func (s *Store) isOffsetCompacted(log *openLog, offset uint64) bool {
-	if log.isInOpenMemtable(offset) {
+	if s.isInOpenMemtable(log, offset) {
 		return false
 	}
 	for _, candidate := range s.tables.current {
-		if found := candidate.findSection(log.incarnation); found != nil && offset < found.end.Offset {
+		if found, _, exists := candidate.findSection(log.incarnation); exists && offset < found.end.Offset {
 			return !candidate.isInWAL()
 		}
 	}

@@ -27,7 +27,7 @@ type Range struct {
 // rangeRead is one Range of a ReadInterleaved.
 type rangeRead struct {
 	Range
-	log  logState // The snapshot from when the read became active.
+	log  logView  // The snapshot from when the read became active.
 	plan readPlan // Its fragments are relative to the range's own bytes.
 }
 
@@ -75,9 +75,9 @@ func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, done func(data []b
 func (s *Store) snapshotRanges(ranges []rangeRead) {
 	for index := range ranges {
 		r := &ranges[index]
-		r.log, r.plan = logState{}, readPlan{}
+		r.log, r.plan = logView{}, readPlan{}
 		if log := s.logsByID.Get(r.LogID); log != nil {
-			r.log = log.logState
+			r.log = s.viewLog(log)
 		}
 	}
 }

@@ -152,7 +152,7 @@ func (r *readScheduler) activateReads() {
 		request.flow.activeCount++
 		request.tables, request.pinnedPosition = s.acquireTables(s.tables.current), s.memtable.positions.start
 		request.operationLimit = min(max(share, minReadOperationCount), maxReadOperationCount)
-		request.snapshot, request.changeCount = request.log.logState, s.changeCount
+		request.snapshot, request.changeCount = s.viewLog(request.log), s.changeCount
 		s.snapshotRanges(request.ranges)
 		request.chargeFlow(ioscheduler.Cost{OperationCount: 1})
 		r.planRead(request)

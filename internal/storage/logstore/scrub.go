@@ -1,9 +1,7 @@
 package logstore
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 )
 
 // scrubCursor is the range of one log that the scrub has yet to read. endOffset is fixed when the
@@ -45,13 +43,12 @@ func (s *Store) advanceScrub() bool {
 	if next.offset = max(next.offset, next.log.startOffset); !next.log.isDropped && next.offset < next.endOffset {
 		return true
 	}
-	first, _ := slices.BinarySearchFunc(s.logs, next.log.incarnation+1, func(log *openLog, incarnation uint64) int {
-		return cmp.Compare(log.incarnation, incarnation)
-	})
-	for distance := range s.logs {
-		if log := s.logs[(first+distance)%len(s.logs)]; log.startOffset < log.end.Offset {
-			*next = scrubCursor{log, log.startOffset, log.end.Offset}
-			return true
+	for _, firstIncarnation := range []uint64{next.log.incarnation + 1, 0} {
+		for _, log := range s.logs.IterateFrom(firstIncarnation) {
+			if log.startOffset < log.end.Offset {
+				*next = scrubCursor{log, log.startOffset, log.end.Offset}
+				return true
+			}
 		}
 	}
 	return false
@@ -61,14 +58,14 @@ func (s *Store) advanceScrub() bool {
 // often than it completes a pass leaves no record out.
 func (s *Store) drawScrubStart() bool {
 	var recordCount uint64
-	for _, log := range s.logs {
+	for _, log := range s.logs.IterateFrom(0) {
 		recordCount += log.end.Offset - log.startOffset
 	}
 	if recordCount == 0 {
 		return false
 	}
 	index := s.options.Random.Uint64N(recordCount)
-	for _, log := range s.logs {
+	for _, log := range s.logs.IterateFrom(0) {
 		if index < log.end.Offset-log.startOffset {
 			s.scrub = scrubCursor{log, log.startOffset + index, log.end.Offset}
 			break

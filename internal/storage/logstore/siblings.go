@@ -1,6 +1,9 @@
 package logstore
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Siblings is what the stores of one WAL share. They divide Options.CacheBytes, and a segment stays while any of them
 // needs it. It is safe for concurrent use.
@@ -9,6 +12,13 @@ type Siblings struct {
 
 	mutex     sync.Mutex
 	densities map[*Store][]walDensity // Each list is immutable.
+	sorts     []runningSort
+}
+
+// runningSort is the part of the WAL's cache that a sort keeps in memory, with the appends of all stores.
+type runningSort struct {
+	owner *Store
+	held  positionRange
 }
 
 // walDensity is the live share that one table has of each position in its ranges.
@@ -20,6 +30,32 @@ type walDensity struct {
 // NewSiblings returns the Options.Siblings of count stores.
 func NewSiblings(count int) *Siblings {
 	return &Siblings{count: count, densities: map[*Store][]walDensity{}}
+}
+
+// addSort reports whether sort may start, and if so lists it until removeSort. Beside the sorts of other stores, it may
+// not start if they would together hold over maxHeldBytes.
+func (s *Siblings) addSort(sort runningSort, maxHeldBytes uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ranges, hasOtherOwner, heldBytes := []positionRange{sort.held}, false, uint64(0)
+	for _, running := range s.sorts {
+		ranges, hasOtherOwner = append(ranges, running.held), hasOtherOwner || running.owner != sort.owner
+	}
+	for _, held := range mergeRanges(ranges) {
+		heldBytes += held.end - held.start
+	}
+	if hasOtherOwner && heldBytes > maxHeldBytes {
+		return false
+	}
+	s.sorts = append(s.sorts, sort)
+	return true
+}
+
+func (s *Siblings) removeSort(sort runningSort) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.Index(s.sorts, sort)
+	s.sorts = slices.Delete(s.sorts, index, index+1)
 }
 
 func (s *Siblings) publishDensities(owner *Store, densities []walDensity) {

@@ -17,7 +17,7 @@ type slotOrder struct {
 func orderSlots(tables []*table) {
 	for _, t := range tables {
 		if t.memtable != nil && t.memtable.order.Load() == nil {
-			t.memtable.order.Store(newSlotOrder(t.memtable, t.sections))
+			t.memtable.order.Store(newSlotOrder(t.memtable, t.getSections()))
 		}
 	}
 }

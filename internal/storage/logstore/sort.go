@@ -13,6 +13,8 @@ const (
 	maxRunSegmentCount = 4
 	// maxSortCount lets a sort start while the previous one waits for its syncs.
 	maxSortCount = 2
+	// maxHeldRunCount bounds the WAL's memory that the sorts of all Siblings hold. Their runs start at different positions.
+	maxHeldRunCount = maxSortCount + 1
 )
 
 // sortState tracks the open run: the newest appends, which are still in the WAL's cache. A full run is sorted,
@@ -44,10 +46,16 @@ func (s *Store) initializeRetention(log *openLog) {
 	if s.getRetention != nil {
 		log.retentionAge, log.retentionBytes = s.getRetention(log.id)
 	}
-	if rules := s.makePolicy(); log.retentionAge == 0 || log.retentionAge > rules.getSortHorizon() {
+	if !s.expiresBeforeSort(log) {
 		s.sorting.isAllExpiring = false
 		s.updateCacheRetention()
 	}
+}
+
+// expiresBeforeSort reports whether the log's retention age alone makes each append not worth a sort.
+func (s *Store) expiresBeforeSort(log *openLog) bool {
+	rules := policy{compactionAge: s.options.CompactionAge}
+	return log.retentionAge > 0 && log.retentionAge <= rules.getSortHorizon()
 }
 
 // addToRun is called before sealed becomes the last table.
@@ -101,12 +109,10 @@ func (s *Store) sortRun() {
 	case len(sources) == 0:
 	case s.maintenance.isSpaceLow || s.isClosed || !s.isRunCached(sources):
 		s.removeFromRun(sources)
-	case state.runningCount == maxSortCount:
+	case state.runningCount == maxSortCount || !s.startSort(sources):
 		rules := s.makePolicy()
 		state.behindUntil = s.loop.Now() + rules.getSettleAge()
 		s.removeFromRun(sources)
-	default:
-		s.startSort(sources)
 	}
 }
 
@@ -131,42 +137,53 @@ func (s *Store) isRunCached(sources []*table) bool {
 	return sources[len(sources)-1].memtable.positions.end > s.options.WAL.GetCacheStart()
 }
 
-func (s *Store) startSort(sources []*table) {
-	inputs, isPartial := s.selectSortInputs(sources)
-	if len(inputs) == 0 {
-		s.removeFromRun(sources)
-		return
-	}
-	task := s.newCompaction(s.acquireTables(sources), inputs)
-	task.isRun, task.isPartial = true, isPartial
+// startSort returns false if the sorts of the Siblings hold too much memory.
+func (s *Store) startSort(sources []*table) bool {
 	position := uint64(noPosition)
 	for _, source := range sources {
 		position = min(position, source.memtable.positions.start)
 	}
-	task.view = s.options.WAL.AcquireView(position)
+	sort := runningSort{s, positionRange{max(position, s.options.WAL.GetCacheStart()), s.options.WAL.GetEndPosition()}}
+	if !s.options.Siblings.addSort(sort, maxHeldRunCount*s.sorting.runBytes) {
+		return false
+	}
+	task := s.newCompaction(s.acquireTables(sources), nil)
+	task.isRun, task.view = true, s.options.WAL.AcquireView(position)
 	s.sorting.runningCount++
 	s.updateCacheRetention()
-	s.runCompaction(ioscheduler.Sort, task, func(error) {
+	finishSort := func(error) {
+		s.options.Siblings.removeSort(sort)
 		s.sorting.runningCount--
 		s.updateCacheRetention()
 		s.removeFromRun(sources)
+	}
+	rules, logs := s.makePolicy(), s.snapshotLogs()
+	s.loop.Go(func() { task.inputs, task.isPartial = selectSortInputs(&rules, sources, logs) }, func() {
+		if len(task.inputs) > 0 && !s.isClosed {
+			s.runCompaction(ioscheduler.Sort, task, finishSort)
+			return
+		}
+		s.options.WAL.ReleaseView(&task.view)
+		s.releaseTables(sources)
+		finishSort(nil)
 	})
+	return true
 }
 
 // selectSortInputs returns the live part of each log in sources. It leaves out the logs whose part is about to
 // expire, which isPartial reports, unless they are negligible beside the WAL segments that they would keep.
-func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isPartial bool) {
-	rules, nextSections := s.makePolicy(), make([]int, len(sources))
-	inputs = make([]tableInput, 0, len(sources[0].sections))
+func selectSortInputs(rules *policy, sources []*table, logs logSnapshot) (inputs []tableInput, isPartial bool) {
+	nextSections := make([]int, len(sources))
+	inputs = make([]tableInput, 0, len(sources[0].getSections()))
 	var lasting []tableInput
 	var liveBytes, expiringBytes uint64
-	for _, log := range s.logs {
+	for _, log := range logs.IterateValues {
 		var last *section
 		logBytes := uint64(0)
 		for index, source := range sources {
-			next := &nextSections[index]
-			for ; *next < len(source.sections) && source.sections[*next].incarnation <= log.incarnation; *next++ {
-				if found := &source.sections[*next]; found.incarnation == log.incarnation {
+			next, sections := &nextSections[index], source.getSections()
+			for ; *next < len(sections) && sections[*next].incarnation <= log.incarnation; *next++ {
+				if found := &sections[*next]; found.incarnation == log.incarnation {
 					last, logBytes = found, logBytes+found.estimateBytesFrom(log.startOffset, log.knownStart)
 				}
 			}
@@ -176,7 +193,7 @@ func (s *Store) selectSortInputs(sources []*table) (inputs []tableInput, isParti
 		}
 		input := tableInput{logID: log.id, incarnation: log.incarnation, startOffset: log.startOffset, groupID: log.groupID}
 		inputs, liveBytes = append(inputs, input), liveBytes+logBytes
-		if rules.isExpiring(&log.logState, last, rules.getSortHorizon()) {
+		if rules.isExpiring(log, last, rules.getSortHorizon()) {
 			expiringBytes += logBytes
 		} else {
 			lasting = append(lasting, input)

@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
+	"github.com/hollowmere/fairlog/internal/platform/snapshotlist"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -46,21 +46,24 @@ type Options struct {
 	CompactionAge time.Duration
 }
 
-// logState is a log's bounds, retention and recent entries. A copy of it is a snapshot.
+// logState is a log's bounds, retention and recent entries. Store.logs.PrepareChange must precede each change of it.
 type logState struct {
 	logBounds
 	// knownStart is the boundary at startOffset, if it has that offset.
 	knownStart Boundary
-	// lastSlot is the number of the last append's first slot in memtable, the open one. It is 0 if there is none.
+	// lastSlot is the number of the last append's first slot in the memtable with memtableNumber, or 0.
 	lastSlot       uint32
 	groupID        uint32 // See SetGroup.
-	memtable       *memtable
+	memtableNumber uint64
 	memtableStart  Boundary
 	retentionAge   time.Duration
 	retentionBytes uint64
 	isArchived     bool
 	evictionAge    time.Duration
 }
+
+// logSnapshot has the state of all logs at one time, by incarnation.
+type logSnapshot = snapshotlist.Snapshot[openLog, logState]
 
 // openLog is a logState and what only the loop uses.
 type openLog struct {
@@ -83,9 +86,11 @@ type Store struct {
 
 	counters counters
 	logsByID idmap.Map[openLog]
-	logs     []*openLog // Sorted by incarnation.
+	logs     *snapshotlist.List[openLog, logState] // By incarnation.
 	tables   tableSet
 	memtable *memtable // Takes new entries.
+	// mayLastLogs has the logs in memtable whose retention age does not end within the sort horizon.
+	mayLastLogs []*openLog
 	// recentTables has the last two sealed memtables, for reads from the WAL's cache. It holds no reference.
 	recentTables []*table
 	isFlushing   bool
@@ -131,6 +136,7 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 		directory: storeDirectory{fs, directory, newPageCache(options.CacheBytes / 32)},
 		repairs:   repairState{damages: map[appendID]Damage{}},
 		tables:    tableSet{dataFileReferences: map[dataFile]int{}},
+		logs:      snapshotlist.New(func(log *openLog) logState { return log.logState }),
 		memtable:  newMemtable(),
 	}
 	s.reads = readScheduler{store: s, priority: ioscheduler.Read, maxReservedBytes: options.CacheBytes / 16}
@@ -187,7 +193,7 @@ func (s *Store) Close() { s.isClosed = true }
 func (s *Store) insertLog(bounds logBounds) *openLog {
 	log := &openLog{logState: logState{logBounds: bounds}}
 	s.logsByID.Set(bounds.id, log)
-	s.logs = append(s.logs, log)
+	s.logs.Set(bounds.incarnation, log)
 	return log
 }
 
@@ -201,13 +207,14 @@ func (s *Store) getOrCreateLog(logID uint64) *openLog {
 	return log
 }
 
-func (s *Store) snapshotLogs() []logState {
-	snapshot := make([]logState, len(s.logs))
-	for index, log := range s.logs {
-		snapshot[index] = log.logState
-	}
-	return snapshot
+// editLog returns the log, which it creates if needed, for a change within the running event.
+func (s *Store) editLog(logID uint64) *openLog {
+	log := s.getOrCreateLog(logID)
+	s.logs.PrepareChange(log.incarnation)
+	return log
 }
+
+func (s *Store) snapshotLogs() logSnapshot { return s.logs.TakeSnapshot() }
 
 // GetStartOffset returns the log's lowest readable offset, or 0 for an unknown log.
 func (s *Store) GetStartOffset(logID uint64) uint64 {
@@ -242,7 +249,7 @@ func (s *Store) Trim(logID, offset uint64) {
 	if offset <= s.GetStartOffset(logID) {
 		return
 	}
-	log := s.getOrCreateLog(logID)
+	log := s.editLog(logID)
 	log.startOffset = offset
 	if offset > log.end.Offset {
 		log.end.Offset, log.lastSlot = offset, 0
@@ -254,7 +261,7 @@ func (s *Store) Trim(logID, offset uint64) {
 func (s *Store) SkipTo(logID uint64, start Boundary) {
 	isAboveEnd := start.Offset > s.GetEndOffset(logID)
 	if s.Trim(logID, start.Offset); isAboveEnd {
-		s.getOrCreateLog(logID).end = start
+		s.editLog(logID).end = start
 	}
 }
 
@@ -262,7 +269,7 @@ func (s *Store) SkipTo(logID uint64, start Boundary) {
 // It ignores a boundary at another offset, and is not persistent.
 func (s *Store) SetStartBoundary(logID uint64, start Boundary) {
 	if log := s.logsByID.Get(logID); log != nil && log.startOffset == start.Offset {
-		log.knownStart = start
+		s.editLog(logID).knownStart = start
 	}
 }
 
@@ -276,8 +283,7 @@ func (s *Store) Drop(logID uint64) {
 	}
 	log.isDropped = true
 	s.logsByID.Delete(logID)
-	index := slices.Index(s.logs, log)
-	s.logs = slices.Delete(s.logs, index, index+1)
+	s.logs.Delete(log.incarnation)
 }
 
 // SetRetention tells compaction when the caller will trim the log, so that it does not rewrite data
@@ -286,7 +292,7 @@ func (s *Store) SetRetention(logID uint64, age time.Duration, bytes uint64) {
 	if age == 0 && bytes == 0 && s.logsByID.Get(logID) == nil {
 		return
 	}
-	log := s.getOrCreateLog(logID)
+	log := s.editLog(logID)
 	log.retentionAge, log.retentionBytes = age, bytes
 }
 
@@ -299,13 +305,14 @@ func (s *Store) SetRetentionSource(getRetention func(logID uint64) (age time.Dur
 // SetGroup makes the log adjacent, in later data files, to the others with groupID. A snapshot reads them together.
 func (s *Store) SetGroup(logID uint64, groupID uint32) {
 	if log := s.logsByID.Get(logID); log != nil {
-		log.groupID = groupID
+		s.editLog(logID).groupID = groupID
 	}
 }
 
 // SetEviction tells compaction that the caller trims the log's appends some time after they reach age.
 func (s *Store) SetEviction(logID uint64, age time.Duration) {
 	if log := s.logsByID.Get(logID); log != nil {
+		s.logs.PrepareChange(log.incarnation)
 		log.isArchived, log.evictionAge = true, age
 	}
 }
@@ -340,10 +347,10 @@ type Stats struct {
 // GetStats returns the current sizes. Its cost is proportional to the table count.
 func (s *Store) GetStats() Stats {
 	stats := Stats{
-		LogCount:               len(s.logs),
+		LogCount:               s.logs.GetCount(),
 		TableCount:             len(s.tables.current),
 		DataFileCount:          len(s.tables.dataFileReferences),
-		MemoryBytes:            uint64(len(s.logs)*int(unsafe.Sizeof(openLog{})) + s.memtable.getSizeBytes()),
+		MemoryBytes:            uint64(s.logs.GetCount()*int(unsafe.Sizeof(openLog{})) + s.memtable.getSizeBytes()),
 		CompactedBytes:         s.tables.dataFileBytes,
 		UnsortedBytes:          s.maintenance.unsortedBytes,
 		CompactionWrittenBytes: s.maintenance.writtenBytes,
@@ -358,7 +365,9 @@ func (s *Store) GetStats() Stats {
 			stats.MemoryBytes += uint64(referenced.memtable.getSizeBytes())
 		}
 		stats.IndexBytes += referenced.getFileBytes()
-		stats.MemoryBytes += uint64(len(referenced.sections)) * uint64(unsafe.Sizeof(section{}))
+		if referenced.sealedLogs.Load() == nil {
+			stats.MemoryBytes += uint64(len(referenced.sections)) * uint64(unsafe.Sizeof(section{}))
+		}
 	}
 	return stats
 }

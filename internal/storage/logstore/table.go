@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,7 +16,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
-const blockHandleBytes = 44
+const (
+	blockHandleBytes = 44
+	// typicalSectionBytes is the encoded size of a section, and typicalBoundsBytes that of a logBounds. They size buffers.
+	typicalSectionBytes, typicalBoundsBytes = 40, 28
+)
 
 // blockHandle locates one block of a section. Block handles have a fixed size, so that they can be searched on disk.
 type blockHandle struct {
@@ -110,7 +116,11 @@ type table struct {
 	flushTime int64           // Wall clock of the newest Flush whose entries the table holds.
 	walRanges []positionRange // The WAL segments that the entries point into.
 	dataFiles []dataFile      // The data files that the entries point into.
-	sections  []section       // Sorted by incarnation.
+	sections  []section       // Sorted by incarnation. For a memtable, use getSections.
+
+	// sealedLogs has the logs at the sealing of memtable, until a job has listed sections from it.
+	sealedLogs   atomic.Pointer[logSnapshot]
+	sectionsOnce sync.Once
 
 	referenceCount int
 	isInRun        bool // The memtable waits for its sort, or is being sorted.
@@ -145,20 +155,38 @@ func (t *table) getWALBytes() uint64 {
 
 func (t *table) isInWAL() bool { return len(t.walRanges) > 0 }
 
-func (t *table) findSectionIndex(incarnation uint64) (index int, found bool) {
-	return sort.Find(len(t.sections), func(index int) int { return cmp.Compare(incarnation, t.sections[index].incarnation) })
+// getSections can take time in proportion to the logs, so only jobs may call it.
+func (t *table) getSections() []section {
+	if logs := t.sealedLogs.Load(); logs != nil {
+		t.sectionsOnce.Do(func() {
+			t.sections = make([]section, 0, min(logs.GetCount(), int(t.memtable.slotCount)))
+			for _, log := range logs.IterateValues {
+				if found, exists := log.findSection(t.memtable); exists {
+					t.sections = append(t.sections, found)
+				}
+			}
+			t.sealedLogs.Store(nil)
+		})
+	}
+	return t.sections
 }
 
-func (t *table) findSection(incarnation uint64) *section {
-	index, found := t.findSectionIndex(incarnation)
-	if !found {
-		return nil
+// findSection returns a log's section and its index in getSections, which is -1 before a job has called that.
+func (t *table) findSection(incarnation uint64) (found section, index int, exists bool) {
+	if logs := t.sealedLogs.Load(); logs != nil {
+		if log := logs.Find(incarnation); log != nil {
+			found, exists = log.findSection(t.memtable)
+		}
+		return found, -1, exists
 	}
-	return &t.sections[index]
+	if index, exists = sort.Find(len(t.sections), func(index int) int { return cmp.Compare(incarnation, t.sections[index].incarnation) }); exists {
+		found = t.sections[index]
+	}
+	return found, index, exists
 }
 
 func (t *table) encodeDirectory() []byte {
-	buffer := codec.AppendUvarints(nil, uint64(t.flushTime), uint64(len(t.walRanges)))
+	buffer := codec.AppendUvarints(make([]byte, 0, len(t.sections)*typicalSectionBytes), uint64(t.flushTime), uint64(len(t.walRanges)))
 	for _, walRange := range t.walRanges {
 		buffer = codec.AppendUvarints(buffer, walRange.start, walRange.end-walRange.start)
 	}

@@ -114,6 +114,9 @@ func (w *tableWriter) encodeNext() error {
 }
 
 func (w *tableWriter) startSection() (err error) {
+	if w.output.sections == nil {
+		w.output.sections = make([]section, 0, len(w.inputs))
+	}
 	input := w.inputs[0]
 	w.inputs = w.inputs[1:]
 	if input.copied != nil {
@@ -149,6 +152,9 @@ func (w *tableWriter) finishSection(blocks *blockList) {
 
 func (w *tableWriter) encodeBlock(source block) {
 	w.blockHandles = blockHandle{source.start, w.file.getSize(), uint32(len(source.data)), computeChecksum(source.data)}.encode(w.blockHandles)
+	if pending := w.file.pending; len(pending)+len(source.data) > cap(pending) {
+		w.file.pending = slices.Grow(pending, min(3*len(pending), stepBytes)) // append would grow it by a quarter at a time.
+	}
 	w.file.pending = append(w.file.pending, source.data...)
 }
 
@@ -179,7 +185,9 @@ func (w *tableWriter) encodeDirectory() {
 			w.output.dataFiles = append(w.output.dataFiles, file)
 		}
 	}
-	w.output.sections = slices.Clone(w.output.sections)
+	if sections := w.output.sections; len(sections) < cap(sections) {
+		w.output.sections = slices.Clone(sections)
+	}
 	directory := w.output.encodeDirectory()
 	w.output.directoryPosition, w.output.directoryBytes = w.file.getSize(), uint64(len(directory))
 	w.output.directoryChecksum = computeChecksum(directory)

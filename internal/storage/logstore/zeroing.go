@@ -19,7 +19,7 @@ var errUnreadableGap = errors.New("a dead range is unreadable, so its table will
 type durableView struct {
 	directory   storeDirectory
 	tables      []*table
-	logs        []logState
+	logs        logSnapshot
 	changeCount uint64
 }
 

@@ -114,7 +114,7 @@ func (c *cache) getBuffer(position, frameBytes, segmentLimit uint64) *buffer {
 	if memory.deferred == nil {
 		memory.deferred = &deferredCopies{}
 	}
-	if index := len(c.buffers) - maxDeferringBufferCount; index >= 0 {
+	if index := len(c.buffers) - c.getDeferringBufferCount(); index >= 0 {
 		c.buffers[index].completeCopies(position)
 	}
 	added := &buffer{bufferMemory: memory, position: position, limit: min(position+uint64(len(memory.data)), segmentLimit)}

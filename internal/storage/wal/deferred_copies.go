@@ -1,18 +1,23 @@
 package wal
 
 import (
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 )
 
-// maxDeferringBufferCount bounds the newest buffers that may have deferred copies, and so the payloads that a
-// stalled disk keeps in memory twice.
-const maxDeferringBufferCount = maxFlushBytes / maxBufferBytes
+// getDeferringBufferCount bounds the newest buffers that may have deferred copies, and so the payloads that a stalled disk
+// keeps in memory twice. The copies of older ones hold up every loop, so the bound must exceed a busy WAL's usual backlog.
+func (c *cache) getDeferringBufferCount() int {
+	return max(maxFlushBytes, c.limitBytes/deferredCacheDivisor) / maxBufferBytes
+}
+
+const deferredCacheDivisor = 8
 
 // deferredCopies has the records whose position in a buffer is assigned, but whose bytes are not there yet. Whoever
-// first needs the bytes copies them. As a rule that is the flush job, which then computes checksums in its own CPU cache.
+// first needs the bytes copies them. As a rule that is the flush job, which then has them in its own CPU cache.
 type deferredCopies struct {
 	// firstPosition is that of the first record that is not completely copied, or 0 if there is none.
 	firstPosition atomic.Uint64
@@ -81,6 +86,8 @@ func (l *copyList) copyTo(b *buffer) {
 		destination := b.data[record.position-b.position:]
 		headers = headers[copy(destination, headers[:record.headerBytes]):]
 		record.source.Fill()
+		checksum := computeRecordChecksum(record.position+recordHeaderBytes, destination[recordHeaderBytes:record.headerBytes])
+		binary.LittleEndian.PutUint32(destination[4:], record.source.UpdateChecksum(checksum, record.payload))
 		copy(destination[record.headerBytes:], record.payload)
 		record.source.Release()
 	}

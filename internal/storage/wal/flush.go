@@ -18,12 +18,17 @@ const (
 	overlapDelay    = 2 * time.Millisecond
 	// A flush of several writes is overlapped only after its time at backlogRate. A disk that recovers
 	// from a fault then writes its backlog one write at a time, and leaves room in the device's queue.
-	backlogRate = 128 << 20
+	backlogRate     = 128 << 20
+	minBacklogBytes = 2 * maxBufferBytes
+	// What a busy WAL writes in usualFlushTime is no backlog. One job at a time could not copy and write that rate.
+	usualFlushTime = 8 * time.Millisecond
 	// Once they have all run for writeAheadDelay, later frames are written without a sync, in pieces
 	// of minWriteAheadBytes to maxWriteAheadBytes. The next flush then has little left to write.
 	writeAheadDelay    = 5 * time.Millisecond
 	minWriteAheadBytes = 256 << 10
 	maxWriteAheadBytes = 1 << 20
+	// maxWriteAheadCount applies to such a busy WAL. Any other has one job.
+	maxWriteAheadCount = 3
 )
 
 // Flush requests that all appended records become durable. If a flush is running, the next one
@@ -41,10 +46,7 @@ func (w *WAL) requestFlush() {
 		w.startJobs()
 	} else if !w.isStartPosted && w.requestedPosition > w.getFlushingPosition() {
 		w.isStartPosted = true
-		w.options.Loop.Post(w.loop.lockEvent(func() {
-			w.isStartPosted = false
-			w.startJobs()
-		}))
+		w.callerLoop.PostTo(w.options.Loop, w.startEvent)
 	}
 }
 
@@ -80,10 +82,14 @@ func (w *sharedLog) notifyWaiters() {
 }
 
 // startJobs starts a flush or a write-ahead job if one is due. A flush waits for the write-ahead
-// job, because a sync covers only completed writes.
+// jobs, because a sync covers only completed writes.
 func (w *sharedLog) startJobs() {
 	switch {
-	case w.isStopped || w.isWritingAhead || w.rewrite.isNeeded || w.requestedPosition <= w.durablePosition.Load():
+	case w.isStopped || w.rewrite.isNeeded || w.requestedPosition <= w.durablePosition.Load():
+	case w.writeAheadCount > 0:
+		if w.writeAheadCount < maxWriteAheadCount && w.getBacklogBytes() > minBacklogBytes && w.isWriteAheadDue(maxWriteAheadBytes) {
+			w.startWriteAhead()
+		}
 	case w.isFlushTooEarly():
 		w.scheduleSpacedFlush()
 	case len(w.flushes) == 0:
@@ -93,14 +99,24 @@ func (w *sharedLog) startJobs() {
 		last := w.flushes[len(w.flushes)-1]
 		age := w.loop.Now() - last.start
 		isOverdue := w.health.monitor.GetBaseline() >= overlapDelay && age >= overlapDelay
-		isWritingBacklog := last.writeBytes > 2*maxBufferBytes && age.Seconds()*backlogRate < float64(last.writeBytes)
+		isWritingBacklog := last.writeBytes > w.getBacklogBytes() && age.Seconds()*backlogRate < float64(last.writeBytes)
 		isLarge := pendingBytes >= minOverlapBytes && (pendingBytes >= maxBufferBytes/2 || !w.options.IOScheduler.IsContended())
 		if !isWritingBacklog && (isLarge || pendingBytes > 0 && isOverdue) {
 			w.startFlush()
 		}
-	case w.endPosition.Load()-w.submittedPosition >= minWriteAheadBytes && w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay:
+	case w.isWriteAheadDue(minWriteAheadBytes):
 		w.startWriteAhead()
 	}
+}
+
+// getBacklogBytes returns the size above which a flush is a backlog.
+func (w *sharedLog) getBacklogBytes() uint64 {
+	return max(minBacklogBytes, uint64(w.options.IOScheduler.GetWriteRate()*usualFlushTime.Seconds()))
+}
+
+func (w *sharedLog) isWriteAheadDue(minBytes uint64) bool {
+	return len(w.flushes) == maxFlushCount && w.endPosition.Load()-w.submittedPosition >= minBytes &&
+		w.loop.Now()-w.flushes[len(w.flushes)-1].start >= writeAheadDelay
 }
 
 // flush makes the WAL durable up to position, once every earlier flush has ended too.
@@ -233,7 +249,7 @@ func (w *sharedLog) startWriteAhead() {
 	if len(frames) == 0 {
 		return
 	}
-	w.isWritingAhead = true
+	w.writeAheadCount++
 	segments, syncedPosition := slices.Clone(w.segments.writable), w.durablePosition.Load()
 	var err error
 	w.loop.Go(func() {
@@ -243,7 +259,7 @@ func (w *sharedLog) startWriteAhead() {
 			}
 		}
 	}, func() {
-		w.isWritingAhead = false
+		w.writeAheadCount--
 		w.recordJobResult(err)
 		w.startJobs()
 	})

@@ -17,7 +17,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // frame is a frame in memory. Append or a deferred copy writes the record lengths and payloads; encodeFrame writes
-// all other bytes, in a job, so the loop can read payloads meanwhile.
+// the missing bytes, in a job, so the loop can read payloads meanwhile.
 type frame struct {
 	buffer                     *buffer
 	position, previousEnd, end uint64
@@ -43,7 +43,9 @@ func (f frame) encodeFrame(salt, syncedPosition uint64) []byte {
 		header := data[offset : offset+recordHeaderBytes]
 		start := offset + recordHeaderBytes
 		offset = start + uint64(binary.LittleEndian.Uint32(header))
-		binary.LittleEndian.PutUint32(header[4:], computeRecordChecksum(f.position+start, data[start:offset]))
+		if binary.LittleEndian.Uint32(header[4:]) == 0 { // A deferred copy has written its own.
+			binary.LittleEndian.PutUint32(header[4:], computeRecordChecksum(f.position+start, data[start:offset]))
+		}
 		recordsChecksum = crc32.Update(recordsChecksum, castagnoli, header)
 	}
 	binary.LittleEndian.PutUint32(data[4:], formatVersion)

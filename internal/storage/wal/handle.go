@@ -16,6 +16,7 @@ type WAL struct {
 	*sharedLog
 	callerLoop eventloop.Loop
 	scheduler  *ioscheduler.Scheduler // For callerLoop.
+	startEvent func()                 // What Flush posts to the flush loop.
 
 	// The mutex protects the following.
 	appendedPosition uint64 // The end of this handle's last record.
@@ -33,6 +34,10 @@ func (w *WAL) ForLoop(loop eventloop.Loop) *WAL {
 
 func (w *sharedLog) addHandle(loop eventloop.Loop) *WAL {
 	added := &WAL{sharedLog: w, callerLoop: loop, scheduler: w.options.IOScheduler.ForLoop(loop)}
+	added.startEvent = w.loop.lockEvent(func() {
+		w.isStartPosted = false
+		w.startJobs()
+	})
 	w.handles = append(w.handles, added)
 	return added
 }
@@ -52,7 +57,7 @@ func (w *WAL) runOnFlushLoop(event func()) {
 func (w *sharedLog) wakeAppenders(position uint64) {
 	for _, handle := range w.handles[1:] {
 		if handle.appendedPosition > position {
-			handle.callerLoop.Post(func() {})
+			w.options.Loop.PostTo(handle.callerLoop, func() {})
 		}
 	}
 }

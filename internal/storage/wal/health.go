@@ -112,7 +112,7 @@ func (w *sharedLog) scheduleHealthCheck() {
 	health.hasTimer = true
 	w.loop.After(delay, func() {
 		health.hasTimer = false
-		if _, isFlushing := health.monitor.GetDeadline(); !isFlushing && w.isSlow() && !w.isWritingAhead && !w.isStopped {
+		if _, isFlushing := health.monitor.GetDeadline(); !isFlushing && w.isSlow() && w.writeAheadCount == 0 && !w.isStopped {
 			w.startProbe()
 		}
 		w.scheduleHealthCheck()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/storage/disktest"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -146,7 +147,7 @@ func TestRestartsWithoutWritesUseNoSpace(t *testing.T) {
 func FuzzDecodeFrame(f *testing.F) {
 	const salt, position = 7, 1 << 20
 	source := &buffer{bufferMemory: bufferMemory{data: make([]byte, vfs.BlockBytes)}, position: position}
-	copy(source.data[frameHeaderBytes:], "\x03\x00\x00\x00....abc")
+	copy(source.data[frameHeaderBytes:], "\x03\x00\x00\x00\x00\x00\x00\x00abc")
 	f.Add(frame{source, position, position, position + frameHeaderBytes + 11, 0}.encodeFrame(salt, position)[:64])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, isValid := decodeFrameHeader(data, salt, position)
@@ -178,5 +179,18 @@ func TestRestartVerifiesOnlyTheFramesFromTheCheckpointOn(t *testing.T) {
 				t.Fatalf("bit flipped at offset %d of frame %d: replayed %d records with error %v", offset, index, count, err)
 			}
 		}
+	}
+}
+
+func TestBitFlippedInASharedPayloadAfterItsFillIsCorruption(t *testing.T) {
+	f := newFixture(t, 1, 1<<20)
+	payload := make([]byte, 8<<10)
+	source := bufferpool.AllocateUnfilled(len(payload), bytesFiller(payload))
+	source.Fill()
+	source.Data[100] ^= 1
+	f.records = append(f.records, testRecord{f.AppendShared(nil, source.Data, source), payload})
+	f.commitRecords(2, 100)
+	if _, err := f.restartAndReplay(); !errors.Is(err, vfs.ErrCorrupt) {
+		t.Errorf("error = %v, expected ErrCorrupt", err)
 	}
 }

@@ -30,7 +30,7 @@ func (w *sharedLog) recordJobResult(err error) {
 	if !w.rewrite.isNeeded || w.isStopped {
 		return
 	}
-	if w.isWritingAhead || slices.ContainsFunc(w.flushes, func(f *flush) bool { return f.jobCount > 0 }) {
+	if w.writeAheadCount > 0 || slices.ContainsFunc(w.flushes, func(f *flush) bool { return f.jobCount > 0 }) {
 		return // The last job starts the rewrite.
 	}
 	w.reportNoSpace(true)

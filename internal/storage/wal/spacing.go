@@ -4,15 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
 // spacingState holds flushes to the operations that the disk's budget has for them.
 type spacingState struct {
-	nextStart time.Duration
-	// nextSmallStart applies to a flush of less than one operation.
-	nextSmallStart  time.Duration
+	nextStart       time.Duration
 	chargedPosition uint64
 	hasTimer        bool
 }
@@ -23,19 +20,11 @@ func (w *sharedLog) chargeFlush() {
 	hasNewBlocks := slices.ContainsFunc(w.segments.writable, func(segment *segmentFile) bool { return segment.isDirty && !segment.isRecycled })
 	w.spacing.chargedPosition = w.submittedPosition
 	w.spacing.nextStart = now + w.options.IOScheduler.StartFlush(int(sizeBytes), hasNewBlocks)
-	w.spacing.nextSmallStart = now + w.options.IOScheduler.GetFlushInterval()
-}
-
-func (w *sharedLog) getNextFlushTime() time.Duration {
-	if w.endPosition.Load()-w.submittedPosition < ioscheduler.OperationBytes {
-		return max(w.spacing.nextStart, w.spacing.nextSmallStart)
-	}
-	return w.spacing.nextStart
 }
 
 // isFlushTooEarly reports whether waiting would save operations that the disk lacks.
 func (w *sharedLog) isFlushTooEarly() bool {
-	return w.loop.Now() < w.getNextFlushTime()
+	return w.loop.Now() < w.spacing.nextStart
 }
 
 func (w *sharedLog) scheduleSpacedFlush() {
@@ -43,7 +32,7 @@ func (w *sharedLog) scheduleSpacedFlush() {
 		return
 	}
 	w.spacing.hasTimer = true
-	w.loop.After(w.getNextFlushTime()-w.loop.Now(), func() {
+	w.loop.After(w.spacing.nextStart-w.loop.Now(), func() {
 		w.spacing.hasTimer = false
 		w.startJobs()
 	})

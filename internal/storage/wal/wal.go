@@ -130,12 +130,12 @@ type sharedLog struct {
 	cache        cache
 	header       []byte // Scratch space of AppendShared.
 
-	flushes        []*flush // Running, oldest first.
-	isWritingAhead bool
-	rewrite        rewriteState
-	spacing        spacingState
-	health         healthState
-	waiters        []durableWaiter // Ascending by position.
+	flushes         []*flush // Running, oldest first.
+	writeAheadCount int
+	rewrite         rewriteState
+	spacing         spacingState
+	health          healthState
+	waiters         []durableWaiter // Ascending by position.
 
 	segments   segmentSet
 	spares     sparePool
@@ -183,7 +183,7 @@ func (w *sharedLog) copyRecord(parts ...[]byte) Location {
 	}
 	location := w.reserveRecord(length)
 	destination := w.openFrame.buffer.data[location.Position-recordHeaderBytes-w.openFrame.buffer.position:]
-	binary.LittleEndian.PutUint32(destination, uint32(length))
+	binary.LittleEndian.PutUint64(destination, uint64(length)) // With 0 for the checksum.
 	destination = destination[recordHeaderBytes:]
 	for _, part := range parts {
 		destination = destination[copy(destination, part):]

@@ -43,11 +43,15 @@ type Options struct {
 	PinGroups bool
 	// StartTime is when the load starts. The zero value is as soon as the cluster is ready.
 	StartTime time.Time
+	// AwaitStartTime, if set, is called once the generator is ready, and replaces StartTime.
+	AwaitStartTime func() (time.Time, error)
 	// SendInterval is the minimum time between an open-loop sender's wake-ups. It adds to every
 	// latency, half of it on average; a shorter one costs more CPU.
 	SendInterval time.Duration
 	// ProfileDirectory, if set, receives CPU profiles of the scored window.
 	ProfileDirectory string
+	// Traces, if set, receives a CSV row for each traced append and each failed operation of the in-share populations.
+	Traces io.Writer
 	// Progress receives a line for each second and each step.
 	Progress io.Writer
 }
@@ -57,14 +61,14 @@ func (o *Options) Validate(w *workload.Workload) error {
 	switch {
 	case o.ShardIndex < 0 || o.ShardIndex >= o.ShardCount:
 		return fmt.Errorf("shard index is %d and shard count is %d, expected 0 <= index < count", o.ShardIndex, o.ShardCount)
-	case o.ShardCount > 1 && (o.External == nil || o.StartTime.IsZero()):
+	case o.ShardCount > 1 && (o.External == nil || o.StartTime.IsZero() && o.AwaitStartTime == nil):
 		return errors.New("several shards need --endpoints and a common --start-at")
 	case o.SendInterval < 0 || o.SendInterval > time.Second:
 		return fmt.Errorf("send interval is %v, expected 0 to 1s", o.SendInterval)
 	}
 	for _, p := range w.Populations {
-		if o.ShardCount > 1 && len(p.Shards) > 0 && slices.Max(p.Shards) >= o.ShardCount {
-			return fmt.Errorf("population %q has shards %v, expected indexes below the shard count %d", p.Name, p.Shards, o.ShardCount)
+		if count := o.countShards(w); count > 1 && len(p.Shards) > 0 && slices.Max(p.Shards) >= count {
+			return fmt.Errorf("population %q has shards %v, expected indexes below the shard count %d", p.Name, p.Shards, count)
 		}
 	}
 	for index, fault := range w.Faults {
@@ -76,12 +80,20 @@ func (o *Options) Validate(w *workload.Workload) error {
 	return nil
 }
 
+func (o *Options) countShards(w *workload.Workload) int {
+	if o.External == nil {
+		return w.Generators
+	}
+	return o.ShardCount
+}
+
 // run is the state of one call of Run.
 type run struct {
 	*generator
-	options Options
-	cluster *cluster
-	monitor *monitor
+	options  Options
+	cluster  *cluster
+	monitor  *monitor
+	children []*child
 
 	progressMutex sync.Mutex
 }
@@ -91,6 +103,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *re
 	if err := options.Validate(w); err != nil {
 		return nil, err
 	}
+	options.ShardCount = options.countShards(w)
 	r := &run{options: options}
 	if options.External == nil {
 		r.printf("starting %d nodes with %d groups", w.Cluster.Nodes, w.Cluster.Groups)
@@ -108,6 +121,14 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *re
 	if options.External != nil && !options.KeepTenants {
 		defer r.deleteTenants(ctx)
 	}
+	if options.External == nil && options.ShardCount > 1 {
+		childContext, stopChildren := context.WithCancel(ctx)
+		defer stopChildren()
+		if err := r.startChildren(childContext); err != nil {
+			return nil, err
+		}
+		r.options.AwaitStartTime = r.announceStartTime
+	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, errors.Join(append([]error{err}, r.cluster.getExits()...)...)
 	}
@@ -117,7 +138,10 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *re
 		return nil, ctx.Err()
 	}
 	r.finishMeasurement()
-	return report.Build(w, r.measurement), nil
+	if result = report.Build(w, r.measurement); len(r.children) > 0 {
+		return r.mergeChildren(result)
+	}
+	return result, nil
 }
 
 func (r *run) printf(format string, arguments ...any) {
@@ -127,7 +151,7 @@ func (r *run) printf(format string, arguments ...any) {
 }
 
 // prepare creates the tenants and clients, and starts the clock.
-func (r *run) prepare(ctx context.Context) error {
+func (r *run) prepare(ctx context.Context) (err error) {
 	r.measurement.Setup = r.cluster.setup
 	r.monitor = newMonitor(r)
 	if err := r.checkFaultTargets(ctx); err != nil {
@@ -151,6 +175,11 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	r.monitor.sampleNodes(ctx, sampleTimeout)
 	runtime.GC() // So that the garbage of the setup does not cause a collection under load.
+	if r.options.AwaitStartTime != nil {
+		if r.options.StartTime, err = r.options.AwaitStartTime(); err != nil {
+			return err
+		}
+	}
 	r.clock.start = time.Now()
 	r.measurement.StartTime = r.clock.start
 	if startTime := r.options.StartTime; !startTime.IsZero() {

@@ -43,6 +43,7 @@ type generator struct {
 	activities   map[uint32]*groupActivity // By group ID.
 	measurement  *report.Measurement
 	failures     failureList
+	traces       *traceRecorder
 	// acknowledgedOffsets has, by tenant index, 1 plus the first offset of the highest acknowledged append, or 0.
 	// It is apart from the tenants, whose cache lines the senders read.
 	acknowledgedOffsets []atomic.Uint64
@@ -59,6 +60,7 @@ func newGenerator(w *workload.Workload, options Options, tenantPrefix string) *g
 		pool:         getPayloadPool(),
 		activities:   map[uint32]*groupActivity{},
 		measurement:  report.NewMeasurement(w),
+		traces:       newTraceRecorder(options.Traces),
 	}
 	g.measurement.ShardIndex, g.measurement.ShardCount = options.ShardIndex, options.ShardCount
 	g.closeClients = sync.OnceFunc(func() {
@@ -108,7 +110,7 @@ func (g *generator) addPopulation(spec *workload.Population, tenants []*tenant, 
 			t.largeRecordBytes = max(t.largeRecordBytes, uint64(min(float64(size.Median)*math.Exp(4*size.Sigma), fairlogv1.MaxPayloadBytes)))
 		}
 		rate := spec.Rate * spec.GetTenantShare(index) / totalShare
-		p.members = append(p.members, member{tenant: t, rate: rate, latencies: new(report.Histogram)})
+		p.members = append(p.members, member{tenant: t, rate: rate, latencies: report.NewResidentHistogram()})
 		cumulativeRate += rate
 		p.cumulativeRates = append(p.cumulativeRates, cumulativeRate)
 	}
@@ -165,6 +167,9 @@ func (g *generator) finishMeasurement() {
 		if outage := activity.findLongestOutage(g.workload.Warmup); outage.Duration > m.MaxOutage.Duration {
 			m.MaxOutage = outage
 		}
+	}
+	if err := g.traces.flush(); err != nil {
+		g.failures.addf("write the traces: %v", err)
 	}
 	m.Failures = g.failures.getMessages()
 }

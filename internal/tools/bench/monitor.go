@@ -21,6 +21,22 @@ type nodeUsage struct {
 	last            *fairlogv1.ProcessReport
 	lastReceiveTime time.Time
 	earlierFsyncP99 report.Milliseconds // The highest of the processes before the last.
+	ledTerms        map[uint32]uint64   // By group: the last term in which the node was seen as its leader.
+}
+
+// countLeaderChanges counts the leaderships that no earlier report had. It misses one that begins and ends between two.
+func (u *nodeUsage) countLeaderChanges(replicas []*fairlogv1.ReplicaReport) {
+	isFirst := u.ledTerms == nil
+	if isFirst {
+		u.ledTerms = map[uint32]uint64{}
+	}
+	for _, replica := range replicas {
+		if replica.GetRole() == "leader" && replica.GetTerm() > u.ledTerms[replica.GetGroupId()] {
+			if u.ledTerms[replica.GetGroupId()] = replica.GetTerm(); !isFirst {
+				u.figures.LeaderChangeCount++
+			}
+		}
+	}
 }
 
 // addSample accounts for a report whose request was sent at sendTime. CPU time that falls shows a restart.
@@ -94,6 +110,7 @@ func (m *monitor) sampleNode(ctx context.Context, n *node, timeout time.Duration
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.usages[n].addSample(nodeReport.GetProcess(), sendTime)
+	m.usages[n].countLeaderChanges(nodeReport.GetReplicas())
 	return nodeReport
 }
 

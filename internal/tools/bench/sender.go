@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/platform/batchpool"
@@ -33,18 +35,21 @@ type sender struct {
 	members            []*member // Those of client: all of the population, or the one whose token it has.
 	rate               float64   // Of an open loop.
 	index, senderCount int       // Among the senders of members.
-	random             *rand.Rand
-	randomSource       rand.PCG // Embedded, because separate allocations would share a cache line between senders.
 	retry              client.RetryPolicy
-	history            history
-	drawnStreams       []int
-	lag                report.Histogram // From the scheduled time to the call of the SDK.
+	completions        *completionQueue // Nil if each callback records its own result.
+	ready              chan *operation  // Closed loop. Has room for all operations of the sender.
 
-	completions    *completionQueue // Nil if each callback records its own result.
+	_            cpu.CacheLinePad // The callbacks read the fields above, and the sender writes those below.
+	random       *rand.Rand
+	randomSource rand.PCG // Embedded, because separate allocations would share a cache line between senders.
+	history      history
+	drawnStreams []int
+	lag          report.Histogram // From the scheduled time to the call of the SDK.
+
 	inFlight       sync.WaitGroup
+	_              cpu.CacheLinePad          // The sender and the collector write inFlight, and only read the fields below.
 	freeOperations batchpool.Pool[operation] // Open loop.
 	readSlots      chan struct{}             // Has an element for each running read.
-	ready          chan *operation           // Closed loop. Has room for all operations of the sender.
 }
 
 // operation is one append or read in flight. It is reused, with its callback and its records slice.
@@ -60,6 +65,7 @@ type operation struct {
 	streams      *operationStreams // Nil in a population without streams.
 	onAppendDone func(client.AppendResult, error)
 	delayTimer   *time.Timer
+	trace        *appendTrace // Nil outside the sample.
 }
 
 func newSender(g *generator, p *population, c logClient, index, senderCount int, seeds *rand.Rand) *sender {
@@ -190,6 +196,10 @@ func (s *sender) send(ctx context.Context, o *operation, now time.Duration) {
 	if p.Streams > 0 {
 		o.acquireStreams(&request)
 	}
+	if o.trace = nil; p.InShare && s.history.entryCount%traceInterval == 0 {
+		o.trace = &appendTrace{callTime: now}
+		request.Trace = &o.trace.AppendTrace
+	}
 	s.chooseClient(o.member).AppendAsync(context.Background(), request, o.onAppendDone)
 }
 
@@ -208,6 +218,9 @@ func (o *operation) finish(end time.Duration, failure *fairlogv1.Failure) {
 		s.population.recordSuccess(o.member, o.scheduled, end, o.payloadBytes)
 	} else {
 		s.population.recordFailure(o.member, o.scheduled, end, failure)
+	}
+	if o.trace != nil || failure != nil && s.population.InShare {
+		o.recordTrace(end, failure)
 	}
 	switch {
 	case s.ready == nil:

@@ -71,7 +71,7 @@ func (t *tail) followTenants(ctx context.Context, window workload.Window) {
 	ctx, cancel := clock.withDeadline(ctx, window.To)
 	defer cancel()
 	for instant := window.From; clock.sleepUntil(ctx, instant); instant = clock.getElapsed() + defaultFailureDelay {
-		request := client.TailRequest{Positions: map[string]client.Position{}, MaxBytes: int(t.population.Read.MaxBytes)}
+		request := client.TailRequest{Positions: map[string]client.Position{}, MaxBytes: int(t.population.Read.MaxBytes), ReuseRecords: true}
 		for name, cursor := range t.cursors {
 			request.Positions[name] = client.Position{LogEpoch: cursor.logEpoch, Offset: cursor.observed.endOffset}
 		}

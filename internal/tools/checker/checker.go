@@ -24,8 +24,13 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
-// sdkClientCount is the number of SDK clients, each with its own routes and connections.
-const sdkClientCount = 3
+// The first maxSharingClientCount clients share sharedSDKCount SDK clients, each with its own routes and connections.
+// Each further one has its own, up to maxOwnSDKCount. The SDK polls the streams of a process only if it has many.
+const (
+	sharedSDKCount        = 3
+	maxSharingClientCount = 32
+	maxOwnSDKCount        = 128
+)
 
 // Options configures RecordHistory.
 type Options struct {
@@ -76,13 +81,16 @@ func (o *Options) Validate() error {
 
 // session is the state of one run.
 type session struct {
+	// descriptionPath is the cluster.json of a local cluster, whose admin token changes with the cluster key.
+	descriptionPath string
+
 	recorder
 	options    Options
 	config     client.Config
 	admin      *client.Client
 	httpClient *http.Client
 	tenants    []*tenant
-	hasStreams bool                                    // Unless the cluster's format version lacks them.
+	hasStreams bool                                    // And consumers, unless the cluster's format version lacks them.
 	driver     *driver                                 // Nil without a ClientCommand.
 	nodes      atomic.Pointer[[]*fairlogv1.NodeStatus] // From the latest status.
 }
@@ -102,9 +110,10 @@ func RecordHistory(ctx context.Context, options Options) (operations []*history.
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, faults.cluster.Stop()) }()
-		s.config = client.Config{Endpoints: faults.cluster.GetEndpoints(), Token: faults.cluster.GetAdminToken(), TLS: faults.cluster.GetClientTLS()}
+		s.descriptionPath = faults.cluster.GetDescriptionPath()
+		s.config = client.Config{Endpoints: faults.cluster.GetEndpoints(), GetToken: faults.cluster.GetAdminToken, TLS: faults.cluster.GetClientTLS()}
 	}
-	sdks := make([]*client.Client, 1+sdkClientCount)
+	sdks := make([]*client.Client, 1+sharedSDKCount+min(max(options.ClientCount-maxSharingClientCount, 0), maxOwnSDKCount))
 	for index := range sdks {
 		if sdks[index], err = client.New(ctx, s.config); err != nil {
 			return nil, err
@@ -180,7 +189,10 @@ func (s *session) runLoad(ctx context.Context, sdks []*client.Client, faults *in
 	defer stopLoad()
 	s.printProgress("running %d clients on %d tenants for %v with seed %d", s.options.ClientCount, len(s.tenants), s.options.Duration, s.options.Seed)
 	for index := range s.options.ClientCount {
-		sdk := sdks[index%len(sdks)]
+		sdk := sdks[index%sharedSDKCount]
+		if ownIndex := index - maxSharingClientCount; ownIndex >= 0 && ownIndex < maxOwnSDKCount {
+			sdk = sdks[sharedSDKCount+ownIndex]
+		}
 		w := &worker{session: s, sdk: sdk, tested: s.chooseSDK(sdk), random: s.newRandom(uint64(100 + index))}
 		workers.Go(func() { w.runScenarios(ctx, loadContext) })
 	}
@@ -189,6 +201,9 @@ func (s *session) runLoad(ctx context.Context, sdks []*client.Client, faults *in
 			_, _ = s.getStatus(loadContext) // Finds added nodes. It fails during an outage.
 		}
 	})
+	if s.hasStreams {
+		workers.Go(func() { s.consumeWithRivals(loadContext, sdks[:2]) })
+	}
 	if faults != nil {
 		return faults.injectFaults(ctx)
 	}
@@ -213,5 +228,12 @@ func (s *session) newHTTPRoute(node *fairlogv1.NodeStatus) route {
 	if s.config.TLS != nil {
 		scheme = "https://"
 	}
-	return route{name: "http", nodeID: node.Id, mayRetry: true, service: httpService{s.httpClient, scheme + node.HttpAddress, s.config.Token}}
+	return route{name: "http", nodeID: node.Id, mayRetry: true, service: httpService{s.httpClient, scheme + node.HttpAddress, s.getToken}}
+}
+
+func (s *session) getToken() string {
+	if s.config.GetToken != nil {
+		return s.config.GetToken()
+	}
+	return s.config.Token
 }

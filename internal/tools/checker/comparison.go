@@ -47,7 +47,7 @@ func queryKeys(ctx context.Context, keys []uint64, queryKey func(context.Context
 func (s *session) requireSuccess(ctx context.Context, via route, request history.Operation, onFailure func(context.Context) error) (o *history.Operation, err error) {
 	request.Timeout = requestTimeout
 	err = s.waitUntil(ctx, "a request succeeds", func(ctx context.Context) error {
-		if o = s.sendRequest(ctx, via, request); o.Outcome == history.Succeeded || o.Reason == "OFFSET_TRIMMED" {
+		if o = s.sendRequest(ctx, via, request); o.Outcome == history.Succeeded || o.Reason == "OFFSET_TRIMMED" || o.Reason == "NOT_EXISTS" {
 			return nil
 		}
 		if onFailure == nil {
@@ -158,6 +158,9 @@ func (s *session) readWholeLog(ctx context.Context, t *tenant, via route, onFail
 		offset = nextOffset
 	}
 	if err := s.readAllStreams(ctx, t, via, onFailure); err != nil {
+		return err
+	}
+	if err := s.readAllConsumers(ctx, t, via, onFailure); err != nil {
 		return err
 	}
 	keys, _ := s.listKeys(t)

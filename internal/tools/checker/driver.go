@@ -63,7 +63,8 @@ type driverReply struct {
 // startDriver starts s.options.ClientCommand. A failure of the process is recorded as an error.
 func (s *session) startDriver(ctx context.Context) (*driver, error) {
 	command := exec.CommandContext(ctx, s.options.ClientCommand[0], s.options.ClientCommand[1:]...)
-	command.Env = append(os.Environ(), "FAIRLOG_ENDPOINTS="+strings.Join(s.config.Endpoints, ","), "FAIRLOG_TOKEN="+s.config.Token)
+	command.Env = append(os.Environ(), "FAIRLOG_ENDPOINTS="+strings.Join(s.config.Endpoints, ","), "FAIRLOG_TOKEN="+s.getToken(),
+		"FAIRLOG_CLUSTER_FILE="+s.descriptionPath)
 	command.Stderr = os.Stderr
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()

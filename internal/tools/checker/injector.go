@@ -30,6 +30,7 @@ var faults = []fault{
 	{"stall-and-kill-all", false, (*injector).killAllWithUnwrittenData},
 	{"isolate-before-commit", false, (*injector).isolateBeforeCommit},
 	{"pause", false, (*injector).pauseNode},
+	{"read-at-replaced-leader", false, (*injector).readAtReplacedLeader},
 	{"isolate", false, (*injector).isolateNode},
 	{"cut-link", false, (*injector).cutLink},
 	{"fsync-delay", false, (*injector).delayFsync},
@@ -56,6 +57,7 @@ var faults = []fault{
 	{"drain-on-slow-disks", true, (*injector).drainOnSlowDisks},
 	{"remove-node", true, (*injector).replaceDeadNode},
 	{"rolling-restart", true, (*injector).runRollingRestart},
+	{"rotate-key", true, (*injector).rotateKey},
 }
 
 // The faults that run concurrently with all others.

@@ -87,6 +87,8 @@ func (r *recorder) callService(ctx context.Context, via route, o *history.Operat
 		})
 		o.Response = describeStreamRead(response, err)
 		return err
+	case history.PutConsumer, history.GetConsumer, history.DeleteConsumer:
+		return callConsumerService(ctx, via, o, logEpoch)
 	case history.Trim:
 		response, err := via.service.Trim(ctx, &fairlogv1.TrimRequest{Tenant: o.Tenant, LogEpoch: logEpoch, Offset: o.Offset})
 		o.Response = describeResponse(history.Response{StartOffset: response.GetStartOffset()}, err)
@@ -134,7 +136,7 @@ func describeResponse(success history.Response, err error) history.Response {
 	response := history.Response{
 		Outcome: history.Unknown, Reason: failure.Reason.String(), Message: failure.Message, RetryAfter: failure.RetryAfter.AsDuration(),
 		FirstOffset: failure.FirstOffset, StoredCount: failure.RecordCount, StartOffset: failure.StartOffset, EndOffset: failure.EndOffset,
-		CurrentVersions: convertKeys(failure.CurrentVersions, parseStream),
+		CurrentVersions: convertKeys(failure.CurrentVersions, parseStream), Generation: failure.GetCurrentGeneration(),
 	}
 	if typed := client.NewError(failure); errors.Is(typed, client.ErrKeyConflict) {
 		response.Outcome = history.Conflict

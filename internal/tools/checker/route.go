@@ -16,6 +16,7 @@ const maxResponseBytes = 128 << 20
 
 // logService is the unary part of fairlogv1.LogServiceClient.
 type logService interface {
+	consumerService
 	Append(context.Context, *fairlogv1.AppendRequest, ...grpc.CallOption) (*fairlogv1.AppendResponse, error)
 	Read(context.Context, *fairlogv1.ReadRequest, ...grpc.CallOption) (*fairlogv1.ReadResponse, error)
 	ReadStream(context.Context, *fairlogv1.ReadStreamRequest, ...grpc.CallOption) (*fairlogv1.ReadStreamResponse, error)

@@ -17,19 +17,20 @@ import (
 
 // httpStatusByReason has the statuses of refusals that the API fixes.
 var httpStatusByReason = map[fairlogv1.Reason]int{
-	fairlogv1.Reason_THROTTLED:        http.StatusTooManyRequests,
-	fairlogv1.Reason_NOT_LEADER:       http.StatusServiceUnavailable,
-	fairlogv1.Reason_UNAVAILABLE:      http.StatusServiceUnavailable,
-	fairlogv1.Reason_DISK_FULL:        http.StatusInsufficientStorage,
-	fairlogv1.Reason_KEY_CONFLICT:     http.StatusConflict,
-	fairlogv1.Reason_VERSION_MISMATCH: http.StatusConflict,
+	fairlogv1.Reason_THROTTLED:           http.StatusTooManyRequests,
+	fairlogv1.Reason_NOT_LEADER:          http.StatusServiceUnavailable,
+	fairlogv1.Reason_UNAVAILABLE:         http.StatusServiceUnavailable,
+	fairlogv1.Reason_DISK_FULL:           http.StatusInsufficientStorage,
+	fairlogv1.Reason_KEY_CONFLICT:        http.StatusConflict,
+	fairlogv1.Reason_VERSION_MISMATCH:    http.StatusConflict,
+	fairlogv1.Reason_GENERATION_MISMATCH: http.StatusConflict,
 }
 
 // httpService implements logService with the HTTP/JSON API of one node.
 type httpService struct {
-	client  *http.Client
-	baseURL string
-	token   string
+	client   *http.Client
+	baseURL  string
+	getToken func() string
 }
 
 func (s httpService) Append(ctx context.Context, request *fairlogv1.AppendRequest, _ ...grpc.CallOption) (*fairlogv1.AppendResponse, error) {
@@ -72,7 +73,7 @@ func (s httpService) sendRequest(ctx context.Context, method, tenantPath string,
 	if err != nil {
 		return err
 	}
-	httpRequest.Header.Set("Authorization", "Bearer "+s.token)
+	httpRequest.Header.Set("Authorization", "Bearer "+s.getToken())
 	httpResponse, err := s.client.Do(httpRequest)
 	if err == nil {
 		body, err = io.ReadAll(io.LimitReader(httpResponse.Body, maxResponseBytes))

@@ -30,6 +30,7 @@ var scenarios = []scenario{
 	{8, (*worker).appendWithVersions},
 	{6, (*worker).readStream},
 	{8, (*worker).raceOnKey},
+	{8, (*worker).raceOnConsumer},
 	{8, (*worker).resolveDuringAppend},
 	{8, (*worker).queryOldKey},
 	{4, (*worker).appendAfterKey},

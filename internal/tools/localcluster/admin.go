@@ -27,10 +27,10 @@ const (
 	statusTimeout = 5 * time.Second
 )
 
-type bearerToken string
+type bearerToken func() string
 
 func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+	return map[string]string{"authorization": "Bearer " + t()}, nil
 }
 
 func (bearerToken) RequireTransportSecurity() bool { return false }
@@ -38,13 +38,17 @@ func (bearerToken) RequireTransportSecurity() bool { return false }
 // NewConnection returns a connection to exactly one node, which reconnects promptly after a restart.
 // clientTLS is nil for plaintext.
 func NewConnection(address, token string, clientTLS *tls.Config) (*grpc.ClientConn, error) {
+	return newConnection(address, func() string { return token }, clientTLS)
+}
+
+func newConnection(address string, getToken bearerToken, clientTLS *tls.Config) (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
 	if clientTLS != nil {
 		transportCredentials = credentials.NewTLS(clientTLS)
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithPerRPCCredentials(bearerToken(token)),
+		grpc.WithPerRPCCredentials(getToken),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
 		grpc.WithConnectParams(grpc.ConnectParams{

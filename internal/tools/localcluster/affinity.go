@@ -2,8 +2,12 @@ package localcluster
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/procfs"
 )
@@ -24,8 +28,27 @@ func makePinningCommand(nodeIndex, coreCount int) ([]string, error) {
 	return MakeTasksetCommand(available[len(available)-(nodeIndex+1)*coreCount:][:coreCount]), nil
 }
 
-// ListAvailableCores returns the cores that this process may use. Pinned nodes get the last ones.
-func ListAvailableCores() ([]uint64, error) {
+// PinOwnProcess restricts this process to the cores that nodeCount nodes with coreCount each leave, and returns their number.
+// The nodes' threads, which cannot move, would otherwise wait behind its own. If no core is left, it changes nothing.
+func PinOwnProcess(nodeCount, coreCount int) (ownCoreCount int, err error) {
+	available, err := ListAvailableCores()
+	if ownCoreCount = len(available) - nodeCount*coreCount; err != nil || ownCoreCount <= 0 {
+		return 0, err
+	}
+	command := MakeTasksetCommand(available[:ownCoreCount])
+	arguments := slices.Concat([]string{"--all-tasks", "--pid"}, command[1:], []string{strconv.Itoa(os.Getpid())})
+	if output, err := exec.Command(command[0], arguments...).CombinedOutput(); err != nil {
+		return 0, fmt.Errorf("pin this process to %d cores: %w: %s", ownCoreCount, err, output)
+	}
+	return ownCoreCount, nil
+}
+
+// ListAvailableCores returns the cores that this process could use at the first call. Pinned nodes get the last ones.
+func ListAvailableCores() ([]uint64, error) { return listAvailableCoresOnce() }
+
+var listAvailableCoresOnce = sync.OnceValues(readAvailableCores)
+
+func readAvailableCores() ([]uint64, error) {
 	process, err := procfs.Self()
 	if err != nil {
 		return nil, fmt.Errorf("list the available cores: %w", err)

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
+	"github.com/hollowmere/fairlog/internal/server/auth"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 // stopTimeout is how long Stop waits after SIGTERM before it sends SIGKILL.
@@ -33,7 +36,7 @@ type Cluster struct {
 	directory  string
 	wrapper    []string
 	clusterID  [16]byte
-	adminToken string
+	adminToken atomic.Value // A string.
 	clientTLS  *tls.Config
 	lockFile   *os.File
 	watchdog   *watchdog
@@ -134,7 +137,35 @@ func (c *Cluster) removeDescription() error {
 func (c *Cluster) GetDirectory() string { return c.directory }
 
 // GetAdminToken returns a token with every scope for all tenants.
-func (c *Cluster) GetAdminToken() string { return c.adminToken }
+func (c *Cluster) GetAdminToken() string {
+	token, _ := c.adminToken.Load().(string)
+	return token
+}
+
+// GetDescriptionPath returns the path of cluster.json.
+func (c *Cluster) GetDescriptionPath() string { return c.getPath(DescriptionFileName) }
+
+// GetKeyPath returns the cluster key file of all nodes.
+func (c *Cluster) GetKeyPath() string { return c.getPath(keyFileName) }
+
+// RenewAdminToken signs a token with the newest key of the key file. The cluster's own connections use it from now on.
+func (c *Cluster) RenewAdminToken() error {
+	key, err := clusterkey.Load(c.GetKeyPath())
+	if err != nil {
+		return err
+	}
+	token, err := auth.MintAdminToken(key)
+	if err != nil {
+		return err
+	}
+	c.adminToken.Store(token)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDescribed {
+		return writeDescription(c.directory, c.describeLocked())
+	}
+	return nil
+}
 
 // GetClientTLS returns the configuration that verifies the nodes, or nil if the cluster uses plaintext.
 func (c *Cluster) GetClientTLS() *tls.Config { return c.clientTLS }
@@ -157,7 +188,7 @@ func (c *Cluster) GetUnexpectedExits() []Exit {
 }
 
 func (c *Cluster) describeLocked() *Description {
-	description := &Description{AdminToken: c.adminToken}
+	description := &Description{AdminToken: c.GetAdminToken()}
 	if c.clientTLS != nil {
 		description.TLSDirectory = c.getPath(tlsDirectoryName)
 	}

@@ -19,7 +19,6 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/platform/bytesize"
-	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
@@ -89,7 +88,7 @@ func (c *Cluster) loadOrCreate(ctx context.Context) error {
 	}
 	c.clusterID = key.GetClusterID()
 	c.watchdog.runtimeDirectory = filepath.Dir(c.getRuntimeDirectory(1)) // Nodes that start together need no marks.
-	if c.adminToken, err = auth.MintAdminToken(key); err != nil {
+	if err := c.RenewAdminToken(); err != nil {
 		return err
 	}
 	return c.setUpTLS()
@@ -144,7 +143,7 @@ func (c *Cluster) create(ctx context.Context) (err error) {
 	if err := writeSpec(pendingSpecPath, c.spec); err != nil {
 		return err
 	}
-	if err := clusterkey.Generate(c.getPath(keyFileName)); err != nil {
+	if err := c.createKeyFile(); err != nil {
 		return err
 	}
 	var initializations errgroup.Group
@@ -156,6 +155,17 @@ func (c *Cluster) create(ctx context.Context) (err error) {
 		return err
 	}
 	return os.Rename(pendingSpecPath, c.getPath(specFileName))
+}
+
+func (c *Cluster) createKeyFile() error {
+	if c.options.KeyPath == "" {
+		return clusterkey.Generate(c.GetKeyPath())
+	}
+	content, err := os.ReadFile(c.options.KeyPath)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.GetKeyPath(), content, 0o600)
 }
 
 // initializeNode runs the nodes' own binary, so that another build writes its own formats.

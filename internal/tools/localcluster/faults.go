@@ -122,6 +122,18 @@ func (c *Cluster) SetBinary(nodeID uint32, path string) error {
 	return err
 }
 
+// SetKeyPath gives a node that is down its own cluster key file.
+func (c *Cluster) SetKeyPath(nodeID uint32, path string) error {
+	n, err := c.getNode(nodeID)
+	if err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		n.description.Command = slices.Clone(n.description.Command)
+		n.description.Command[slices.Index(n.description.Command, "--cluster-key-file")+1] = path
+	}
+	return err
+}
+
 // SetFaults replaces a node's injected faults; nil clears them. It requires Options.EnableFaultInjection,
 // and waits for a node that is starting until ctx ends.
 func (c *Cluster) SetFaults(ctx context.Context, nodeID uint32, faults *fairlogv1.SetFaultsRequest) error {

@@ -34,6 +34,8 @@ type Options struct {
 	BasePort int
 	// DefaultBasePort applies to a new cluster if BasePort is 0.
 	DefaultBasePort int
+	// KeyPath is a cluster key file, of which a new cluster uses a copy. Default: a new key.
+	KeyPath string
 	// PointCapacity is the cluster's point_capacity. Default: the server's.
 	PointCapacity uint64
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -65,7 +67,7 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 	}
 	// The directories move only together, so confirmDisksBesideLostVoters must succeed on any machine.
 	_ = os.Remove(filepath.Join(c.getDataDirectory(nodeSpec.ID), storage.MarkLocationFileName))
-	connection, err := NewConnection(nodeSpec.GRPCAddress, c.adminToken, c.clientTLS)
+	connection, err := newConnection(nodeSpec.GRPCAddress, c.GetAdminToken, c.clientTLS)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +157,10 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	if os.Getenv("GOMAXPROCS") == "" && c.options.NodeCoreCount == 0 {
 		processorCount := getNodeProcessorCount(hostCoreCount, len(c.nodes))
 		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(processorCount))
+		// The node would take processorCount for cores of its own.
+		if ownCoreCount := hostCoreCount / len(c.nodes); ownCoreCount+1 < processorCount && os.Getenv("FAIRLOG_SHARDS") == "" {
+			command.Env = append(command.Env, "FAIRLOG_SHARDS="+strconv.Itoa(placement.ComputeShardCount(ownCoreCount, math.MaxUint64)))
+		}
 	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %d: %w", nodeID, err)

@@ -148,6 +148,7 @@ func (s *simulation) auditArchive() {
 		restored, _ := v.restoreTenant(t)
 		v.compareArchivedStreams(t)
 		for _, log := range logs {
+			s.checkArchivedConsumers(t, restored.Consumers, log.GetArchive().Uploaded.KeyTime)
 			if uploaded := log.GetArchive().Uploaded; restored.EndOffset < uploaded.End.Offset ||
 				restored.LastTime < uploaded.KeyTime {
 				s.fail(checkArchive, "a restore of tenant %d gives %+v, but a replica has recorded %+v", t.id, restored, uploaded)
@@ -189,6 +190,7 @@ func (s *simulation) compareArchive() {
 				t.endOffset)
 		}
 		s.checkStartOffset(t, log.Start.Offset)
+		s.checkRestoredConsumers(t, log.Consumers)
 		v.compareArchivedStreams(t)
 		for _, k := range t.keys {
 			actual := keys[t.hashKey(k)]

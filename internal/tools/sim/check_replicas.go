@@ -68,6 +68,10 @@ func (r *replicaScan) startScan() {
 		r.retryScan(fmt.Sprintf("ends at offset %d, expected %d", log.EndOffset, r.tenant.endOffset))
 		return
 	}
+	if r.tenant.consumers.findIndex(log.Consumers) < r.tenant.consumers.minIndex {
+		r.retryScan(fmt.Sprintf("has the consumers %+v, expected %+v", log.Consumers, r.tenant.consumers.getNewest()))
+		return
+	}
 	s.checkStartOffset(r.tenant, log.Start.Offset)
 	r.scanRecords(log.Start.Offset, log.EndOffset)
 }

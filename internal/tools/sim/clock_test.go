@@ -56,8 +56,12 @@ func (s *script) restartAllNodes() {
 	s.advance(3 * time.Second)
 }
 
+// moveTenantTo repeats its command, because the node that it is sent to may be isolated.
 func (s *script) moveTenantTo(groupID uint32) {
-	s.moveTenant(s.tenant, groupID)
+	s.proposeUntil(newMoveCommand(s.tenant, groupID), func() bool {
+		record := s.metadata.GetTenant(s.tenant.id)
+		return record.TargetGroupId == groupID || record.GroupId == groupID
+	}, nil)
 	s.waitFor("the move", func() bool { return s.metadata.GetTenant(s.tenant.id).GroupId == groupID })
 }
 

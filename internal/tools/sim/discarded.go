@@ -24,6 +24,7 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
 	t.expectsChain, t.contradictingGroupID = false, 0
+	t.consumers.minIndex = 0
 	t.discardFences()
 }
 

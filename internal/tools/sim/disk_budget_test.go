@@ -8,13 +8,23 @@ import (
 )
 
 func TestPaymentsStayFastBesideAFloodAndImportsOnTokenBucketDisksWithDeclaredLimits(t *testing.T) {
+	checkIsolationOnTokenBucketDisks(t, true)
+}
+
+func TestPaymentsStayFastBesideAFloodAndImportsOnTokenBucketDisksWithMeasuredLimits(t *testing.T) {
+	checkIsolationOnTokenBucketDisks(t, false)
+}
+
+func checkIsolationOnTokenBucketDisks(t *testing.T, isDeclared bool) {
 	if testing.Short() {
 		t.Skip("simulates saturated disks")
 	}
 	const diskBandwidth, duration = 30e6, 6 * time.Second
 	sizes := makeScriptSettings()
 	sizes.diskBandwidth, sizes.diskRefillInterval, sizes.storage.SegmentBytes = diskBandwidth, 100*time.Millisecond, 8<<20
-	sizes.storage.DiskLimits.BytesPerSecond = diskBandwidth
+	if sizes.storage.IsCalibrated = !isDeclared; isDeclared {
+		sizes.storage.DiskLimits.BytesPerSecond = diskBandwidth
+	}
 	runScriptWith(t, sizes, func(s *script) {
 		s.addTenant(&fairlogv1.CreateTenantRequest{Weight: 100}) // It keeps the flood's share small.
 		imports, flood := s.startImports(8), s.startWriters(100, 1, 32000)

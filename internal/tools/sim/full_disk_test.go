@@ -54,6 +54,23 @@ func TestLowSpaceDoesNotCountArchivedBytes(t *testing.T) {
 	})
 }
 
+func TestRecentStagedChunksAreNotCopiedInAFastWAL(t *testing.T) {
+	runTwoGroupScript(t, func(s *script) {
+		s.startSteadyWrites(2, 2<<20)
+		s.advance(500 * time.Millisecond)
+		upload := s.submit(route{machine: s.a, timeout: time.Hour}, s.newWrite(s.tenant, 3, 64<<10), attemptOptions{chunkInterval: time.Second})
+		state, log := s.c.process.engine.GetGroupState(scriptGroupID), s.c.process.store.WAL
+		s.waitFor("a staged chunk", state.HasStagedChunks)
+		expected := state.LimitToStaged(log.GetEndPosition())
+		s.advance(time.Second)
+		actual := state.LimitToStaged(log.GetEndPosition())
+		s.assertTrue(actual == expected, "the oldest staged chunk is at position %d, expected %d", actual, expected)
+		s.workload.isRunning = false
+		s.advance(3 * time.Second)
+		upload.expectSuccess()
+	})
+}
+
 func TestStagedChunksDoNotPinTheWAL(t *testing.T) {
 	runTwoGroupScript(t, func(s *script) {
 		other := s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 2})

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
 // maxWakeupTime is the longest wait of an event for its batch, which lets events share batches.
@@ -40,6 +42,13 @@ func (l *loop) Post(event func()) {
 }
 
 func (l *loop) PostAndRun(event func()) { l.Post(event) }
+
+func (l *loop) PostTo(target eventloop.Loop, event func()) {
+	l.AssertOwner()
+	target.Post(event)
+}
+
+func (l *loop) DeferWakeup(wake func()) { wake() }
 
 func (l *loop) After(delay time.Duration, event func()) {
 	l.AssertOwner()

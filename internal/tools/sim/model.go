@@ -58,6 +58,7 @@ type tenant struct {
 	endOffset, endByte uint64
 	keys               []*key
 	streams            streamModel
+	consumers          consumerModel
 	// The start offset is at least observedStart, and trims explain at most requestedStart.
 	observedStart, requestedStart uint64
 

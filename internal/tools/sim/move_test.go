@@ -70,6 +70,30 @@ func TestTenantsLeaveAnOverloadedCellUnlessBalancingIsPaused(t *testing.T) {
 	})
 }
 
+// Overload is itself a cause of a slow node.
+func TestTenantsLeaveAnOverloadedCellWithASlowNodeAndAvoidAnotherSlowNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates minutes of load")
+	}
+	const payerRate = 10 * (fairlogv1.AppendCost + 50)
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 9, 3
+	runScriptWith(t, sizes, func(s *script) {
+		s.startPayers(1, 1, 1, 1, 1, 1, 2, 2, 3)
+		for _, groupID := range []uint32{1, 3} {
+			s.getMachine(metadata.GetNodeID(s.metadata.GetGroup(groupID).DesiredReplicas[1])).disk.syncDelay = 150 * time.Millisecond
+		}
+		s.advance(80 * time.Second)
+		var actual []uint64
+		for _, node := range s.getBalancePlan().GetNodes() {
+			actual = append(actual, (node.Rate+payerRate/2)/payerRate)
+		}
+		slices.Sort(actual)
+		expected := []uint64{1, 1, 1, 4, 4, 4, 4, 4, 4}
+		s.assertTrue(slices.Equal(actual, expected), "payers of each node = %v, expected %v", actual, expected)
+	})
+}
+
 func TestAddedNodesTakeLoadByThemselves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates minutes of load")

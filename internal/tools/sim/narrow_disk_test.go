@@ -168,14 +168,14 @@ func TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds(t *testing.T) {
 		starvedStatusCount := 0
 		countStatus := func(class transport.Class, frame []byte) bool {
 			envelope := &peerpb.Envelope{}
-			if class == transport.Control && envelope.UnmarshalVT(frame[1:]) == nil && envelope.GetStatus().GetCatchUpStarved() {
+			if class == transport.Control && envelope.UnmarshalVT(frame[1:]) == nil && envelope.GetStatus().GetBackgroundStarved() {
 				starvedStatusCount++
 			}
 			return false
 		}
 		s.getLink(s.a.id, s.b.id).dropsFrame, s.getLink(s.b.id, s.a.id).dropsFrame = countStatus, countStatus
 		s.measureCatchUpWriteRate()
-		s.assertTrue(starvedStatusCount > 0, "no status had CatchUpStarved, expected at least one")
+		s.assertTrue(starvedStatusCount > 0, "no status had BackgroundStarved, expected at least one")
 	})
 }
 

@@ -146,3 +146,6 @@ func (p *process) receiveFrame(senderID uint32, frame []byte) {
 	}
 	buffer.Release()
 }
+
+// HasBacklog implements transport.Sender.
+func (p *process) HasBacklog(uint32, transport.Class) bool { return false }

@@ -131,9 +131,13 @@ func (s *simulation) recreateRandomTenant(*machine) bool {
 	return t != nil
 }
 
-func (s *simulation) moveTenant(t *tenant, groupID uint32) {
+func newMoveCommand(t *tenant, groupID uint32) *metadatapb.Command {
 	move := &fairlogv1.MoveTenantRequest{Name: t.request.Name, GroupId: groupID}
-	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: move}}, nil)
+	return &metadatapb.Command{Operation: &metadatapb.Command_MoveTenant{MoveTenant: move}}
+}
+
+func (s *simulation) moveTenant(t *tenant, groupID uint32) {
+	s.proposeCommand(newMoveCommand(t, groupID), nil)
 }
 
 func (s *simulation) cancelMove(t *tenant, done func(*fairlogv1.Failure)) {

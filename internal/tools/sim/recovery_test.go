@@ -53,10 +53,14 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 	for _, group := range command.Groups {
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
+			if continuesInOtherGroup(record, command) {
+				continue
+			}
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
 			s.deferImportedAppends(m.process, t, command)
 			fenceTokens := s.findArchivedFences(t)
 			s.discardAppendsFrom(t, max(s.findRecoveredEnd(m.process, record), s.findSurvivingTargetEnd(record, command)))
+			s.limitLostConsumers(m.process, t, record)
 			for k, token := range fenceTokens {
 				k.fenceToken, t.expectsFences = token, true
 			}
@@ -69,6 +73,13 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 			s.discardRedirectedAppends(m, record)
 		}
 	}
+}
+
+// continuesInOtherGroup reports whether a lost move has taken the tenant of record to a group that command does not rebuild.
+func continuesInOtherGroup(record *metadatapb.Tenant, command *metadatapb.RecoverGroups) bool {
+	return slices.ContainsFunc(command.MoveTargets, func(target *metadatapb.FoundLog) bool {
+		return target.TenantId == record.Id && !(&recovery.Plan{Command: command}).RebuildsGroup(target.GroupId)
+	})
 }
 
 // discardRedirectedAppends keeps the source of record's move, its archive, and what the survivor m has indexed of its target.

@@ -171,12 +171,19 @@ func (s *script) expectLossOfSurvivingAppends(t *testing.T, expected uint64) {
 }
 
 func TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove(t *testing.T) {
-	recoverWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
+	runWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
 		s.loseMembersThatSaved(func() { s.moveAndAppend(sourceGroupID) })
-	}, func(s *script, expected uint64) {
-		epochs := s.metadata.GetTenant(s.tenant.id).Epochs // The report lists the start of the new epoch.
-		s.assertTrue(len(epochs) > 0 && epochs[len(epochs)-1].StartOffset <= s.tenant.endOffset, "epochs = %v, expected one that starts by offset %d", epochs, s.tenant.endOffset)
-		s.expectLossOfSurvivingAppends(t, expected)
+	})
+}
+
+// The tenant returns to its first group in between, so the survivor has dropped an earlier target.
+func TestRecoveryKeepsALogWhoseSurvivorLacksThreeMoves(t *testing.T) {
+	runWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
+		s.loseMembersThatSaved(func() {
+			for _, groupID := range []uint32{sourceGroupID, scriptGroupID, sourceGroupID} {
+				s.moveAndAppend(groupID)
+			}
+		})
 	})
 }
 

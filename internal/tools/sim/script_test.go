@@ -246,7 +246,11 @@ func (s *script) startWriters(writerCount, recordCount, recordBytes int) *load {
 }
 
 func (s *script) startGroupWriters(groupID uint32, writerCount, recordCount, recordBytes int) *load {
-	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID, RetentionBytes: 4 << 20})
+	return s.startWeightedWriters(groupID, 0, writerCount, recordCount, recordBytes)
+}
+
+func (s *script) startWeightedWriters(groupID, weight uint32, writerCount, recordCount, recordBytes int) *load {
+	l, t := &load{}, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID, Weight: weight, RetentionBytes: 4 << 20})
 	s.workload.isRunning = true
 	var sendNext func()
 	sendNext = func() {

@@ -19,6 +19,7 @@ type settings struct {
 	storage                            storage.Options  // Only its sizes, intervals and limits are set.
 	archive                            archiver.Options // Without the bucket. The zero value is no archive.
 	hasStreams                         bool             // Most writes have streams.
+	hasConsumers                       bool             // The workload changes and reads consumers.
 	shardCounts                        []int            // See drawShardCounts. Nil is one shard.
 	assumesNoRollback                  bool
 	replicationBytes, maxTenantCount   int // See node.Config.
@@ -69,5 +70,6 @@ func drawSettings(random *rand.Rand) settings {
 	if drawn.faultTime == 10*time.Second { // A third of the runs, without a draw that would change the others.
 		drawn.storage.DiskLimits = ioscheduler.Limits{BytesPerSecond: uint64(drawn.diskBandwidth), OperationsPerSecond: 3000}
 	}
+	drawn.storage.IsCalibrated = drawn.faultTime == 5*time.Second && drawn.diskBandwidth < 1e9 // A sixth. A faster disk would take more writes.
 	return drawn
 }

@@ -3,17 +3,22 @@ package sim
 import (
 	"math/rand/v2"
 
+	"github.com/hollowmere/fairlog/internal/engine/placement"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
-const maxShardCount = 4
+// maxShardCount includes the layout whose first shard has no data groups.
+const maxShardCount = placement.MinDedicatedControlShardCount
+
+// shardCountStream separates the draws of shard counts from the others of a seed.
+const shardCountStream = 4
 
 // drawShardCounts returns the shard counts that the machines take in turn. A third of the seeds have one shard on every
 // node, a third several, and the others differ between nodes and boots. It uses its own source, so that a seed with one shard
 // keeps its fingerprint.
 func drawShardCounts(seed uint64) []int {
-	random := rand.New(rand.NewPCG(seed, maxShardCount))
+	random := rand.New(rand.NewPCG(seed, shardCountStream))
 	switch random.IntN(3) {
 	case 0:
 		return nil

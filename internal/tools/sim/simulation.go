@@ -51,6 +51,7 @@ const (
 	checkRetention   Check = "retention"
 	checkCallback    Check = "callback"
 	checkReplicas    Check = "equal-replicas"
+	checkCapture     Check = "capture"
 	checkProgress    Check = "progress"
 	checkRecovery    Check = "recovery"
 	checkOwnership   Check = "ownership"
@@ -75,6 +76,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		s.settings.archive = drawArchiveOptions(random)
 	}
 	s.settings.hasStreams = seed%5 < 2
+	s.settings.hasConsumers = seed%7 < 3
 	err := s.runScenario(s.runRandomScenario)
 	return Result{Fingerprint: s.fingerprint.Sum64(), Counts: s.counts}, err
 }
@@ -113,6 +115,7 @@ type simulation struct {
 
 func newSimulation(random *rand.Rand, settings settings, trace io.Writer) *simulation {
 	settings.hasStreams = settings.hasStreams || forcesStreams
+	settings.hasConsumers = settings.hasConsumers || forcesConsumers
 	return &simulation{
 		random: random, settings: settings, trace: trace, fingerprint: xxhash.New(), counts: map[string]int{},
 		metadata: metadata.NewState(), model: newModel(), network: network{links: map[[2]uint32]*link{}},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestMoveContinuesAtTheSuccessorOfAStalledSource(t *testing.T) {
@@ -41,22 +42,42 @@ func TestSnapshotContinuesAtTheSuccessorOfAStalledSource(t *testing.T) {
 
 // The move's reads make the source's leader slow once. They must not follow the leadership to its successors.
 func TestMoveOnEquallySlowDisksCausesOneHandoff(t *testing.T) {
-	const targetGroupID = 2
-	sizes := makeScriptSettings()
-	sizes.groupCount, sizes.diskBandwidth = 2, 5e6
-	runScriptWith(t, sizes, func(s *script) {
-		for range 40 {
-			s.store(s.newWrite(s.tenant, 16, 60000))
-		}
-		s.advance(stepTimeout) // Only the move's handoffs count.
-		s.startPayments(50 * time.Millisecond)
-		firstTerm := s.a.getReplicaReport().Term
-		s.moveTenant(s.tenant, targetGroupID)
-		s.advance(stepTimeout)
-		s.waitFor("the move", func() bool { return s.metadata.GetTenant(s.tenant.id).GroupId == targetGroupID })
-		handoffCount := s.a.getReplicaReport().Term - firstTerm
+	runScriptWith(t, makeSlowMoveSettings(), func(s *script) {
+		handoffCount := s.countHandoffsOfMove()
 		s.assertTrue(handoffCount <= 1, "handoffCount = %d, expected at most 1", handoffCount)
 	})
+}
+
+func TestMoveOnEquallySlowDisksCausesOneHandoffAtAnotherSeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a long move")
+	}
+	runScriptWith(t, makeSlowMoveSettings(), func(s *script) {
+		s.random = newRandom(13)
+		handoffCount := s.countHandoffsOfMove()
+		knownissue.AllowFailure(t, "move-on-slow-disks-moves-leaders", handoffCount > 1, "handoffCount = %d, expected at most 1", handoffCount)
+	})
+}
+
+func makeSlowMoveSettings() settings {
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.diskBandwidth = 2, 5e6
+	return sizes
+}
+
+// countHandoffsOfMove moves a tenant of 38 MB beside its payments, and counts the new terms of the source group.
+func (s *script) countHandoffsOfMove() uint64 {
+	const targetGroupID = 2
+	for range 40 {
+		s.store(s.newWrite(s.tenant, 16, 60000))
+	}
+	s.advance(stepTimeout) // Only the move's handoffs count.
+	s.startPayments(50 * time.Millisecond)
+	firstTerm := s.a.getReplicaReport().Term
+	s.moveTenant(s.tenant, targetGroupID)
+	s.advance(stepTimeout)
+	s.waitFor("the move", func() bool { return s.metadata.GetTenant(s.tenant.id).GroupId == targetGroupID })
+	return s.a.getReplicaReport().Term - firstTerm
 }
 
 func TestEarlyRoundAtAStalledSourceBlocksNeitherTheTenantNorTheMove(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // archiveStreams stores a version of the first streamCount streams, and then two segments without streams.
@@ -156,43 +156,85 @@ func TestMaxKeyAgeExpiresTheKeysOfRetainedStreamRecords(t *testing.T) {
 	})
 }
 
-// The survivor has copied the floors of a snapshot, and not yet skipped the trimmed records that they count.
+// recoverWithLaterFloor follows the stop of c at endOffset. The first streamCount streams get a version that is trimmed, and
+// c copies some of their floors from a snapshot. It is recovered before it skips those records, and each stream must keep its version.
+func (s *script) recoverWithLaterFloor(endOffset uint64, streamCount int) {
+	logID, actual, expected := s.metadata.GetTenant(s.tenant.id).LogId, make([]uint64, streamCount), make([]uint64, streamCount)
+	for index := range expected {
+		expected[index] = uint64(len(s.tenant.streams[formatStreamName(index)]))
+	}
+	s.bucket.isDown = true
+	s.appendToStreams(streamCount, 10)
+	s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+	s.skipIdleTime(26 * time.Hour)
+	s.advance(5 * time.Second)
+	for range 150 { // Further pages follow that of the floor.
+		s.appendToStreams(streamNameCount, 10)
+	}
+	s.compactLogs(s.a, s.b)
+
+	s.c.restartNode()
+	s.waitFor("the start of node C", func() bool { return s.c.process.isServing() && s.c.process.engine != nil })
+	findVersions := func() {
+		keys := s.c.process.getGroupStore(scriptGroupID).Keys
+		s.c.process.engine.FindShard(scriptGroupID).GetLoop().Post(func() {
+			for index := range actual {
+				query := keyindex.StreamQuery{LogID: logID, Stream: s.tenant.hashStream(formatStreamName(index)), EndOffset: math.MaxUint32, StartDeadline: math.MaxInt64}
+				keys.FindStreamVersion(query, func(version uint64, _ int, _ error) { actual[index] = version })
+			}
+		})
+	}
+	s.c.disk.syncDelay = 100 * time.Millisecond // The copy waits for a flush after each page.
+	s.waitFor("the copy of the floor", func() bool { findVersions(); return slices.Max(actual) > slices.Max(expected) })
+	s.c.disk.syncDelay = 0
+	s.c.setIsolated(true)
+	s.advance(15 * time.Second)
+	s.assertTrue(s.c.process.getEndOffset(logID) == endOffset, "end offset at node C = %d, expected %d", s.c.process.getEndOffset(logID), endOffset)
+	s.a.stopNode(false)
+	s.b.stopNode(false)
+	s.bucket.isDown = false
+	s.loseAllButC()
+	findVersions()
+	s.advance(time.Second)
+	s.assertTrue(slices.Equal(actual, expected), "versions = %d, expected %d", actual, expected)
+}
+
 func TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.settings.hasStreams = true
-		name, logID := formatStreamName(0), s.metadata.GetTenant(s.tenant.id).LogId
 		s.appendToStreams(1, 10)
 		s.waitForRest()
 		s.c.stopNode(false)
-		endOffset, expected := s.tenant.endOffset, uint64(len(s.tenant.streams[name]))
-		s.appendToStreams(1, 10)
-		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
-		s.skipIdleTime(26 * time.Hour)
-		s.advance(5 * time.Second)
-		for range 150 { // Further pages follow that of the floor.
-			s.appendToStreams(streamNameCount, 10)
-		}
-		s.compactLogs(s.a, s.b)
-
-		s.c.restartNode()
-		s.waitFor("the start of node C", func() bool { return s.c.process.isServing() && s.c.process.engine != nil })
-		var actual uint64
-		findVersion := func() {
-			query := keyindex.StreamQuery{LogID: logID, Stream: s.tenant.hashStream(name), EndOffset: math.MaxUint32, StartDeadline: math.MaxInt64}
-			shard := s.c.process.getGroupStore(scriptGroupID)
-			s.c.process.engine.FindShard(scriptGroupID).GetLoop().Post(func() { shard.Keys.FindStreamVersion(query, func(version uint64, _ int, _ error) { actual = version }) })
-		}
-		s.c.disk.syncDelay = 100 * time.Millisecond // The copy waits for a flush after each page.
-		s.waitFor("the copy of the floor", func() bool { findVersion(); return actual > expected })
-		s.c.disk.syncDelay = 0
-		s.c.setIsolated(true)
-		s.advance(15 * time.Second)
-		s.assertTrue(s.c.process.getEndOffset(logID) == endOffset, "node C has skipped the trimmed appends")
-		s.loseAllButC()
-		findVersion()
-		s.advance(time.Second)
-		knownissue.ExpectFailure(t, "recovery-keeps-floor-of-lost-records", actual > expected, "version = %d, expected %d", actual, expected)
+		s.recoverWithLaterFloor(s.tenant.endOffset, 1)
+		s.appendToStreams(streamNameCount, 10)
 	})
+}
+
+// The entries of the surviving versions have expired, so only the floor that the copy has replaced has their count.
+func TestRecoveryRestoresTheFloorThatACopyHasReplaced(t *testing.T) {
+	t.Parallel()
+	for name, isSurvivorsFloor := range map[string]bool{"the survivor's": true, "the archive's": false} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.settings.hasStreams = true
+				s.archiveStreams(streamNameCount)
+				endOffset := s.tenant.endOffset
+				if !isSurvivorsFloor {
+					s.c.stopNode(false)
+					s.archiveStreams(streamNameCount)
+				}
+				s.trimAndExpireKeys(s.tenant.endOffset)
+				if isSurvivorsFloor {
+					s.c.stopNode(false)
+				}
+				s.recoverWithLaterFloor(endOffset, streamNameCount)
+				s.advance(520 * archiveInterval)
+				s.openBucketView().compareArchivedStreams(s.tenant)
+				s.trimAndExpireKeys(s.tenant.endOffset)
+				s.appendToStreams(streamNameCount, 10)
+			})
+		})
+	}
 }
 
 func TestStreamVersionsOutlastMovesBetweenRenewals(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func init() {
@@ -136,6 +137,28 @@ func TestNewLeaderHasCachedTheVersionsOfStreams(t *testing.T) {
 			result, failure := s.readStream(nodeapi.StreamRead{Name: []byte(formatStreamName(index)), FromVersion: 2})
 			s.assertTrue(failure == nil && result.LookupCount == 0, "stream %d took %d lookups with failure %v, expected none", index, result.LookupCount, failure)
 		}
+	})
+}
+
+func TestRestartedLeaderHasCachedTheVersionsOfStreams(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.moveLeader(s.a)
+		s.appendToStreams(streamNameCount, 10)
+		s.advance(time.Second)
+		isFlushed := false
+		s.b.process.Post(func() { s.b.process.store.RequestCheckpoint(func() { isFlushed = true }) })
+		s.waitFor("the checkpoint", func() bool { return isFlushed })
+		s.restartUntilReady(s.b)
+		s.waitForRest()
+		s.moveLeader(s.b)
+		actual := 0
+		for index := range streamNameCount {
+			result, failure := s.readStream(nodeapi.StreamRead{Name: []byte(formatStreamName(index)), FromVersion: 2})
+			s.assertTrue(failure == nil, "the read of stream %d failed with %v", index, failure)
+			actual += result.LookupCount
+		}
+		knownissue.ExpectFailure(s.t, "cold-stream-cache-misses-latency", actual > 0, "lookups on disk = %d, expected none", actual)
 	})
 }
 

@@ -41,6 +41,9 @@ func (s *simulation) startWorkload() {
 	for index := 0; s.settings.hasStreams && index < 8; index++ {
 		s.workload.operations = append(s.workload.operations, s.runVersionedAppend, s.runStreamRead)
 	}
+	for index := 0; s.settings.hasConsumers && index < 6; index++ {
+		s.workload.operations = append(s.workload.operations, s.runConsumerChange, s.runConsumerRead)
+	}
 	s.startOperation()
 }
 

@@ -13,6 +13,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/socketpoll"
 )
 
 // Preface has the length of HTTP/2's preface and another first byte, so a node without this protocol rejects it at once.
@@ -47,6 +49,10 @@ type Connection struct {
 	// They replace the echo of a Ping that is queued behind that payload.
 	ProgressInterval time.Duration
 
+	// Polled is the socket below Conn if a poller has it, and otherwise nil. See polled.go.
+	Polled *socketpoll.Socket
+
+	unread       []byte // Precedes reader.
 	reader       *bufio.Reader
 	header       [headerBytes]byte
 	nextPingTime time.Time // For ProgressInterval. Zero while a header is read.
@@ -81,6 +87,11 @@ func (c *Connection) AppendPayload(buffer []byte, byteCount int) ([]byte, error)
 type progressReader struct{ *Connection }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
+	if len(r.unread) > 0 {
+		byteCount := copy(buffer, r.unread)
+		r.unread = r.unread[:copy(r.unread, r.unread[byteCount:])]
+		return byteCount, nil
+	}
 	byteCount, err := r.reader.Read(buffer)
 	if err == nil && !r.nextPingTime.IsZero() && time.Until(r.nextPingTime) <= 0 {
 		err = r.WriteFrame(Ping, nil)
@@ -103,6 +114,13 @@ func (c *Connection) SendMsg(message any) error {
 }
 
 func (c *Connection) writeBuffer(kind Kind, buffer Buffer) error {
+	if err := c.queueBuffer(kind, buffer); err != nil || c.Polled == nil {
+		return err
+	}
+	return c.Polled.AwaitSent()
+}
+
+func (c *Connection) queueBuffer(kind Kind, buffer Buffer) error {
 	frame := *buffer.data
 	frame[0] = byte(kind)
 	binary.BigEndian.PutUint32(frame[1:], uint32(buffer.SizeVT()))

@@ -27,6 +27,11 @@ type unmarshaler interface {
 	UnmarshalVTUnsafe(data []byte) error
 }
 
+// BufferOwner is a message that supplies the memory for its copy of the data.
+type BufferOwner interface {
+	GetBuffer(sizeBytes int) []byte
+}
+
 // Name returns the content subtype of standard protobuf.
 func (Codec) Name() string { return "proto" }
 
@@ -61,6 +66,11 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 // The string and bytes fields of a fairlog message alias one private copy of data, so retaining one
 // field retains the whole message, and strings are not checked to be UTF-8.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if owner, ok := value.(BufferOwner); ok {
+		buffer := owner.GetBuffer(data.Len())
+		data.CopyTo(buffer)
+		return UnmarshalInPlace(buffer, value)
+	}
 	return UnmarshalInPlace(data.Materialize(), value)
 }
 

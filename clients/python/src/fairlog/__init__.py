@@ -2,8 +2,11 @@
 
 from fairlog._async_client import AsyncClient
 from fairlog._client import Client, Writer
+from fairlog._consumers import ConsumerLag
 from fairlog._errors import (
+    ConsumerNotFoundError,
     FairlogError,
+    GenerationMismatchError,
     InvalidArgumentError,
     KeyConflictError,
     NotStoredError,
@@ -19,6 +22,8 @@ from fairlog._keys import generate_key
 from fairlog._types import (
     AppendOptions,
     AppendResult,
+    ConsumeOptions,
+    Consumer,
     Key,
     KeyOptions,
     KeyResult,
@@ -30,6 +35,8 @@ from fairlog._types import (
     StreamOptions,
     StreamPage,
     TailBatch,
+    TailOptions,
+    TenantSelection,
 )
 from fairlog._writer import AsyncWriter
 
@@ -39,7 +46,12 @@ __all__ = [
     "AsyncClient",
     "AsyncWriter",
     "Client",
+    "ConsumeOptions",
+    "Consumer",
+    "ConsumerLag",
+    "ConsumerNotFoundError",
     "FairlogError",
+    "GenerationMismatchError",
     "InvalidArgumentError",
     "Key",
     "KeyConflictError",
@@ -58,7 +70,9 @@ __all__ = [
     "StreamOptions",
     "StreamPage",
     "TailBatch",
+    "TailOptions",
     "TenantNotFoundError",
+    "TenantSelection",
     "ThrottledError",
     "VersionMismatchError",
     "Writer",

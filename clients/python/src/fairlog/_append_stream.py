@@ -20,6 +20,7 @@ MAX_OVERHEAD_BYTES = 768  # Of an append's tenant, keys and other fields, beyond
 
 _PREDECESSOR_NOT_SENT = create_refusal(Reason.PREDECESSOR_MISSING, "the writer's previous append was not stored")
 _TOKEN_REPLACED = create_refusal(Reason.UNAUTHENTICATED, "the stream's token is no longer valid")
+_LEADER_REPLACED = create_refusal(Reason.NOT_LEADER, "the stream's node is no longer a leader")
 _WINDOW_FULL = create_refusal(Reason.THROTTLED, "the tenant is over its share, and its appends wait in the client")
 _WINDOW_FULL.retry_after.FromMilliseconds(100)
 
@@ -103,6 +104,10 @@ class AppendStream:
         self._wakeup.set()
         return send
 
+    def leave_node(self) -> None:
+        """Redirect the unsent appends. The node answers those in flight, and then ends the stream."""
+        self._close_queues(_LEADER_REPLACED)
+
     async def _run_stream(self) -> None:
         failure = Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the append stream has ended")
         try:
@@ -110,11 +115,13 @@ class AppendStream:
             self.token = self.node.session.fetch_token()
             rpc = log_pb2_grpc.LogServiceStub(channel).AppendStream(metadata=self.node.create_metadata(self.token))
             sender = self.node.session.start_task(self._send_batches(rpc))
+            watcher = self.node.session.start_task(self.node.session.watch_token_key(self.token, self._replace_stream))
             try:
                 while (batch := await rpc.read()) is not grpc.aio.EOF:
                     self._apply_results(batch)
             finally:
                 sender.cancel()
+                watcher.cancel()
                 rpc.cancel()
         except grpc.aio.AioRpcError as error:
             failure = find_failure(error)  # A node that ends with a refusal has answered every append that it accepted.
@@ -208,4 +215,7 @@ class AppendStream:
                 self._ready_windows[window] = None
                 self._wakeup.set()
         if depends_on_token and self.node.session.is_token_replaced(self.token):
-            self._close_queues(_TOKEN_REPLACED)  # The node answers the appends in flight, and then ends the stream.
+            self._replace_stream()
+
+    def _replace_stream(self) -> None:
+        self._close_queues(_TOKEN_REPLACED)  # The node answers the appends in flight, and then ends the stream.

@@ -1,7 +1,7 @@
 """The client for asyncio."""
 
 import math
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from datetime import datetime
 from typing import Self, Unpack
 
@@ -9,6 +9,8 @@ import grpc
 
 from fairlog._append import Append
 from fairlog._call import Call
+from fairlog._consume import Worker, report_final_error
+from fairlog._consumers import ConsumerCalls, ConsumerLag, convert_consumer, create_lag_request
 from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError
 from fairlog._keys import set_timestamp, split_key
@@ -18,6 +20,8 @@ from fairlog._tail import Tail, report_error
 from fairlog._types import (
     AppendOptions,
     AppendResult,
+    ConsumeOptions,
+    Consumer,
     Key,
     KeyOptions,
     KeyResult,
@@ -28,11 +32,13 @@ from fairlog._types import (
     StreamOptions,
     StreamPage,
     TailBatch,
+    TailOptions,
+    TenantSelection,
     convert_position,
     convert_records,
 )
 from fairlog._writer import AsyncWriter
-from fairlog.v1 import log_pb2
+from fairlog.v1 import consumer_pb2, log_pb2
 
 DEFAULT_MAX_PENDING_APPENDS = 1024
 
@@ -67,6 +73,7 @@ class AsyncClient:
             raise TypeError(f"token is of type {type(token).__name__}, expected str or a function")
         session = Session((lambda: token) if isinstance(token, str) else token, credentials)
         self._dispatcher = Dispatcher(session, endpoints)
+        self._consumers = ConsumerCalls(self._dispatcher)
         self._retry = retry or RetryPolicy()
 
     async def __aenter__(self) -> Self:
@@ -217,12 +224,13 @@ class AsyncClient:
 
     async def tail(
         self,
-        positions: Mapping[str, Position | int],
+        positions: Mapping[str, Position | int] | None = None,
         *,
         max_bytes: int = 1 << 20,
         on_error: Callable[[FairlogError], object] | None = None,
+        **options: Unpack[TailOptions],
     ) -> AsyncGenerator[TailBatch, None]:
-        """Follow tenants from their `positions`, with no gap or repeat.
+        """Follow tenants from their `positions`, and those that `options` select, with no gap or repeat.
 
         Once it has reached a leader, it resumes after any node failure, leader change or move, with no time limit.
 
@@ -230,7 +238,7 @@ class AsyncClient:
             on_error: Receives an error that ends one `tenant`, such as `OffsetTrimmedError`, while the others go on.
                 Without it, the iterator raises that error. The iterator ends once no tenant is left.
         """
-        tail = self._create_tail(positions, max_bytes)
+        tail = self._create_tail(positions or {}, max_bytes, options)
         try:
             while event := await tail.receive_event():
                 if isinstance(event, TailBatch):
@@ -240,5 +248,98 @@ class AsyncClient:
         finally:
             tail.stop_followers()
 
-    def _create_tail(self, positions: Mapping[str, Position | int], max_bytes: int) -> Tail:
-        return Tail(self._dispatcher, positions, max_bytes, self._retry)
+    def _create_tail(self, positions: Mapping[str, Position | int], max_bytes: int, options: TailOptions) -> Tail:
+        return Tail(self._dispatcher, positions, max_bytes, self._retry, options)
+
+    async def consume(
+        self,
+        consumer: str,
+        handler: Callable[[TailBatch], Awaitable[object]],
+        *,
+        on_error: Callable[[FairlogError], object] | None = None,
+        **options: Unpack[ConsumeOptions],
+    ) -> None:
+        """Await `handler` for the records from the consumer's positions on, and commit the position after each batch.
+
+        Each record is handled at least once, and a tenant's records in order. The call first takes each tenant over,
+        which fences the previous worker. A cancellation or an exception ends it, after a last commit.
+
+        Args:
+            on_error: Receives an error that ends one `tenant`, such as `GenerationMismatchError`, while the others go
+                on. Without it, the call raises that error, except that of a deleted tenant which `tenants` lacks.
+        """
+        worker = self._create_worker(consumer, options)
+        with report_final_error() as final_errors:
+            try:
+                while event := await worker.tail.receive_event():
+                    if isinstance(event, TailBatch):
+                        if event.records:
+                            await handler(event)
+                        worker.record_handled(event)
+                    else:
+                        worker.report_error(event, on_error)
+            finally:
+                final_errors.append(await worker.finish())
+
+    def _create_worker(self, consumer: str, options: ConsumeOptions) -> Worker:
+        return Worker(self._dispatcher, consumer, options, self._retry)
+
+    async def put_consumer(
+        self,
+        tenant: str,
+        name: str,
+        position: Position | int,
+        *,
+        expected_generation: int,
+        key: str | None = None,
+        retry: RetryPolicy | None = None,
+    ) -> Consumer:
+        """Store `position` if the consumer has `expected_generation`, or create it with 0.
+
+        Args:
+            key: Identifies the put in its retries. The default is random.
+
+        Raises:
+            GenerationMismatchError: Another writer has changed the consumer. If an earlier attempt may have been
+                stored before that, the error is an `OutcomeUnknownError` with the reason "GENERATION_MISMATCH".
+        """
+        start, policy = convert_position(position), retry or self._retry
+        return await self._consumers.put_consumer(tenant, name, start, expected_generation, key, policy)
+
+    async def get_consumer(self, tenant: str, name: str, *, retry: RetryPolicy | None = None) -> Consumer:
+        """Return a consumer's position, generation and lag, or raise `ConsumerNotFoundError`. It is linearizable."""
+        request, policy = consumer_pb2.GetConsumerRequest(tenant=tenant, name=name), retry or self._retry
+        return convert_consumer(
+            await self._consumers.call_leader("GetConsumer", request, consumer_pb2.Consumer, policy)
+        )
+
+    async def list_consumers(self, tenant: str, *, retry: RetryPolicy | None = None) -> list[Consumer]:
+        """Return all consumers of `tenant`, sorted by name. It is linearizable."""
+        request, response_type = consumer_pb2.ListConsumersRequest(tenant=tenant), consumer_pb2.ListConsumersResponse
+        response = await self._consumers.call_leader("ListConsumers", request, response_type, retry or self._retry)
+        return list(map(convert_consumer, response.consumers))
+
+    async def delete_consumer(
+        self, tenant: str, name: str, *, expected_generation: int = 0, retry: RetryPolicy | None = None
+    ) -> None:
+        """Delete a consumer, which fences its workers. An `expected_generation` of 0 matches any."""
+        request = consumer_pb2.DeleteConsumerRequest(tenant=tenant, name=name, expected_generation=expected_generation)
+        response_type = consumer_pb2.DeleteConsumerResponse
+        await self._consumers.call_leader("DeleteConsumer", request, response_type, retry or self._retry)
+
+    async def get_consumer_lag(
+        self,
+        name: str,
+        *,
+        tenants: Sequence[str] | None = None,
+        include_missing: bool = False,
+        retry: RetryPolicy | None = None,
+        **selection: Unpack[TenantSelection],
+    ) -> ConsumerLag:
+        """Return a consumer in all tenants of the token, in those of `selection`, or in `tenants`.
+
+        Args:
+            include_missing: Also returns the tenants without it, with generation 0 and their oldest retained record.
+        """
+        request = create_lag_request(name, include_missing=include_missing, **selection)
+        return (await self._consumers.fetch_lag(request, tenants, retry or self._retry))[0]

@@ -69,15 +69,16 @@ class Call:
 
     def __init__(
         self,
-        tenant: str,
+        tenant: str | None,
         tenant_id: int,
         retry: RetryPolicy,
         default_timeout: float = DEFAULT_TIMEOUT,
         default_attempt_timeout: float = DEFAULT_ATTEMPT_TIMEOUT,
     ) -> None:
-        if not 0 < (tenant_bytes := len(tenant.encode())) <= MAX_TENANT_BYTES:
+        """Without a `tenant`, the call goes to any node."""
+        if tenant is not None and not 0 < (tenant_bytes := len(tenant.encode())) <= MAX_TENANT_BYTES:
             raise create_argument_error(f"tenant has {tenant_bytes} bytes, expected 1 to {MAX_TENANT_BYTES}")
-        self.tenant = tenant
+        self.tenant = tenant or ""
         self._has_given_tenant_id = bool(tenant_id)
         self.is_pinned = bool(tenant_id)  # The call fails instead of following the name to another tenant.
         # Fixed at the first send, so that a retry cannot reach a new tenant of the same name.

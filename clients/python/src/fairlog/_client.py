@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import functools
+import inspect
 import os
 import threading
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
@@ -12,11 +13,15 @@ from typing import Self, TypeVar, Unpack
 import grpc
 
 from fairlog._async_client import DEFAULT_MAX_PENDING_APPENDS, AsyncClient
+from fairlog._consume import report_final_error
+from fairlog._consumers import ConsumerLag
 from fairlog._errors import FairlogError
 from fairlog._tail import report_error
 from fairlog._types import (
     AppendOptions,
     AppendResult,
+    ConsumeOptions,
+    Consumer,
     Key,
     KeyOptions,
     KeyResult,
@@ -26,6 +31,8 @@ from fairlog._types import (
     StreamOptions,
     StreamPage,
     TailBatch,
+    TailOptions,
+    TenantSelection,
 )
 from fairlog._writer import AsyncWriter
 
@@ -184,13 +191,14 @@ class Client:
 
     def tail(
         self,
-        positions: Mapping[str, Position | int],
+        positions: Mapping[str, Position | int] | None = None,
         *,
         max_bytes: int = 1 << 20,
         on_error: Callable[[FairlogError], object] | None = None,
+        **options: Unpack[TailOptions],
     ) -> Generator[TailBatch, None, None]:
         """Follow tenants from their `positions`. See `AsyncClient.tail`. `on_error` runs on the iterating thread."""
-        tail = self._client._create_tail(positions, max_bytes)
+        tail = self._client._create_tail(positions or {}, max_bytes, options)
         try:
             while event := self._thread.wait_for_result(tail.receive_event()):
                 if isinstance(event, TailBatch):
@@ -200,3 +208,74 @@ class Client:
         finally:
             # This does not wait, because the garbage collector can run it on any thread.
             self._thread.loop.call_soon_threadsafe(tail.stop_followers)
+
+    def consume(
+        self,
+        consumer: str,
+        handler: Callable[[TailBatch], object],
+        *,
+        on_error: Callable[[FairlogError], object] | None = None,
+        **options: Unpack[ConsumeOptions],
+    ) -> None:
+        """Call `handler` on this thread for each batch, and commit its position. See `AsyncClient.consume`."""
+        worker = self._client._create_worker(consumer, options)
+        with report_final_error() as final_errors:
+            try:
+                while event := self._thread.wait_for_result(worker.tail.receive_event()):
+                    if not isinstance(event, TailBatch):
+                        worker.report_error(event, on_error)
+                    elif event.records and inspect.isawaitable(handler(event)):
+                        raise TypeError("handler has returned an awaitable: use AsyncClient.consume")
+                    else:
+                        self._thread.loop.call_soon_threadsafe(worker.record_handled, event)
+            finally:
+                final_errors.append(self._thread.wait_for_result(worker.finish()))
+
+    def put_consumer(
+        self,
+        tenant: str,
+        name: str,
+        position: Position | int,
+        *,
+        expected_generation: int,
+        key: str | None = None,
+        retry: RetryPolicy | None = None,
+    ) -> Consumer:
+        """Store `position` if the consumer has `expected_generation`. See `AsyncClient.put_consumer`."""
+        return self._thread.wait_for_result(
+            self._client.put_consumer(
+                tenant, name, position, expected_generation=expected_generation, key=key, retry=retry
+            )
+        )
+
+    def get_consumer(self, tenant: str, name: str, *, retry: RetryPolicy | None = None) -> Consumer:
+        """Return a consumer's position, generation and lag, or raise `ConsumerNotFoundError`. It is linearizable."""
+        return self._thread.wait_for_result(self._client.get_consumer(tenant, name, retry=retry))
+
+    def list_consumers(self, tenant: str, *, retry: RetryPolicy | None = None) -> list[Consumer]:
+        """Return all consumers of `tenant`, sorted by name. It is linearizable."""
+        return self._thread.wait_for_result(self._client.list_consumers(tenant, retry=retry))
+
+    def delete_consumer(
+        self, tenant: str, name: str, *, expected_generation: int = 0, retry: RetryPolicy | None = None
+    ) -> None:
+        """Delete a consumer, which fences its workers. An `expected_generation` of 0 matches any."""
+        self._thread.wait_for_result(
+            self._client.delete_consumer(tenant, name, expected_generation=expected_generation, retry=retry)
+        )
+
+    def get_consumer_lag(
+        self,
+        name: str,
+        *,
+        tenants: Sequence[str] | None = None,
+        include_missing: bool = False,
+        retry: RetryPolicy | None = None,
+        **selection: Unpack[TenantSelection],
+    ) -> ConsumerLag:
+        """Return a consumer in many tenants. See `AsyncClient.get_consumer_lag`."""
+        return self._thread.wait_for_result(
+            self._client.get_consumer_lag(
+                name, tenants=tenants, include_missing=include_missing, retry=retry, **selection
+            )
+        )

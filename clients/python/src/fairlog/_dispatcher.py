@@ -1,6 +1,7 @@
 """Runs the attempts of every kind of call."""
 
 import asyncio
+import copy
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
@@ -32,6 +33,8 @@ class Dispatcher:
     def __init__(self, session: Session, endpoints: Sequence[str]) -> None:
         self.session = session
         self.is_closed = False
+        self.close_callbacks: set[Callable[[], object]] = set()
+        """End the waits of callers that are between two calls."""
         self._router = Router(session, endpoints)
         self._calls: set[Call] = set()
         self._callers: set[asyncio.Task[None]] = set()
@@ -54,6 +57,9 @@ class Dispatcher:
                     async with self._create_timeout(loop, call.attempt_deadline, now) as call.timeout_scope:
                         if delay:
                             await asyncio.sleep(delay)
+                        if not call.tenant:
+                            node = router.get_preferred_node()
+                            return await send(call, node)
                         call.route, node = await router.locate_leader(call.tenant)
                         call.tenant_id = call.tenant_id or call.route.tenant_id
                         router.watch_call(call, node)
@@ -75,7 +81,10 @@ class Dispatcher:
                 is_redirect = self._update_route(call, node, failure, follows_hint=redirect_count < MAX_HINT_COUNT)
                 if not is_redirect and failure.reason in TOKEN_REASONS and self.session.is_token_replaced(token):
                     token_count += 1
-                    is_redirect = token_count <= MAX_TOKEN_COUNT
+                    if is_redirect := token_count <= MAX_TOKEN_COUNT:
+                        # The call can end before its next send, and no node has refused the current token.
+                        failure = last_failure = copy.copy(failure)
+                        failure.reason = Reason.UNAVAILABLE
                 if not is_redirect and failure.reason not in TRANSIENT_REASONS:
                     raise call.create_error(failure)
 
@@ -109,7 +118,10 @@ class Dispatcher:
 
     def _update_route(self, call: Call, node: Node | None, failure: Failure, *, follows_hint: bool) -> bool:
         """Apply the failure of `call` at `node` to its route, and report whether it is a redirect."""
-        if node and failure.reason in ROUTING_REASONS:
+        if not call.tenant:
+            if node and failure.reason in TRANSIENT_REASONS:
+                self._router.skip_node(node)
+        elif node and failure.reason in ROUTING_REASONS:
             self._router.apply_failure(call.route, node, failure, follows_hint=follows_hint)
         elif node and failure.reason == Reason.TIMEOUT:
             self._router.start_search(call.route)  # A short attempt ends before a silent node is probed.
@@ -133,6 +145,8 @@ class Dispatcher:
         """Return the append stream of `node`, which is started if there is none."""
         stream = self._streams.get(node)
         if not stream or not stream.is_open:
+            for former_leader in self._streams.keys() - self._router.list_leaders():
+                self._streams.pop(former_leader).leave_node()  # Its connection can then become idle.
             stream = self._streams[node] = AppendStream(node)
         return stream
 
@@ -144,6 +158,8 @@ class Dispatcher:
     async def close(self) -> None:
         """End every call with its true outcome, and then the tasks and connections."""
         self.is_closed = True
+        for callback in list(self.close_callbacks):
+            callback()
         for call in self._calls:
             call.abort_attempt(CLOSED)
         while self._calls or self._callers:  # noqa: ASYNC110 - Each aborted call ends within a few iterations of the event loop.

@@ -93,6 +93,19 @@ class VersionMismatchError(NotStoredError):
         return dict(self.failure.current_versions)
 
 
+class GenerationMismatchError(NotStoredError):
+    """A consumer's generation differs from `expected_generation`."""
+
+    @property
+    def current_generation(self) -> int:
+        """0 if the consumer does not exist."""
+        return self.failure.current_generation
+
+
+class ConsumerNotFoundError(NotStoredError):
+    """The tenant has no consumer of that name."""
+
+
 class OffsetTrimmedError(NotStoredError):
     """A read began below the start of the log, or at a trimmed version of a stream."""
 
@@ -112,7 +125,9 @@ class PositionDiscardedError(NotStoredError):
 
 
 _REFUSAL_TYPES: dict[int, type[NotStoredError]] = {
+    Reason.GENERATION_MISMATCH: GenerationMismatchError,
     Reason.INVALID_ARGUMENT: InvalidArgumentError,
+    Reason.NOT_EXISTS: ConsumerNotFoundError,
     Reason.OFFSET_MISMATCH: OffsetMismatchError,
     Reason.OFFSET_TRIMMED: OffsetTrimmedError,
     Reason.POSITION_DISCARDED: PositionDiscardedError,

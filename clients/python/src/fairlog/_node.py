@@ -1,6 +1,7 @@
 """The connections to one node."""
 
 import asyncio
+import contextlib
 import enum
 import logging
 import math
@@ -21,6 +22,7 @@ Response = TypeVar("Response", bound=Message)
 
 CONNECT_POLL_INTERVAL = 0.005
 LOOKUP_TIMEOUT = 5.0
+TOKEN_KEY_CHECK_INTERVAL = 5.0
 MAX_RPC_TIMEOUT = 86_400.0
 
 _CHANNEL_OPTIONS = (
@@ -29,6 +31,7 @@ _CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),
     ("grpc.dns_min_time_between_resolutions_ms", 500),  # The default keeps a node's previous IP address for 30 s.
+    ("grpc.client_idle_timeout_ms", 30_000),  # A search connects to every replica, and nodes limit their connections.
     # Pings replace a half-open connection.
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 10_000),
@@ -91,6 +94,19 @@ class Session:
             return token is not None and self.fetch_token() != token
         except AttemptError:
             return False
+
+    async def watch_token_key(self, stream_token: str, replace_stream: Callable[[], None]) -> None:
+        """Call `replace_stream` once the current token has another cluster key than `stream_token`.
+
+        An open stream would otherwise keep its key in use, and `fairlog key retire` would refuse that key.
+        """
+        while True:
+            await asyncio.sleep(TOKEN_KEY_CHECK_INTERVAL)
+            with contextlib.suppress(AttemptError):
+                header, dot, _ = self.fetch_token().partition(".")  # The header of a JWT names its key.
+                if dot and not stream_token.startswith(header + dot):
+                    break
+        replace_stream()
 
 
 class Node:

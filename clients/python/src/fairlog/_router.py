@@ -56,6 +56,18 @@ class Router:
         self._next_lookups: dict[bool, _Lookup] = {}
         self._lookup_locks = {True: asyncio.Lock(), False: asyncio.Lock()}
 
+    def get_preferred_node(self) -> Node:
+        return self._preferred_node
+
+    def list_leaders(self) -> set[Node]:
+        return {group.leader for group in self._groups.values() if group.leader}
+
+    def skip_node(self, node: Node) -> None:
+        """Prefer the node after one that has failed."""
+        if node is self._preferred_node:
+            nodes = list(self.nodes.values())
+            self._preferred_node = nodes[(nodes.index(node) + 1) % len(nodes)]
+
     async def locate_leader(self, tenant: str) -> tuple[Route, Node]:
         """Wait until the leader of `tenant` is known, or raise `AttemptError`."""
         while True:

@@ -2,16 +2,19 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field, replace
 
 import grpc
 
 from fairlog._call import TRANSIENT_REASONS, AttemptError, Call, find_failure
+from fairlog._consumers import ConsumerCalls
+from fairlog._discovery import Discovery
 from fairlog._dispatcher import Dispatcher, send_unary
-from fairlog._errors import FairlogError, create_argument_error
+from fairlog._errors import FairlogError, OffsetTrimmedError, create_argument_error
 from fairlog._node import Lane, Node
-from fairlog._types import Position, RetryPolicy, TailBatch, convert_position, convert_records
+from fairlog._streams import MAX_NAME_BYTES
+from fairlog._types import Consumer, Position, RetryPolicy, TailBatch, TailOptions, convert_position, convert_records
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
@@ -21,6 +24,8 @@ MAX_CONCURRENT_LOOKUPS = 64
 # A restart costs time for each tenant that the node has already.
 RESTART_DELAY = 0.005
 RESTART_DELAY_PER_TENANT = 0.0001
+
+MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL = 0.1, 600
 
 _UNLIMITED = RetryPolicy(timeout=math.inf, attempt_timeout=math.inf)
 
@@ -34,6 +39,12 @@ class _Cursor(Call):
         super().__init__(tenant, position.tenant_id, _UNLIMITED)
         self.position = position  # After the last batch that the consumer has taken.
         self.stream: _Stream | None = None  # The only stream whose responses count.
+        self.found: Consumer | None = None  # Set if a search has supplied the position.
+        # The log's end when it was found without the consumer, and 0 from the first batch on.
+        # The position follows a trim up to there, because it stands for the oldest retained record.
+        self.max_start_offset = 0
+        self.follower: asyncio.Task[None] | None = None
+        self.successor: _Cursor | None = None  # A later tenant of the same name, which starts once this one has ended.
 
     def interrupt_attempt(self, failure: Failure, token: str | None) -> None:
         self.stream = None
@@ -54,6 +65,17 @@ class _NodeState:
     restart: asyncio.TimerHandle | None = None
 
 
+@dataclass(slots=True)
+class _TenantEnd:
+    cursor: _Cursor | None  # None if the tenant was never followed.
+    error: FairlogError
+
+
+@dataclass(slots=True)
+class _SearchEnd:
+    error: FairlogError | None  # Ends the whole tail.
+
+
 class Tail:
     """Responses and failures reach the consumer through one queue, and only the consumer advances a position.
 
@@ -61,63 +83,156 @@ class Tail:
     """
 
     def __init__(
-        self, dispatcher: Dispatcher, positions: Mapping[str, Position | int], max_bytes: int, retry: RetryPolicy
+        self,
+        dispatcher: Dispatcher,
+        positions: Mapping[str, Position | int],
+        max_bytes: int,
+        retry: RetryPolicy,
+        options: TailOptions,
     ) -> None:
-        if not positions:
+        if unknown_names := options.keys() - TailOptions.__optional_keys__:
+            raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
+        self._discovery = Discovery(ConsumerCalls(dispatcher), positions, options, retry)
+        if not positions and not self._discovery.has_work():
             raise create_argument_error("positions has 0 tenants, expected at least 1")
+        self._stream_prefix, interval = options.get("stream_prefix", ""), options.get("heartbeat_interval")
+        if len(self._stream_prefix.encode()) > MAX_NAME_BYTES:
+            raise create_argument_error(f"stream_prefix is too long, expected at most {MAX_NAME_BYTES} bytes")
+        if interval is not None and not MIN_HEARTBEAT_INTERVAL <= interval <= MAX_HEARTBEAT_INTERVAL:
+            limits = f"{MIN_HEARTBEAT_INTERVAL} to {MAX_HEARTBEAT_INTERVAL}"
+            raise create_argument_error(f"heartbeat_interval is {interval}, expected {limits}")
+        self._request = log_pb2.TailRequest(
+            max_bytes=max_bytes, stream_prefix=self._stream_prefix, heartbeat_interval_ms=round((interval or 0) * 1000)
+        )
+        self.take_over: Callable[[Consumer], Awaitable[Consumer]] | None = None
+        """Runs before a found tenant is followed, and returns its current consumer."""
         self._retry = retry
-        self._followers: list[asyncio.Task[None]] = []
-        self._active_count = len(positions)
         self._dispatcher = dispatcher
-        self._max_bytes = log_pb2.TailRequest(max_bytes=max_bytes).max_bytes
-        self._cursors = [_Cursor(tenant, convert_position(position)) for tenant, position in positions.items()]
-        for cursor in self._cursors:  # Protobuf checks the ranges here instead of in a shared stream.
+        self._has_started = False
+        self._searcher: asyncio.Task[None] | None = None
+        self._is_searching = self._discovery.has_work()  # Until the consumer has taken the searcher's last event.
+        self._cursors = {
+            tenant: _Cursor(tenant, convert_position(position))
+            for tenant, position in positions.items()
+            if tenant not in self._discovery.named_tenants
+        }
+        for cursor in self._cursors.values():  # Protobuf checks the ranges here instead of in a shared stream.
             position = cursor.position
             log_pb2.TailPosition(tenant_id=position.tenant_id, log_epoch=position.log_epoch, offset=position.offset)
         self._nodes: dict[Node, _NodeState] = {}
         self._lookup_slots = asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS)
-        self._events: asyncio.Queue[tuple[_Stream, log_pb2.TailResponse | Failure] | FairlogError] = asyncio.Queue()
+        self._events: asyncio.Queue[tuple[_Stream, log_pb2.TailResponse | Failure] | _TenantEnd | _SearchEnd] = (
+            asyncio.Queue()
+        )
         self._response_slot = asyncio.Semaphore(1)  # Bounds the responses in the queue.
 
     async def receive_event(self) -> TailBatch | FairlogError | None:
         """Return the next batch, the error that ends one tenant, or None once no tenant is left."""
-        if not self._followers:
-            await self._check_cluster()
-            self._followers = [self._dispatcher.start_caller(self._follow_tenant(cursor)) for cursor in self._cursors]
-        while self._active_count:
+        if not self._has_started:
+            await self._start_followers()
+        while self._cursors or self._is_searching:
             event = await self._events.get()
-            if isinstance(event, FairlogError):
-                self._active_count -= 1
-                if event.reason == "UNAUTHENTICATED" or self._dispatcher.is_closed:
-                    raise event
-                return event
-            if batch := self._apply_event(*event):
+            if isinstance(event, _SearchEnd):
+                self._is_searching = False
+                if event.error:
+                    raise event.error
+            elif isinstance(event, _TenantEnd):
+                if event.error.reason == "UNAUTHENTICATED" or self._dispatcher.is_closed:
+                    raise event.error
+                if event.cursor and event.error.reason == "TENANT_NOT_FOUND":
+                    self._discovery.forget_tenant(event.cursor.tenant, event.cursor.tenant_id)
+                if not event.cursor or self._remove_cursor(event.cursor):
+                    return event.error
+            elif batch := self._apply_event(*event):
                 return batch
         return None
 
     def stop_followers(self) -> None:
-        for follower in self._followers:
-            follower.cancel()
+        for task in (self._searcher, *(cursor.follower for cursor in self._cursors.values())):
+            if task:
+                task.cancel()
+
+    def end_tenant(self, error: FairlogError) -> bool:
+        """Stop following the tenant of `error`, which becomes its last event. Return False if it has ended already."""
+        cursor = self._cursors.get(error.tenant)
+        if not (cursor and cursor.follower and cursor.tenant_id == error.tenant_id):
+            return False
+        cursor.stream = None
+        cursor.follower.cancel()
+        self._events.put_nowait(_TenantEnd(cursor, error))
+        return True
+
+    async def _start_followers(self) -> None:
+        if self._cursors:
+            await self._check_cluster()
+        self._has_started = True
+        for cursor in self._cursors.values():
+            self._add_cursor(cursor)
+        if self._is_searching:
+            self._searcher = self._dispatcher.start_caller(self._search_tenants())
+
+    def _add_cursor(self, cursor: _Cursor) -> None:
+        self._cursors[cursor.tenant] = cursor
+        cursor.follower = self._dispatcher.start_caller(self._follow_tenant(cursor))
+
+    def _remove_cursor(self, cursor: _Cursor) -> bool:
+        """Report whether `cursor` was still followed."""
+        if self._cursors.get(cursor.tenant) is not cursor:
+            return False
+        del self._cursors[cursor.tenant]
+        if cursor.successor:
+            self._add_cursor(cursor.successor)
+        return True
+
+    async def _search_tenants(self) -> None:
+        try:
+            async for found in self._discovery.generate_tenants():
+                if isinstance(found, FairlogError):
+                    self._events.put_nowait(_TenantEnd(None, found))
+                    continue
+                cursor = _Cursor(found.tenant, found.position)
+                cursor.found = found
+                if earlier := self._cursors.get(found.tenant):
+                    earlier.successor = cursor
+                else:
+                    self._add_cursor(cursor)
+            self._events.put_nowait(_SearchEnd(None))
+        except FairlogError as error:
+            self._events.put_nowait(_SearchEnd(error))
 
     async def _check_cluster(self) -> None:
         """Fail within the retry policy if no leader is reachable at the start, as with a wrong endpoint."""
         try:
-            await self._dispatcher.run_call(Call(self._cursors[0].tenant, 0, self._retry), lambda *_: asyncio.sleep(0))
+            await self._dispatcher.run_call(
+                Call(next(iter(self._cursors)), 0, self._retry), lambda *_: asyncio.sleep(0)
+            )
         except FairlogError as error:
             if error.failure.reason in TRANSIENT_REASONS:
                 raise
 
     async def _follow_tenant(self, cursor: _Cursor) -> None:
         try:
+            if cursor.found:
+                found = await self.take_over(cursor.found) if self.take_over else cursor.found
+                cursor.position, cursor.max_start_offset = found.position, 0 if found.generation else found.end_offset
             if not cursor.tenant_id:
                 async with self._lookup_slots:
                     await self._dispatcher.run_call(cursor, _confirm_tenant_id)
                 log_epoch = cursor.omit_ambiguous_epoch(cursor.position.log_epoch)
                 cursor.position = replace(cursor.position, tenant_id=cursor.tenant_id, log_epoch=log_epoch)
                 cursor.is_pinned = True
-            await self._dispatcher.run_call(cursor, self._follow_at_node)
+            await self._follow_leaders(cursor)
         except FairlogError as error:
-            self._events.put_nowait(error)
+            self._events.put_nowait(_TenantEnd(cursor, error))
+
+    async def _follow_leaders(self, cursor: _Cursor) -> None:
+        while True:
+            try:
+                await self._dispatcher.run_call(cursor, self._follow_at_node)
+            except OffsetTrimmedError as error:
+                if error.start_position.offset > cursor.max_start_offset:
+                    raise
+                cursor.position = error.start_position
 
     async def _follow_at_node(self, cursor: _Cursor, node: Node) -> None:
         loop, state = asyncio.get_running_loop(), self._nodes.setdefault(node, _NodeState())
@@ -140,7 +255,8 @@ class Tail:
         cursors = [cursor for cursor in state.cursors if not cursor.interruption.done()]
         for index in range(0, len(cursors), MAX_STREAM_TENANTS):
             stream = _Stream({cursor.tenant: cursor for cursor in cursors[index : index + MAX_STREAM_TENANTS]})
-            request = log_pb2.TailRequest(max_bytes=self._max_bytes)
+            request = log_pb2.TailRequest()
+            request.CopyFrom(self._request)
             for tenant, cursor in stream.cursors.items():
                 cursor.stream, position = stream, cursor.position
                 request.positions.add(
@@ -153,12 +269,16 @@ class Tail:
         try:
             channel, stream.token = await node.connect_channel(Lane.TAIL), node.session.fetch_token()
             rpc = log_pb2_grpc.LogServiceStub(channel).Tail(request, metadata=node.create_metadata(stream.token))
+            watcher = node.session.start_task(
+                node.session.watch_token_key(stream.token, lambda: self._restart_streams(node, self._nodes[node]))
+            )
             try:
                 while (response := await rpc.read()) is not grpc.aio.EOF:
                     node.record_response()
                     await self._response_slot.acquire()
                     self._events.put_nowait((stream, response))
             finally:
+                watcher.cancel()
                 rpc.cancel()
         except grpc.aio.AioRpcError as error:
             failure = find_failure(error)
@@ -178,13 +298,19 @@ class Tail:
             return None
         if event.HasField("failure"):
             cursor.interrupt_attempt(event.failure, stream.token)
-        if not event.records:
             return None
-        if (offset := event.records[0].offset) != cursor.position.offset:
-            message = f"tail of tenant {event.tenant!r} received offset {offset}, expected {cursor.position.offset}"
+        prefix, expected = self._stream_prefix, cursor.position.offset
+        if not (event.records or event.heartbeat or prefix):
+            return None
+        offset = event.records[0].offset if event.records else event.next_offset
+        if offset < expected or (offset > expected and not prefix):
+            message = f"tail of tenant {event.tenant!r} received offset {offset}, expected {expected}"
             raise cursor.create_error(Failure(reason=Reason.INTERNAL, message=message))
         cursor.position = Position(tenant_id=cursor.tenant_id, log_epoch=event.log_epoch, offset=event.next_offset)
-        return TailBatch(event.tenant, convert_records(event.records), cursor.position)
+        cursor.max_start_offset, records = 0, convert_records(event.records)
+        if prefix:  # A node of an earlier release does not filter.
+            records = [record for record in records if record.stream.startswith(prefix)]
+        return TailBatch(event.tenant, records, cursor.position, max(event.end_offset, event.next_offset))
 
 
 def report_error(error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> None:

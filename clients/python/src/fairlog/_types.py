@@ -209,6 +209,62 @@ class TailBatch:
     tenant: str
     records: list[Record]
     next_position: Position
+    end_offset: int = 0
+    """The log's end when the node took the records from it."""
+
+
+class TenantSelection(TypedDict, total=False):
+    """The keyword arguments that select tenants of the token."""
+
+    tenant_prefix: str | None
+    """Selects those whose names start with it. The empty prefix selects all."""
+    part: tuple[int, int] | None
+    """(I, N) selects part I, from 0, of N parts. A tenant's part depends only on its name and N."""
+
+
+class TailOptions(TenantSelection, total=False):
+    """The keyword arguments of a tail. It follows the selected tenants, including new ones, beside its positions.
+
+    With `consumer` or `part`, and without positions, it selects all tenants by default.
+    """
+
+    consumer: str | None
+    """Gives the position of each selected tenant, and of each with `Position()`. The tail does not change it."""
+    stream_prefix: str
+    """Omits the records whose stream does not start with it. A batch can then have only a `next_position`."""
+    heartbeat_interval: float | None
+    """0.1 to 600 seconds. An idle tenant then has a batch without records at the start and in each interval."""
+
+
+class ConsumeOptions(TenantSelection, total=False):
+    """The keyword arguments of `consume`, which by default processes every tenant of the token, including new ones."""
+
+    tenants: Sequence[str] | None
+    """Replaces `tenant_prefix` and `part`."""
+    stream_prefix: str
+    """Selects the records whose stream starts with it."""
+    max_bytes: int
+    """Limits a batch, as in `read`."""
+    commit_interval: float
+    """The shortest time between two commits of one tenant. The default is 1 s."""
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Consumer:
+    """A named position in one tenant's log."""
+
+    tenant: str
+    name: str
+    position: Position
+    """That of the next record to process."""
+    generation: int
+    """It rises with each put, and never repeats for a name, even after a deletion."""
+    lag: int
+    """The number of records from `position` to `end_offset`."""
+    start_offset: int
+    end_offset: int
+    discarded_offset: int | None
+    """Set if a recovery or a restore has discarded the records from this offset to `position`."""
 
 
 def convert_records(messages: Iterable[log_pb2.Record]) -> list[Record]:

@@ -42,6 +42,7 @@ type LogDescriptor struct {
 	StreamHorizon     int64      `protobuf:"fixed64,15,opt,name=stream_horizon,json=streamHorizon,proto3" json:"stream_horizon,omitempty"`
 	StreamRenewalTime int64      `protobuf:"fixed64,16,opt,name=stream_renewal_time,json=streamRenewalTime,proto3" json:"stream_renewal_time,omitempty"`
 	ExpiryLimit       int64      `protobuf:"fixed64,17,opt,name=expiry_limit,json=expiryLimit,proto3" json:"expiry_limit,omitempty"`
+	Consumers         *Consumers `protobuf:"bytes,18,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -195,6 +196,150 @@ func (x *LogDescriptor) GetExpiryLimit() int64 {
 	return 0
 }
 
+func (x *LogDescriptor) GetConsumers() *Consumers {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+type Consumers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by name.
+	List              []*Consumer `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	DeletedGeneration uint64      `protobuf:"varint,2,opt,name=deleted_generation,json=deletedGeneration,proto3" json:"deleted_generation,omitempty"`
+	CommitTime        int64       `protobuf:"fixed64,3,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Consumers) Reset() {
+	*x = Consumers{}
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consumers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consumers) ProtoMessage() {}
+
+func (x *Consumers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consumers.ProtoReflect.Descriptor instead.
+func (*Consumers) Descriptor() ([]byte, []int) {
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Consumers) GetList() []*Consumer {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Consumers) GetDeletedGeneration() uint64 {
+	if x != nil {
+		return x.DeletedGeneration
+	}
+	return 0
+}
+
+func (x *Consumers) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+type Consumer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	LogEpoch      uint64                 `protobuf:"varint,2,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	PutHash       uint64                 `protobuf:"fixed64,5,opt,name=put_hash,json=putHash,proto3" json:"put_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consumer) Reset() {
+	*x = Consumer{}
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consumer) ProtoMessage() {}
+
+func (x *Consumer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
+func (*Consumer) Descriptor() ([]byte, []int) {
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Consumer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Consumer) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
+func (x *Consumer) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Consumer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Consumer) GetPutHash() uint64 {
+	if x != nil {
+		return x.PutHash
+	}
+	return 0
+}
+
 type KeyHasher struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes.
@@ -206,7 +351,7 @@ type KeyHasher struct {
 
 func (x *KeyHasher) Reset() {
 	*x = KeyHasher{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[1]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +363,7 @@ func (x *KeyHasher) String() string {
 func (*KeyHasher) ProtoMessage() {}
 
 func (x *KeyHasher) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[1]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +376,7 @@ func (x *KeyHasher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHasher.ProtoReflect.Descriptor instead.
 func (*KeyHasher) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{1}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyHasher) GetSecret() []byte {
@@ -259,7 +404,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[2]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +416,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[2]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +429,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Boundary) GetOffset() uint64 {
@@ -320,7 +465,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[3]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +477,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[3]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +490,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timeline) GetSpans() []*Span {
@@ -376,7 +521,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[4]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +533,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[4]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +546,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetEndTime() int64 {
@@ -442,7 +587,7 @@ type TimeCut struct {
 
 func (x *TimeCut) Reset() {
 	*x = TimeCut{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[5]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +599,7 @@ func (x *TimeCut) String() string {
 func (*TimeCut) ProtoMessage() {}
 
 func (x *TimeCut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[5]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +612,7 @@ func (x *TimeCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeCut.ProtoReflect.Descriptor instead.
 func (*TimeCut) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TimeCut) GetStartTime() int64 {
@@ -497,7 +642,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[6]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +654,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[6]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +667,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Archive) GetHead() *SegmentID {
@@ -572,7 +717,7 @@ type SegmentID struct {
 
 func (x *SegmentID) Reset() {
 	*x = SegmentID{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[7]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +729,7 @@ func (x *SegmentID) String() string {
 func (*SegmentID) ProtoMessage() {}
 
 func (x *SegmentID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[7]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +742,7 @@ func (x *SegmentID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentID.ProtoReflect.Descriptor instead.
 func (*SegmentID) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SegmentID) GetLogEpoch() uint64 {
@@ -640,7 +785,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[8]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +797,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[8]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +810,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetEnd() *Boundary {
@@ -715,7 +860,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[9]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +872,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[9]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +885,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupState) GetLastTime() int64 {
@@ -814,7 +959,7 @@ type StagedChunk struct {
 
 func (x *StagedChunk) Reset() {
 	*x = StagedChunk{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[10]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +971,7 @@ func (x *StagedChunk) String() string {
 func (*StagedChunk) ProtoMessage() {}
 
 func (x *StagedChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[10]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +984,7 @@ func (x *StagedChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedChunk.ProtoReflect.Descriptor instead.
 func (*StagedChunk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StagedChunk) GetUploadId() uint64 {
@@ -887,7 +1032,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[11]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1044,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[11]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1057,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Drop) GetTenantId() uint64 {
@@ -939,7 +1084,7 @@ type DetachedLogs struct {
 
 func (x *DetachedLogs) Reset() {
 	*x = DetachedLogs{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[12]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1096,7 @@ func (x *DetachedLogs) String() string {
 func (*DetachedLogs) ProtoMessage() {}
 
 func (x *DetachedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[12]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1109,7 @@ func (x *DetachedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachedLogs.ProtoReflect.Descriptor instead.
 func (*DetachedLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DetachedLogs) GetLogs() []*DetachedLog {
@@ -987,7 +1132,7 @@ type DetachedLog struct {
 
 func (x *DetachedLog) Reset() {
 	*x = DetachedLog{}
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[13]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1144,7 @@ func (x *DetachedLog) String() string {
 func (*DetachedLog) ProtoMessage() {}
 
 func (x *DetachedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[13]
+	mi := &file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1157,7 @@ func (x *DetachedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachedLog.ProtoReflect.Descriptor instead.
 func (*DetachedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DetachedLog) GetLog() *LogDescriptor {
@@ -1040,7 +1185,7 @@ var File_internal_engine_groupstate_groupstatepb_groupstate_proto protoreflect.F
 
 const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = "" +
 	"\n" +
-	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\xa3\x05\n" +
+	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\xe0\x05\n" +
 	"\rLogDescriptor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12<\n" +
@@ -1063,7 +1208,21 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\x11first_epoch_alias\x18\x0e \x01(\x04R\x0ffirstEpochAlias\x12%\n" +
 	"\x0estream_horizon\x18\x0f \x01(\x10R\rstreamHorizon\x12.\n" +
 	"\x13stream_renewal_time\x18\x10 \x01(\x10R\x11streamRenewalTime\x12!\n" +
-	"\fexpiry_limit\x18\x11 \x01(\x10R\vexpiryLimit\"@\n" +
+	"\fexpiry_limit\x18\x11 \x01(\x10R\vexpiryLimit\x12;\n" +
+	"\tconsumers\x18\x12 \x01(\v2\x1d.fairlog.groupstate.ConsumersR\tconsumers\"\x8d\x01\n" +
+	"\tConsumers\x120\n" +
+	"\x04list\x18\x01 \x03(\v2\x1c.fairlog.groupstate.ConsumerR\x04list\x12-\n" +
+	"\x12deleted_generation\x18\x02 \x01(\x04R\x11deletedGeneration\x12\x1f\n" +
+	"\vcommit_time\x18\x03 \x01(\x10R\n" +
+	"commitTime\"\x8e\x01\n" +
+	"\bConsumer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tlog_epoch\x18\x02 \x01(\x04R\blogEpoch\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\bput_hash\x18\x05 \x01(\x06R\aputHash\"@\n" +
 	"\tKeyHasher\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"h\n" +
@@ -1141,45 +1300,49 @@ func file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescGZIP()
 	return file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescData
 }
 
-var file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_engine_groupstate_groupstatepb_groupstate_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_engine_groupstate_groupstatepb_groupstate_proto_goTypes = []any{
 	(*LogDescriptor)(nil), // 0: fairlog.groupstate.LogDescriptor
-	(*KeyHasher)(nil),     // 1: fairlog.groupstate.KeyHasher
-	(*Boundary)(nil),      // 2: fairlog.groupstate.Boundary
-	(*Timeline)(nil),      // 3: fairlog.groupstate.Timeline
-	(*Span)(nil),          // 4: fairlog.groupstate.Span
-	(*TimeCut)(nil),       // 5: fairlog.groupstate.TimeCut
-	(*Archive)(nil),       // 6: fairlog.groupstate.Archive
-	(*SegmentID)(nil),     // 7: fairlog.groupstate.SegmentID
-	(*Progress)(nil),      // 8: fairlog.groupstate.Progress
-	(*GroupState)(nil),    // 9: fairlog.groupstate.GroupState
-	(*StagedChunk)(nil),   // 10: fairlog.groupstate.StagedChunk
-	(*Drop)(nil),          // 11: fairlog.groupstate.Drop
-	(*DetachedLogs)(nil),  // 12: fairlog.groupstate.DetachedLogs
-	(*DetachedLog)(nil),   // 13: fairlog.groupstate.DetachedLog
+	(*Consumers)(nil),     // 1: fairlog.groupstate.Consumers
+	(*Consumer)(nil),      // 2: fairlog.groupstate.Consumer
+	(*KeyHasher)(nil),     // 3: fairlog.groupstate.KeyHasher
+	(*Boundary)(nil),      // 4: fairlog.groupstate.Boundary
+	(*Timeline)(nil),      // 5: fairlog.groupstate.Timeline
+	(*Span)(nil),          // 6: fairlog.groupstate.Span
+	(*TimeCut)(nil),       // 7: fairlog.groupstate.TimeCut
+	(*Archive)(nil),       // 8: fairlog.groupstate.Archive
+	(*SegmentID)(nil),     // 9: fairlog.groupstate.SegmentID
+	(*Progress)(nil),      // 10: fairlog.groupstate.Progress
+	(*GroupState)(nil),    // 11: fairlog.groupstate.GroupState
+	(*StagedChunk)(nil),   // 12: fairlog.groupstate.StagedChunk
+	(*Drop)(nil),          // 13: fairlog.groupstate.Drop
+	(*DetachedLogs)(nil),  // 14: fairlog.groupstate.DetachedLogs
+	(*DetachedLog)(nil),   // 15: fairlog.groupstate.DetachedLog
 }
 var file_internal_engine_groupstate_groupstatepb_groupstate_proto_depIdxs = []int32{
-	1,  // 0: fairlog.groupstate.LogDescriptor.key_hasher:type_name -> fairlog.groupstate.KeyHasher
-	2,  // 1: fairlog.groupstate.LogDescriptor.start:type_name -> fairlog.groupstate.Boundary
-	3,  // 2: fairlog.groupstate.LogDescriptor.timeline:type_name -> fairlog.groupstate.Timeline
-	6,  // 3: fairlog.groupstate.LogDescriptor.archive:type_name -> fairlog.groupstate.Archive
-	4,  // 4: fairlog.groupstate.Timeline.spans:type_name -> fairlog.groupstate.Span
-	5,  // 5: fairlog.groupstate.Timeline.cuts:type_name -> fairlog.groupstate.TimeCut
-	7,  // 6: fairlog.groupstate.Archive.head:type_name -> fairlog.groupstate.SegmentID
-	8,  // 7: fairlog.groupstate.Archive.chained:type_name -> fairlog.groupstate.Progress
-	8,  // 8: fairlog.groupstate.Archive.uploaded:type_name -> fairlog.groupstate.Progress
-	2,  // 9: fairlog.groupstate.Archive.local_start:type_name -> fairlog.groupstate.Boundary
-	2,  // 10: fairlog.groupstate.Progress.end:type_name -> fairlog.groupstate.Boundary
-	10, // 11: fairlog.groupstate.GroupState.staged_chunks:type_name -> fairlog.groupstate.StagedChunk
-	11, // 12: fairlog.groupstate.GroupState.drops:type_name -> fairlog.groupstate.Drop
-	0,  // 13: fairlog.groupstate.GroupState.logs:type_name -> fairlog.groupstate.LogDescriptor
-	13, // 14: fairlog.groupstate.DetachedLogs.logs:type_name -> fairlog.groupstate.DetachedLog
-	0,  // 15: fairlog.groupstate.DetachedLog.log:type_name -> fairlog.groupstate.LogDescriptor
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 0: fairlog.groupstate.LogDescriptor.key_hasher:type_name -> fairlog.groupstate.KeyHasher
+	4,  // 1: fairlog.groupstate.LogDescriptor.start:type_name -> fairlog.groupstate.Boundary
+	5,  // 2: fairlog.groupstate.LogDescriptor.timeline:type_name -> fairlog.groupstate.Timeline
+	8,  // 3: fairlog.groupstate.LogDescriptor.archive:type_name -> fairlog.groupstate.Archive
+	1,  // 4: fairlog.groupstate.LogDescriptor.consumers:type_name -> fairlog.groupstate.Consumers
+	2,  // 5: fairlog.groupstate.Consumers.list:type_name -> fairlog.groupstate.Consumer
+	6,  // 6: fairlog.groupstate.Timeline.spans:type_name -> fairlog.groupstate.Span
+	7,  // 7: fairlog.groupstate.Timeline.cuts:type_name -> fairlog.groupstate.TimeCut
+	9,  // 8: fairlog.groupstate.Archive.head:type_name -> fairlog.groupstate.SegmentID
+	10, // 9: fairlog.groupstate.Archive.chained:type_name -> fairlog.groupstate.Progress
+	10, // 10: fairlog.groupstate.Archive.uploaded:type_name -> fairlog.groupstate.Progress
+	4,  // 11: fairlog.groupstate.Archive.local_start:type_name -> fairlog.groupstate.Boundary
+	4,  // 12: fairlog.groupstate.Progress.end:type_name -> fairlog.groupstate.Boundary
+	12, // 13: fairlog.groupstate.GroupState.staged_chunks:type_name -> fairlog.groupstate.StagedChunk
+	13, // 14: fairlog.groupstate.GroupState.drops:type_name -> fairlog.groupstate.Drop
+	0,  // 15: fairlog.groupstate.GroupState.logs:type_name -> fairlog.groupstate.LogDescriptor
+	15, // 16: fairlog.groupstate.DetachedLogs.logs:type_name -> fairlog.groupstate.DetachedLog
+	0,  // 17: fairlog.groupstate.DetachedLog.log:type_name -> fairlog.groupstate.LogDescriptor
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_groupstate_groupstatepb_groupstate_proto_init() }
@@ -1193,7 +1356,7 @@ func file_internal_engine_groupstate_groupstatepb_groupstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc), len(file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,7 @@ func New(t testing.TB, tenantNames ...string) *Fixture {
 	}
 	f.indexes = groupstate.Indexes{Logs: f.store.Shards[0].Logs, Keys: f.store.Shards[0].Keys}
 	f.Set = leader.NewSet(leader.Config{
+		Rounds: new(leader.RoundClock),
 		NodeID: 1, Host: f, Loop: f.Loop, Metadata: f.Metadata,
 		Scheduler: admission.NewScheduler(admission.Fair, f.Metadata.GetLatencyTarget()),
 		Clock:     clock.New(f.Loop), Logs: f.store.Shards[0].Logs, Keys: f.store.Shards[0].Keys, Random: random,

@@ -68,7 +68,7 @@ func (x Node_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_Lifecycle.Descriptor instead.
 func (Node_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Cluster is the whole state of the metadata group.
@@ -123,8 +123,10 @@ type Cluster struct {
 	FirstLostId uint64 `protobuf:"varint,63,opt,name=first_lost_id,json=firstLostId,proto3" json:"first_lost_id,omitempty"`
 	// For each recovery of the metadata group, the value of the ID counter from which its lost history has continued.
 	LostHistoryStartIds []uint64 `protobuf:"varint,64,rep,packed,name=lost_history_start_ids,json=lostHistoryStartIds,proto3" json:"lost_history_start_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Unset before the first rotation of the cluster key.
+	KeyStates     *KeyStates `protobuf:"bytes,150,opt,name=key_states,json=keyStates,proto3" json:"key_states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -360,6 +362,111 @@ func (x *Cluster) GetLostHistoryStartIds() []uint64 {
 	return nil
 }
 
+func (x *Cluster) GetKeyStates() *KeyStates {
+	if x != nil {
+		return x.KeyStates
+	}
+	return nil
+}
+
+// KeyStates has IDs of cluster keys. Their secrets are only in the key files.
+type KeyStates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the oldest key of a node's file.
+	ActiveId      uint64   `protobuf:"fixed64,1,opt,name=active_id,json=activeId,proto3" json:"active_id,omitempty"`
+	RetiredIds    []uint64 `protobuf:"fixed64,2,rep,packed,name=retired_ids,json=retiredIds,proto3" json:"retired_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyStates) Reset() {
+	*x = KeyStates{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStates) ProtoMessage() {}
+
+func (x *KeyStates) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStates.ProtoReflect.Descriptor instead.
+func (*KeyStates) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyStates) GetActiveId() uint64 {
+	if x != nil {
+		return x.ActiveId
+	}
+	return 0
+}
+
+func (x *KeyStates) GetRetiredIds() []uint64 {
+	if x != nil {
+		return x.RetiredIds
+	}
+	return nil
+}
+
+type ChangeKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyId         uint64                 `protobuf:"fixed64,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeKey) Reset() {
+	*x = ChangeKey{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeKey) ProtoMessage() {}
+
+func (x *ChangeKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeKey.ProtoReflect.Descriptor instead.
+func (*ChangeKey) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChangeKey) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
 // IssuedToken has the claims of a token. Times are in Unix seconds.
 type IssuedToken struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -371,13 +478,14 @@ type IssuedToken struct {
 	Scopes        uint32 `protobuf:"varint,4,opt,name=scopes,proto3" json:"scopes,omitempty"`
 	IssueTime     int64  `protobuf:"varint,5,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
 	ExpireTime    int64  `protobuf:"varint,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	KeyId         uint64 `protobuf:"fixed64,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +497,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[1]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +510,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *IssuedToken) GetId() string {
@@ -447,6 +555,13 @@ func (x *IssuedToken) GetExpireTime() int64 {
 	return 0
 }
 
+func (x *IssuedToken) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
 // TokenSuspension covers the tokens whose revocations a recovery or a restore may have lost, and suspends retention.
 type TokenSuspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -454,13 +569,15 @@ type TokenSuspension struct {
 	IssuedBefore int64 `protobuf:"varint,1,opt,name=issued_before,json=issuedBefore,proto3" json:"issued_before,omitempty"`
 	// The token that ran the command.
 	ExemptTokenId string `protobuf:"bytes,2,opt,name=exempt_token_id,json=exemptTokenId,proto3" json:"exempt_token_id,omitempty"`
+	// The cluster keys whose retirement a recovery may have lost. Their peers and all their tokens are refused.
+	KeyIds        []uint64 `protobuf:"fixed64,3,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenSuspension) Reset() {
 	*x = TokenSuspension{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +589,7 @@ func (x *TokenSuspension) String() string {
 func (*TokenSuspension) ProtoMessage() {}
 
 func (x *TokenSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[2]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +602,7 @@ func (x *TokenSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenSuspension.ProtoReflect.Descriptor instead.
 func (*TokenSuspension) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenSuspension) GetIssuedBefore() int64 {
@@ -500,6 +617,13 @@ func (x *TokenSuspension) GetExemptTokenId() string {
 		return x.ExemptTokenId
 	}
 	return ""
+}
+
+func (x *TokenSuspension) GetKeyIds() []uint64 {
+	if x != nil {
+		return x.KeyIds
+	}
+	return nil
 }
 
 type Node struct {
@@ -530,7 +654,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +666,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[3]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +679,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetId() uint32 {
@@ -661,7 +785,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +797,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +810,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Group) GetId() uint32 {
@@ -740,7 +864,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +876,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +889,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recovery) GetSourceReplicaId() uint64 {
@@ -806,7 +930,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +942,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +955,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogEnd) GetLogId() uint64 {
@@ -894,7 +1018,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1030,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1043,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -1121,7 +1245,7 @@ type LogSearch struct {
 
 func (x *LogSearch) Reset() {
 	*x = LogSearch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1257,7 @@ func (x *LogSearch) String() string {
 func (*LogSearch) ProtoMessage() {}
 
 func (x *LogSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1270,7 @@ func (x *LogSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSearch.ProtoReflect.Descriptor instead.
 func (*LogSearch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogSearch) GetExcludedGroupIds() []uint32 {
@@ -1220,7 +1344,7 @@ type FoundLog struct {
 
 func (x *FoundLog) Reset() {
 	*x = FoundLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1356,7 @@ func (x *FoundLog) String() string {
 func (*FoundLog) ProtoMessage() {}
 
 func (x *FoundLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1369,7 @@ func (x *FoundLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundLog.ProtoReflect.Descriptor instead.
 func (*FoundLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FoundLog) GetTenantId() uint64 {
@@ -1335,7 +1459,7 @@ type MoveState struct {
 
 func (x *MoveState) Reset() {
 	*x = MoveState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1471,7 @@ func (x *MoveState) String() string {
 func (*MoveState) ProtoMessage() {}
 
 func (x *MoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1484,7 @@ func (x *MoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
 func (*MoveState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveState) GetCause() string {
@@ -1410,7 +1534,7 @@ type KeyProgress struct {
 
 func (x *KeyProgress) Reset() {
 	*x = KeyProgress{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1546,7 @@ func (x *KeyProgress) String() string {
 func (*KeyProgress) ProtoMessage() {}
 
 func (x *KeyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1559,7 @@ func (x *KeyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProgress.ProtoReflect.Descriptor instead.
 func (*KeyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyProgress) GetTargetLogId() uint64 {
@@ -1471,7 +1595,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1607,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1620,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tombstone) GetTenantId() uint64 {
@@ -1533,7 +1657,7 @@ type DeletedName struct {
 
 func (x *DeletedName) Reset() {
 	*x = DeletedName{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1669,7 @@ func (x *DeletedName) String() string {
 func (*DeletedName) ProtoMessage() {}
 
 func (x *DeletedName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1682,7 @@ func (x *DeletedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
 func (*DeletedName) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeletedName) GetNameHash() uint64 {
@@ -1601,7 +1725,7 @@ type LogEpoch struct {
 
 func (x *LogEpoch) Reset() {
 	*x = LogEpoch{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1737,7 @@ func (x *LogEpoch) String() string {
 func (*LogEpoch) ProtoMessage() {}
 
 func (x *LogEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1750,7 @@ func (x *LogEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEpoch.ProtoReflect.Descriptor instead.
 func (*LogEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogEpoch) GetId() uint64 {
@@ -1708,6 +1832,8 @@ type Command struct {
 	//	*Command_StartMoves
 	//	*Command_UpdateMove
 	//	*Command_RecordToken
+	//	*Command_ActivateKey
+	//	*Command_RetireKey
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The proposer's time in Unix nanoseconds, for delete_tenant and confirm_erasure. It is only reported.
 	Time int64 `protobuf:"varint,100,opt,name=time,proto3" json:"time,omitempty"`
@@ -1723,7 +1849,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1861,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1874,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -2055,6 +2181,24 @@ func (x *Command) GetRecordToken() *IssuedToken {
 	return nil
 }
 
+func (x *Command) GetActivateKey() *ChangeKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ActivateKey); ok {
+			return x.ActivateKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRetireKey() *ChangeKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RetireKey); ok {
+			return x.RetireKey
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTime() int64 {
 	if x != nil {
 		return x.Time
@@ -2220,6 +2364,15 @@ type Command_RecordToken struct {
 	RecordToken *IssuedToken `protobuf:"bytes,120,opt,name=record_token,json=recordToken,proto3,oneof"`
 }
 
+type Command_ActivateKey struct {
+	// Both need format version 4.
+	ActivateKey *ChangeKey `protobuf:"bytes,150,opt,name=activate_key,json=activateKey,proto3,oneof"`
+}
+
+type Command_RetireKey struct {
+	RetireKey *ChangeKey `protobuf:"bytes,151,opt,name=retire_key,json=retireKey,proto3,oneof"`
+}
+
 func (*Command_CreateTenants) isCommand_Operation() {}
 
 func (*Command_UpdateTenant) isCommand_Operation() {}
@@ -2286,6 +2439,10 @@ func (*Command_UpdateMove) isCommand_Operation() {}
 
 func (*Command_RecordToken) isCommand_Operation() {}
 
+func (*Command_ActivateKey) isCommand_Operation() {}
+
+func (*Command_RetireKey) isCommand_Operation() {}
+
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2297,7 +2454,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2466,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2479,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -2349,7 +2506,7 @@ type StartMoves struct {
 
 func (x *StartMoves) Reset() {
 	*x = StartMoves{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2518,7 @@ func (x *StartMoves) String() string {
 func (*StartMoves) ProtoMessage() {}
 
 func (x *StartMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2531,7 @@ func (x *StartMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
 func (*StartMoves) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartMoves) GetMoves() []*StartMoves_Move {
@@ -2402,7 +2559,7 @@ type UpdateMove struct {
 
 func (x *UpdateMove) Reset() {
 	*x = UpdateMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2571,7 @@ func (x *UpdateMove) String() string {
 func (*UpdateMove) ProtoMessage() {}
 
 func (x *UpdateMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2584,7 @@ func (x *UpdateMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
 func (*UpdateMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateMove) GetTargetLogId() uint64 {
@@ -2538,7 +2695,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2707,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2720,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -2593,7 +2750,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2762,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2775,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -2653,7 +2810,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2822,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2835,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -2707,7 +2864,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2876,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2889,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -2764,13 +2921,15 @@ type RecoverGroups struct {
 	DownNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
 	// Does not affect the metadata. Node node_id records it in its checkpoint.
 	AllowSingleVoter bool `protobuf:"varint,7,opt,name=allow_single_voter,json=allowSingleVoter,proto3" json:"allow_single_voter,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Applies like token_suspension. The activated targets of moves out of groups without a quorum, by ascending log ID.
+	MoveTargets   []*FoundLog `protobuf:"bytes,8,rep,name=move_targets,json=moveTargets,proto3" json:"move_targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2941,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2954,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -2847,6 +3006,13 @@ func (x *RecoverGroups) GetAllowSingleVoter() bool {
 	return false
 }
 
+func (x *RecoverGroups) GetMoveTargets() []*FoundLog {
+	if x != nil {
+		return x.MoveTargets
+	}
+	return nil
+}
+
 // VerifyLogs follows a recovery of the metadata group, for a group that has kept its quorum. It begins an epoch for
 // each tenant whose log was sealed or dropped, because the tenant may have continued in a log that is lost.
 // For a tenant with a LogSearch it starts that search instead, whose end begins the epoch.
@@ -2862,7 +3028,7 @@ type VerifyLogs struct {
 
 func (x *VerifyLogs) Reset() {
 	*x = VerifyLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3040,7 @@ func (x *VerifyLogs) String() string {
 func (*VerifyLogs) ProtoMessage() {}
 
 func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3053,7 @@ func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
 func (*VerifyLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyLogs) GetGroupId() uint32 {
@@ -2924,7 +3090,7 @@ type ReportUnlistedLogs struct {
 
 func (x *ReportUnlistedLogs) Reset() {
 	*x = ReportUnlistedLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3102,7 @@ func (x *ReportUnlistedLogs) String() string {
 func (*ReportUnlistedLogs) ProtoMessage() {}
 
 func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3115,7 @@ func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUnlistedLogs.ProtoReflect.Descriptor instead.
 func (*ReportUnlistedLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportUnlistedLogs) GetGroupId() uint32 {
@@ -2986,7 +3152,7 @@ type ReportUnlistedGroups struct {
 
 func (x *ReportUnlistedGroups) Reset() {
 	*x = ReportUnlistedGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3164,7 @@ func (x *ReportUnlistedGroups) String() string {
 func (*ReportUnlistedGroups) ProtoMessage() {}
 
 func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3177,7 @@ func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUnlistedGroups.ProtoReflect.Descriptor instead.
 func (*ReportUnlistedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportUnlistedGroups) GetNodeId() uint32 {
@@ -3046,7 +3212,7 @@ type UnlistedGroup struct {
 
 func (x *UnlistedGroup) Reset() {
 	*x = UnlistedGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3224,7 @@ func (x *UnlistedGroup) String() string {
 func (*UnlistedGroup) ProtoMessage() {}
 
 func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3237,7 @@ func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedGroup.ProtoReflect.Descriptor instead.
 func (*UnlistedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UnlistedGroup) GetId() uint32 {
@@ -3098,7 +3264,7 @@ type RegisterLostTenants struct {
 
 func (x *RegisterLostTenants) Reset() {
 	*x = RegisterLostTenants{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3276,7 @@ func (x *RegisterLostTenants) String() string {
 func (*RegisterLostTenants) ProtoMessage() {}
 
 func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3289,7 @@ func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterLostTenants.ProtoReflect.Descriptor instead.
 func (*RegisterLostTenants) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegisterLostTenants) GetLogs() []*FoundLog {
@@ -3144,7 +3310,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3322,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3335,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -3197,7 +3363,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3375,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3388,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -3283,7 +3449,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3461,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3474,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -3369,7 +3535,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3547,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3560,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -3460,7 +3626,7 @@ type UpdateArchiveLocation struct {
 
 func (x *UpdateArchiveLocation) Reset() {
 	*x = UpdateArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3638,7 @@ func (x *UpdateArchiveLocation) String() string {
 func (*UpdateArchiveLocation) ProtoMessage() {}
 
 func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3651,7 @@ func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArchiveLocation.ProtoReflect.Descriptor instead.
 func (*UpdateArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateArchiveLocation) GetNonce() uint64 {
@@ -3532,7 +3698,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3710,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3723,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3636,7 +3802,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3814,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3827,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3696,7 +3862,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3874,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3887,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -3749,13 +3915,16 @@ type RestoreClusterState struct {
 	MetadataVersion uint64           `protobuf:"varint,4,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
 	HashSecret      []byte           `protobuf:"bytes,5,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
 	TokenSuspension *TokenSuspension `protobuf:"bytes,6,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of that catalog. The node that receives them refuses the restore if it accepts one.
+	// It clears them unless the key is the same and the format version is at least 4.
+	RetiredKeyIds []uint64 `protobuf:"fixed64,7,rep,packed,name=retired_key_ids,json=retiredKeyIds,proto3" json:"retired_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3936,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3949,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -3825,6 +3994,13 @@ func (x *RestoreClusterState) GetTokenSuspension() *TokenSuspension {
 	return nil
 }
 
+func (x *RestoreClusterState) GetRetiredKeyIds() []uint64 {
+	if x != nil {
+		return x.RetiredKeyIds
+	}
+	return nil
+}
+
 // IDReservation keeps the IDs from first_id to below end_id for the tenants of the first archive that was restored.
 type IDReservation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3839,7 +4015,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4027,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4040,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -3908,7 +4084,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4096,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4109,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -3964,7 +4140,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4152,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4165,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -4034,7 +4210,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4222,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4235,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -4095,7 +4271,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4283,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4296,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -4149,7 +4325,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4337,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4350,7 @@ func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
 func (*StartMoves_Move) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *StartMoves_Move) GetLogId() uint64 {
@@ -4209,7 +4385,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4397,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4410,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -4265,7 +4441,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4453,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4466,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -4334,7 +4510,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4522,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4535,7 @@ func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
 func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *VerifyLogs_EndedLog) GetId() uint64 {
@@ -4401,7 +4577,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4589,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4602,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -4465,7 +4641,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4653,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4666,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4539,7 +4715,7 @@ var File_internal_engine_metadata_metadatapb_metadata_proto protoreflect.FileDes
 
 const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x18fairlog/v1/cluster.proto\"\x96\v\n" +
+	"2internal/engine/metadata/metadatapb/metadata.proto\x12\x10fairlog.metadata\x1a\x18fairlog/v1/cluster.proto\"\xd3\v\n" +
 	"\aCluster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12,\n" +
@@ -4573,7 +4749,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10balancing_paused\x18n \x01(\bR\x0fbalancingPaused\x12L\n" +
 	"\x10token_suspension\x18> \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\"\n" +
 	"\rfirst_lost_id\x18? \x01(\x04R\vfirstLostId\x123\n" +
-	"\x16lost_history_start_ids\x18@ \x03(\x04R\x13lostHistoryStartIds\"\xac\x01\n" +
+	"\x16lost_history_start_ids\x18@ \x03(\x04R\x13lostHistoryStartIds\x12;\n" +
+	"\n" +
+	"key_states\x18\x96\x01 \x01(\v2\x1b.fairlog.metadata.KeyStatesR\tkeyStates\"I\n" +
+	"\tKeyStates\x12\x1b\n" +
+	"\tactive_id\x18\x01 \x01(\x06R\bactiveId\x12\x1f\n" +
+	"\vretired_ids\x18\x02 \x03(\x06R\n" +
+	"retiredIds\"\"\n" +
+	"\tChangeKey\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\x06R\x05keyId\"\xc3\x01\n" +
 	"\vIssuedToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1b\n" +
@@ -4582,10 +4766,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"issue_time\x18\x05 \x01(\x03R\tissueTime\x12\x1f\n" +
 	"\vexpire_time\x18\x06 \x01(\x03R\n" +
-	"expireTime\"^\n" +
+	"expireTime\x12\x15\n" +
+	"\x06key_id\x18\a \x01(\x06R\x05keyId\"w\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
-	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\"\x9e\x04\n" +
+	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\x12\x17\n" +
+	"\akey_ids\x18\x03 \x03(\x06R\x06keyIds\"\x9e\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -4706,7 +4892,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
 	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\x8f\x14\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\x91\x15\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4751,7 +4937,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"startMoves\x12?\n" +
 	"\vupdate_move\x18p \x01(\v2\x1c.fairlog.metadata.UpdateMoveH\x00R\n" +
 	"updateMove\x12B\n" +
-	"\frecord_token\x18x \x01(\v2\x1d.fairlog.metadata.IssuedTokenH\x00R\vrecordToken\x12\x12\n" +
+	"\frecord_token\x18x \x01(\v2\x1d.fairlog.metadata.IssuedTokenH\x00R\vrecordToken\x12A\n" +
+	"\factivate_key\x18\x96\x01 \x01(\v2\x1b.fairlog.metadata.ChangeKeyH\x00R\vactivateKey\x12=\n" +
+	"\n" +
+	"retire_key\x18\x97\x01 \x01(\v2\x1b.fairlog.metadata.ChangeKeyH\x00R\tretireKey\x12\x12\n" +
 	"\x04time\x18d \x01(\x03R\x04time\x12\x18\n" +
 	"\aentropy\x18e \x01(\x06R\aentropy\x12!\n" +
 	"\fcatalog_time\x18f \x01(\x03R\vcatalogTime\x12,\n" +
@@ -4791,7 +4980,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xdb\x04\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\x9a\x05\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
@@ -4801,7 +4990,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x12\"\n" +
 	"\rdown_node_ids\x18\x06 \x03(\rR\vdownNodeIds\x12,\n" +
-	"\x12allow_single_voter\x18\a \x01(\bR\x10allowSingleVoter\x1a3\n" +
+	"\x12allow_single_voter\x18\a \x01(\bR\x10allowSingleVoter\x12=\n" +
+	"\fmove_targets\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\vmoveTargets\x1a3\n" +
 	"\bLostNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1a\xb1\x01\n" +
@@ -4889,7 +5079,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tlast_time\x18\x03 \x01(\x03R\blastTime\";\n" +
 	"\aIDRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12\x15\n" +
-	"\x06end_id\x18\x02 \x01(\x04R\x05endId\"\xbe\x02\n" +
+	"\x06end_id\x18\x02 \x01(\x04R\x05endId\"\xe6\x02\n" +
 	"\x13RestoreClusterState\x12*\n" +
 	"\x11revoked_token_ids\x18\x01 \x03(\tR\x0frevokedTokenIds\x12B\n" +
 	"\rdeleted_names\x18\x02 \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12\x1d\n" +
@@ -4898,7 +5088,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x10metadata_version\x18\x04 \x01(\x04R\x0fmetadataVersion\x12\x1f\n" +
 	"\vhash_secret\x18\x05 \x01(\fR\n" +
 	"hashSecret\x12L\n" +
-	"\x10token_suspension\x18\x06 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\"\x81\x01\n" +
+	"\x10token_suspension\x18\x06 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12&\n" +
+	"\x0fretired_key_ids\x18\a \x03(\x06R\rretiredKeyIds\"\x81\x01\n" +
 	"\rIDReservation\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x19\n" +
@@ -4945,152 +5136,158 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
-	(*IssuedToken)(nil),             // 2: fairlog.metadata.IssuedToken
-	(*TokenSuspension)(nil),         // 3: fairlog.metadata.TokenSuspension
-	(*Node)(nil),                    // 4: fairlog.metadata.Node
-	(*Group)(nil),                   // 5: fairlog.metadata.Group
-	(*Recovery)(nil),                // 6: fairlog.metadata.Recovery
-	(*LogEnd)(nil),                  // 7: fairlog.metadata.LogEnd
-	(*Tenant)(nil),                  // 8: fairlog.metadata.Tenant
-	(*LogSearch)(nil),               // 9: fairlog.metadata.LogSearch
-	(*FoundLog)(nil),                // 10: fairlog.metadata.FoundLog
-	(*MoveState)(nil),               // 11: fairlog.metadata.MoveState
-	(*KeyProgress)(nil),             // 12: fairlog.metadata.KeyProgress
-	(*Tombstone)(nil),               // 13: fairlog.metadata.Tombstone
-	(*DeletedName)(nil),             // 14: fairlog.metadata.DeletedName
-	(*LogEpoch)(nil),                // 15: fairlog.metadata.LogEpoch
-	(*Command)(nil),                 // 16: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 17: fairlog.metadata.CompleteMove
-	(*StartMoves)(nil),              // 18: fairlog.metadata.StartMoves
-	(*UpdateMove)(nil),              // 19: fairlog.metadata.UpdateMove
-	(*CompleteDeletions)(nil),       // 20: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 21: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 22: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 23: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 24: fairlog.metadata.RecoverGroups
-	(*VerifyLogs)(nil),              // 25: fairlog.metadata.VerifyLogs
-	(*ReportUnlistedLogs)(nil),      // 26: fairlog.metadata.ReportUnlistedLogs
-	(*ReportUnlistedGroups)(nil),    // 27: fairlog.metadata.ReportUnlistedGroups
-	(*UnlistedGroup)(nil),           // 28: fairlog.metadata.UnlistedGroup
-	(*RegisterLostTenants)(nil),     // 29: fairlog.metadata.RegisterLostTenants
-	(*AdoptLogs)(nil),               // 30: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 31: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 32: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 33: fairlog.metadata.ArchiveLocation
-	(*UpdateArchiveLocation)(nil),   // 34: fairlog.metadata.UpdateArchiveLocation
-	(*Origin)(nil),                  // 35: fairlog.metadata.Origin
-	(*LogState)(nil),                // 36: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 37: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 38: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 39: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 40: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 41: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 42: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 43: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 44: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 45: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 46: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 47: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 48: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 49: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 50: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 51: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 52: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 53: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 54: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 55: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 56: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 57: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 58: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 59: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 60: fairlog.v1.CancelMoveRequest
+	(*KeyStates)(nil),               // 2: fairlog.metadata.KeyStates
+	(*ChangeKey)(nil),               // 3: fairlog.metadata.ChangeKey
+	(*IssuedToken)(nil),             // 4: fairlog.metadata.IssuedToken
+	(*TokenSuspension)(nil),         // 5: fairlog.metadata.TokenSuspension
+	(*Node)(nil),                    // 6: fairlog.metadata.Node
+	(*Group)(nil),                   // 7: fairlog.metadata.Group
+	(*Recovery)(nil),                // 8: fairlog.metadata.Recovery
+	(*LogEnd)(nil),                  // 9: fairlog.metadata.LogEnd
+	(*Tenant)(nil),                  // 10: fairlog.metadata.Tenant
+	(*LogSearch)(nil),               // 11: fairlog.metadata.LogSearch
+	(*FoundLog)(nil),                // 12: fairlog.metadata.FoundLog
+	(*MoveState)(nil),               // 13: fairlog.metadata.MoveState
+	(*KeyProgress)(nil),             // 14: fairlog.metadata.KeyProgress
+	(*Tombstone)(nil),               // 15: fairlog.metadata.Tombstone
+	(*DeletedName)(nil),             // 16: fairlog.metadata.DeletedName
+	(*LogEpoch)(nil),                // 17: fairlog.metadata.LogEpoch
+	(*Command)(nil),                 // 18: fairlog.metadata.Command
+	(*CompleteMove)(nil),            // 19: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 20: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 21: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 22: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 23: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 24: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 25: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 26: fairlog.metadata.RecoverGroups
+	(*VerifyLogs)(nil),              // 27: fairlog.metadata.VerifyLogs
+	(*ReportUnlistedLogs)(nil),      // 28: fairlog.metadata.ReportUnlistedLogs
+	(*ReportUnlistedGroups)(nil),    // 29: fairlog.metadata.ReportUnlistedGroups
+	(*UnlistedGroup)(nil),           // 30: fairlog.metadata.UnlistedGroup
+	(*RegisterLostTenants)(nil),     // 31: fairlog.metadata.RegisterLostTenants
+	(*AdoptLogs)(nil),               // 32: fairlog.metadata.AdoptLogs
+	(*FinishRecovery)(nil),          // 33: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 34: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 35: fairlog.metadata.ArchiveLocation
+	(*UpdateArchiveLocation)(nil),   // 36: fairlog.metadata.UpdateArchiveLocation
+	(*Origin)(nil),                  // 37: fairlog.metadata.Origin
+	(*LogState)(nil),                // 38: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 39: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 40: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 41: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 42: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 43: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 44: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 45: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 46: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 47: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 48: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 49: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 50: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 51: fairlog.metadata.Erasures.Deletion
+	(*v1.CreateTenantsRequest)(nil), // 52: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 53: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 54: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 55: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 56: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 57: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 58: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 59: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 60: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 61: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 62: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
-	4,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
-	5,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
-	8,  // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
-	2,  // 3: fairlog.metadata.Cluster.issued_tokens:type_name -> fairlog.metadata.IssuedToken
-	13, // 4: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
-	14, // 5: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	39, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	42, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	37, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	33, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
-	3,  // 10: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	0,  // 11: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	28, // 12: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
-	6,  // 13: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	7,  // 14: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	15, // 15: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	9,  // 16: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	35, // 17: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	11, // 18: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	10, // 19: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
-	12, // 20: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	50, // 21: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	51, // 22: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	52, // 23: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	53, // 24: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	17, // 25: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	54, // 26: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	55, // 27: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	55, // 28: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	21, // 29: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	22, // 30: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	56, // 31: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	57, // 32: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	20, // 33: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	23, // 34: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	58, // 35: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	59, // 36: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	24, // 37: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	31, // 38: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	30, // 39: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	25, // 40: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	26, // 41: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
-	27, // 42: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
-	29, // 43: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
-	32, // 44: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	40, // 45: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	41, // 46: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	43, // 47: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	38, // 48: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	34, // 49: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
-	60, // 50: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	18, // 51: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	19, // 52: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	2,  // 53: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
-	44, // 54: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	12, // 55: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	45, // 56: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	46, // 57: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	3,  // 58: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	47, // 59: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	10, // 60: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	28, // 61: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
-	10, // 62: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
-	48, // 63: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	10, // 64: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
-	33, // 65: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	33, // 66: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
-	8,  // 67: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	36, // 68: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	14, // 69: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	3,  // 70: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	8,  // 71: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	49, // 72: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	49, // 73: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	43, // 74: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	7,  // 75: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	6,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
+	7,  // 1: fairlog.metadata.Cluster.groups:type_name -> fairlog.metadata.Group
+	10, // 2: fairlog.metadata.Cluster.tenants:type_name -> fairlog.metadata.Tenant
+	4,  // 3: fairlog.metadata.Cluster.issued_tokens:type_name -> fairlog.metadata.IssuedToken
+	15, // 4: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
+	16, // 5: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
+	41, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	44, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	39, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	35, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	5,  // 10: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	2,  // 11: fairlog.metadata.Cluster.key_states:type_name -> fairlog.metadata.KeyStates
+	0,  // 12: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	30, // 13: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
+	8,  // 14: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	9,  // 15: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	17, // 16: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	11, // 17: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
+	37, // 18: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	13, // 19: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	12, // 20: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
+	14, // 21: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
+	52, // 22: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	53, // 23: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	54, // 24: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	55, // 25: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	19, // 26: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	56, // 27: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	57, // 28: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	57, // 29: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	23, // 30: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	24, // 31: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	58, // 32: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	59, // 33: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	22, // 34: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	25, // 35: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	60, // 36: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	61, // 37: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	26, // 38: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	33, // 39: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	32, // 40: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	27, // 41: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	28, // 42: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
+	29, // 43: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
+	31, // 44: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
+	34, // 45: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	42, // 46: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	43, // 47: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	45, // 48: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	40, // 49: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	36, // 50: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
+	62, // 51: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	20, // 52: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	21, // 53: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	4,  // 54: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
+	3,  // 55: fairlog.metadata.Command.activate_key:type_name -> fairlog.metadata.ChangeKey
+	3,  // 56: fairlog.metadata.Command.retire_key:type_name -> fairlog.metadata.ChangeKey
+	46, // 57: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	14, // 58: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	47, // 59: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	48, // 60: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	5,  // 61: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	12, // 62: fairlog.metadata.RecoverGroups.move_targets:type_name -> fairlog.metadata.FoundLog
+	49, // 63: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	12, // 64: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	30, // 65: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	12, // 66: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
+	50, // 67: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	12, // 68: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
+	35, // 69: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	35, // 70: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
+	10, // 71: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	38, // 72: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	16, // 73: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	5,  // 74: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	10, // 75: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	51, // 76: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	51, // 77: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	45, // 78: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	9,  // 79: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -5098,7 +5295,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[15].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
 		(*Command_DeleteTenant)(nil),
@@ -5132,8 +5329,10 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_StartMoves)(nil),
 		(*Command_UpdateMove)(nil),
 		(*Command_RecordToken)(nil),
+		(*Command_ActivateKey)(nil),
+		(*Command_RetireKey)(nil),
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20].OneofWrappers = []any{
 		(*UpdateMove_Commit)(nil),
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
@@ -5146,7 +5345,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

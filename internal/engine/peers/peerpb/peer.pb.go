@@ -266,15 +266,16 @@ type Status struct {
 	FairRate float64 `protobuf:"fixed64,21,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
 	// The same for bulk work.
 	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
-	// The sender's disk is too congested for the reads of a follower's catch-up, so floods and imports give way.
-	CatchUpStarved bool `protobuf:"varint,84,opt,name=catch_up_starved,json=catchUpStarved,proto3" json:"catch_up_starved,omitempty"`
+	// A follower's catch-up, the compaction of the WAL or the archive is behind at the sender, so floods and imports give way.
+	BackgroundStarved bool `protobuf:"varint,84,opt,name=background_starved,json=backgroundStarved,proto3" json:"background_starved,omitempty"`
 	// The admission.Demand of the sender's leaders on the receiver's disk.
 	PointWeight float64 `protobuf:"fixed64,160,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
 	BulkWeight  float64 `protobuf:"fixed64,161,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
 	ElasticRate float64 `protobuf:"fixed64,162,opt,name=elastic_rate,json=elasticRate,proto3" json:"elastic_rate,omitempty"`
 	// The admission.Grant of the sender's disk to the receiver's leaders. 0 is no limit.
-	PointGrant float64 `protobuf:"fixed64,163,opt,name=point_grant,json=pointGrant,proto3" json:"point_grant,omitempty"`
-	BulkGrant  float64 `protobuf:"fixed64,164,opt,name=bulk_grant,json=bulkGrant,proto3" json:"bulk_grant,omitempty"`
+	PointGrant       float64 `protobuf:"fixed64,163,opt,name=point_grant,json=pointGrant,proto3" json:"point_grant,omitempty"`
+	BulkGrant        float64 `protobuf:"fixed64,164,opt,name=bulk_grant,json=bulkGrant,proto3" json:"bulk_grant,omitempty"`
+	IsDiskOverloaded bool    `protobuf:"varint,165,opt,name=is_disk_overloaded,json=isDiskOverloaded,proto3" json:"is_disk_overloaded,omitempty"`
 	// The clock by which leaders measure their baseline delays together. Each node adopts the latest that it hears of.
 	ProbeClockNs int64 `protobuf:"varint,80,opt,name=probe_clock_ns,json=probeClockNs,proto3" json:"probe_clock_ns,omitempty"`
 	// The sender's tenants whose shares exceed their guaranteed rates, in ascending order, and those shares. The next
@@ -482,9 +483,9 @@ func (x *Status) GetBulkRate() float64 {
 	return 0
 }
 
-func (x *Status) GetCatchUpStarved() bool {
+func (x *Status) GetBackgroundStarved() bool {
 	if x != nil {
-		return x.CatchUpStarved
+		return x.BackgroundStarved
 	}
 	return false
 }
@@ -522,6 +523,13 @@ func (x *Status) GetBulkGrant() float64 {
 		return x.BulkGrant
 	}
 	return 0
+}
+
+func (x *Status) GetIsDiskOverloaded() bool {
+	if x != nil {
+		return x.IsDiskOverloaded
+	}
+	return false
 }
 
 func (x *Status) GetProbeClockNs() int64 {
@@ -835,6 +843,8 @@ type Request struct {
 	RenewsSnapshot bool `protobuf:"varint,22,opt,name=renews_snapshot,json=renewsSnapshot,proto3" json:"renews_snapshot,omitempty"`
 	// Unless it is 0, the caller of FETCH_KEYS is a replica of group_id that has applied this index.
 	AppliedIndex uint64 `protobuf:"varint,23,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// FETCH_KEYS: a caller that copies a snapshot needs a newer one if entries of streams have expired beyond this commit time.
+	MaxStreamExpiry int64 `protobuf:"varint,24,opt,name=max_stream_expiry,json=maxStreamExpiry,proto3" json:"max_stream_expiry,omitempty"`
 	// CORRECT_AGES: the caller has applied an entry of term. extrapolated_elapsed is observed_elapsed plus the time
 	// since the caller applied that value of the elapsed clock.
 	Term                uint64 `protobuf:"varint,30,opt,name=term,proto3" json:"term,omitempty"`
@@ -992,6 +1002,13 @@ func (x *Request) GetRenewsSnapshot() bool {
 func (x *Request) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Request) GetMaxStreamExpiry() int64 {
+	if x != nil {
+		return x.MaxStreamExpiry
 	}
 	return 0
 }
@@ -1500,7 +1517,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x88\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xbc\n" +
 	"\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -1528,8 +1545,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x17disk_delay_microseconds\x18n \x01(\x04R\x15diskDelayMicroseconds\x12*\n" +
 	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
-	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12(\n" +
-	"\x10catch_up_starved\x18T \x01(\bR\x0ecatchUpStarved\x12\"\n" +
+	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12-\n" +
+	"\x12background_starved\x18T \x01(\bR\x11backgroundStarved\x12\"\n" +
 	"\fpoint_weight\x18\xa0\x01 \x01(\x01R\vpointWeight\x12 \n" +
 	"\vbulk_weight\x18\xa1\x01 \x01(\x01R\n" +
 	"bulkWeight\x12\"\n" +
@@ -1537,7 +1554,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\vpoint_grant\x18\xa3\x01 \x01(\x01R\n" +
 	"pointGrant\x12\x1e\n" +
 	"\n" +
-	"bulk_grant\x18\xa4\x01 \x01(\x01R\tbulkGrant\x12$\n" +
+	"bulk_grant\x18\xa4\x01 \x01(\x01R\tbulkGrant\x12-\n" +
+	"\x12is_disk_overloaded\x18\xa5\x01 \x01(\bR\x10isDiskOverloaded\x12$\n" +
 	"\x0eprobe_clock_ns\x18P \x01(\x03R\fprobeClockNs\x12(\n" +
 	"\x10share_tenant_ids\x18Q \x03(\x04R\x0eshareTenantIds\x12\x1f\n" +
 	"\vshare_rates\x18R \x03(\x04R\n" +
@@ -1566,7 +1584,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\b \x01(\bR\fisRolledBack\x12%\n" +
 	"\x0epending_voters\x18\t \x03(\x04R\rpendingVoters\x12-\n" +
 	"\x12awaits_observation\x18\n" +
-	" \x01(\bR\x11awaitsObservation\"\xe1\b\n" +
+	" \x01(\bR\x11awaitsObservation\"\x8d\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x06method\x18\x02 \x01(\x0e2\x1c.fairlog.peer.Request.MethodR\x06method\x12\x18\n" +
@@ -1590,7 +1608,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\vis_recovery\x18\x15 \x01(\bR\n" +
 	"isRecovery\x12'\n" +
 	"\x0frenews_snapshot\x18\x16 \x01(\bR\x0erenewsSnapshot\x12#\n" +
-	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12\x12\n" +
+	"\rapplied_index\x18\x17 \x01(\x04R\fappliedIndex\x12*\n" +
+	"\x11max_stream_expiry\x18\x18 \x01(\x03R\x0fmaxStreamExpiry\x12\x12\n" +
 	"\x04term\x18\x1e \x01(\x04R\x04term\x12)\n" +
 	"\x10observed_elapsed\x18\x1f \x01(\x03R\x0fobservedElapsed\x121\n" +
 	"\x14extrapolated_elapsed\x18  \x01(\x03R\x13extrapolatedElapsed\x12#\n" +

@@ -67,12 +67,13 @@ func (m *Status) CloneVT() *Status {
 	r.DiskDelayMicroseconds = m.DiskDelayMicroseconds
 	r.FairRate = m.FairRate
 	r.BulkRate = m.BulkRate
-	r.CatchUpStarved = m.CatchUpStarved
+	r.BackgroundStarved = m.BackgroundStarved
 	r.PointWeight = m.PointWeight
 	r.BulkWeight = m.BulkWeight
 	r.ElasticRate = m.ElasticRate
 	r.PointGrant = m.PointGrant
 	r.BulkGrant = m.BulkGrant
+	r.IsDiskOverloaded = m.IsDiskOverloaded
 	r.ProbeClockNs = m.ProbeClockNs
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.MaxTenantCount = m.MaxTenantCount
@@ -221,6 +222,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsRecovery = m.IsRecovery
 	r.RenewsSnapshot = m.RenewsSnapshot
 	r.AppliedIndex = m.AppliedIndex
+	r.MaxStreamExpiry = m.MaxStreamExpiry
 	r.Term = m.Term
 	r.ObservedElapsed = m.ObservedElapsed
 	r.ExtrapolatedElapsed = m.ExtrapolatedElapsed
@@ -519,6 +521,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsDiskOverloaded {
+		i--
+		if m.IsDiskOverloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.BulkGrant != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BulkGrant))))
@@ -600,9 +614,9 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.CatchUpStarved {
+	if m.BackgroundStarved {
 		i--
-		if m.CatchUpStarved {
+		if m.BackgroundStarved {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1135,6 +1149,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MaxStreamExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStreamExpiry))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
@@ -1783,7 +1804,7 @@ func (m *Status) SizeVT() (n int) {
 	if m.BulkRate != 0 {
 		n += 10
 	}
-	if m.CatchUpStarved {
+	if m.BackgroundStarved {
 		n += 3
 	}
 	if m.DiskDelayMicroseconds != 0 {
@@ -1813,6 +1834,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.BulkGrant != 0 {
 		n += 10
+	}
+	if m.IsDiskOverloaded {
+		n += 3
 	}
 	if m.SavedNextId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedNextId))
@@ -1971,6 +1995,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.AppliedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
+	if m.MaxStreamExpiry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxStreamExpiry))
 	}
 	if m.Term != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
@@ -3046,7 +3073,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			m.BulkRate = float64(math.Float64frombits(v))
 		case 84:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStarved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BackgroundStarved", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3063,7 +3090,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.CatchUpStarved = bool(v != 0)
+			m.BackgroundStarved = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
@@ -3234,6 +3261,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkGrant = float64(math.Float64frombits(v))
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskOverloaded = bool(v != 0)
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedNextId", wireType)
@@ -4286,6 +4333,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStreamExpiry", wireType)
+			}
+			m.MaxStreamExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStreamExpiry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6331,7 +6397,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.BulkRate = float64(math.Float64frombits(v))
 		case 84:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStarved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BackgroundStarved", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6348,7 +6414,7 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.CatchUpStarved = bool(v != 0)
+			m.BackgroundStarved = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
@@ -6519,6 +6585,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.BulkGrant = float64(math.Float64frombits(v))
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskOverloaded = bool(v != 0)
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SavedNextId", wireType)
@@ -7568,6 +7654,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStreamExpiry", wireType)
+			}
+			m.MaxStreamExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStreamExpiry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

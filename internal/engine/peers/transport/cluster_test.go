@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 const testTimeout = 20 * time.Second
@@ -48,10 +49,12 @@ func listenOnLoopback(t testing.TB, address string) net.Listener {
 	return listener
 }
 
+var testKey = clusterkey.New()
+
 func startNode(t testing.TB, id uint32, modifiers ...func(*Options)) *testNode {
 	t.Helper()
 	n := &testNode{id: id, loop: eventloop.NewRunner()}
-	options := Options{Loops: []eventloop.Loop{n.loop}, NodeID: id, ClusterID: [16]byte{1}, Secret: []byte("secret"), Logger: slog.New(slog.NewTextHandler(n, nil))}
+	options := Options{Loops: []eventloop.Loop{n.loop}, NodeID: id, ClusterID: [16]byte{1}, Keys: clusterkey.NewFixedStore(testKey), Logger: slog.New(slog.NewTextHandler(n, nil))}
 	options.OnDuplicate = func(err error) { options.Logger.Error("OnDuplicate", "error", err) }
 	for _, modify := range modifiers {
 		modify(&options)

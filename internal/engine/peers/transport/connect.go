@@ -79,7 +79,6 @@ type dialTarget struct {
 	// nodeAddress is the value from SetAddress that address stands for. It is empty for a seed and for an advertised address.
 	nodeAddress string
 	startTime   time.Time
-	link        *link // That dials, or nil.
 }
 
 func getHost(address string) string {

@@ -10,9 +10,16 @@ import (
 	"time"
 )
 
+// vectorSocket is a connection of which one goroutine at a time writes.
+type vectorSocket interface {
+	net.Conn
+	// writeVector writes all of buffers, whose slice it consumes.
+	writeVector(buffers [][]byte) error
+}
+
 // connection is a socket to one peer for one class. Both ends may send on it.
 type connection struct {
-	socket  net.Conn
+	socket  vectorSocket
 	tls     *tlsStream // Nil without TLS.
 	link    *link      // Set once the peer is authenticated.
 	wasUsed atomic.Bool
@@ -21,6 +28,7 @@ type connection struct {
 	// introduction is the peer's first one.
 	introduction []byte
 	liveness     liveness
+	keys         keyProofs
 	// sentIntroduction is protected by TCP.mutex once the connection has started.
 	sentIntroduction []byte
 
@@ -30,7 +38,6 @@ type connection struct {
 	closeCause error // Valid once closed is closed.
 
 	writeMutex sync.Mutex
-	vector     net.Buffers // A field, so that it does not escape on each write.
 }
 
 func newConnection(socket net.Conn) (*connection, error) {
@@ -47,7 +54,7 @@ func newConnection(socket net.Conn) (*connection, error) {
 	if err := errors.Join(err, optionErr); err != nil {
 		return nil, fmt.Errorf("set the retransmission timeout: %w", err)
 	}
-	c := &connection{socket: socket, closed: make(chan struct{})}
+	c := &connection{socket: newRawSocket(socket, raw), closed: make(chan struct{})}
 	c.wasUsed.Store(true)
 	return c, nil
 }
@@ -87,9 +94,7 @@ func (c *connection) writeToSocket(buffers [][]byte) error {
 	if c.tls != nil {
 		return c.tls.writeBuffers(buffers)
 	}
-	c.vector = buffers
-	_, err := c.vector.WriteTo(c.socket)
-	return err
+	return c.socket.writeVector(buffers)
 }
 
 // retire asks the peer to close the connection, so that neither end reports a disconnect.

@@ -24,10 +24,10 @@ var (
 )
 
 func appendFrameHeader(buffer []byte, size uint32, parts [][]byte) []byte {
-	var checksum uint32
-	for _, part := range parts {
-		checksum = crc32.Update(checksum, castagnoliTable, part)
-	}
+	return appendHeaderFields(buffer, size, computeChecksum(parts, nil))
+}
+
+func appendHeaderFields(buffer []byte, size, checksum uint32) []byte {
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, size), checksum)
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-8:], castagnoliTable))
 }

@@ -65,3 +65,22 @@ func FuzzReadHello(f *testing.F) {
 		}
 	})
 }
+
+type constantFiller byte
+
+func (f constantFiller) FillBuffer(data []byte) { copy(data, bytes.Repeat([]byte{byte(f)}, len(data))) }
+
+func TestBitFlippedInAPayloadAfterItsFillIsDetected(t *testing.T) {
+	for flippedMask, expectedCount := range []int{1, 0} {
+		payload := bufferpool.AllocateUnfilled(8<<10, constantFiller(7))
+		payload.Fill()
+		payload.Data[100] ^= byte(flippedMask)
+		batch := writeBatch{
+			frames: []queuedFrame{{size: len(payload.Data) + 2, partCount: 3, bufferCount: 2}},
+			parts:  [][]byte{{1}, payload.Data, {2}}, buffers: []*bufferpool.Buffer{nil, payload},
+		}
+		if frames, err := decodeFrames(bytes.NewReader(bytes.Join(batch.encode(), nil))); len(frames) != expectedCount {
+			t.Errorf("flippedMask = %d: %d frames and error %v, expected %d frames", flippedMask, len(frames), err, expectedCount)
+		}
+	}
+}

@@ -2,9 +2,7 @@ package transport
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/platform/tlshost"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 const (
@@ -101,9 +100,9 @@ func readHello(stream io.Reader) (h hello, err error) {
 // handshake is one end of the exchange that authenticates a connection.
 type handshake struct {
 	stream        io.ReadWriter
-	secret        []byte
+	ring          *clusterkey.Ring
+	keys          *keyProofs
 	local, remote hello
-	tlsBinding    []byte // Ties the proofs to one TLS session. Empty without TLS.
 }
 
 // runHandshake authenticates a dialed connection, or an accepted one if target is nil.
@@ -116,13 +115,13 @@ func runHandshake(c *connection, options *Options, target *dialTarget) (remote h
 		return remote, err
 	}
 	h := handshake{
-		stream: c.socket, secret: options.Secret,
+		stream: c.socket, ring: options.Keys.GetRing(), keys: &c.keys,
 		local: hello{clusterID: options.ClusterID, nodeID: options.NodeID, address: options.AdvertiseAddress},
 	}
 	_, _ = rand.Read(h.local.nonce[copy(h.local.nonce[:], noncePrefix):]) // It never fails.
 	if c.tls = wrapInTLS(c.socket, options, target); c.tls != nil {
 		h.stream = c.tls.session
-		if h.tlsBinding, err = c.tls.runHandshake(); err != nil {
+		if h.keys.tlsBinding, err = c.tls.runHandshake(); err != nil {
 			return remote, err
 		}
 	}
@@ -161,6 +160,9 @@ func wrapInTLS(socket net.Conn, options *Options, target *dialTarget) *tlsStream
 
 func (h *handshake) runAsDialer(target *dialTarget) (err error) {
 	h.local.class = target.class
+	if accepted := h.ring.ListAcceptedKeys(); len(accepted) > 0 {
+		h.local.setOfferedKey(accepted[len(accepted)-1].GetID())
+	}
 	if _, err := h.stream.Write(h.local.encode()); err != nil {
 		return err
 	}
@@ -170,7 +172,9 @@ func (h *handshake) runAsDialer(target *dialTarget) (err error) {
 	if err := h.checkClusterID(); err != nil {
 		return err
 	}
-	if err := h.verifyProof(h.computeProof(acceptorRole, h.local, h.remote)); err != nil {
+	h.keys.dialer, h.keys.acceptor, h.keys.localRole, h.keys.remoteRole = h.local, h.remote, dialerRole, acceptorRole
+	key, err := h.readProof()
+	if err != nil {
 		return err
 	}
 	switch {
@@ -181,7 +185,7 @@ func (h *handshake) runAsDialer(target *dialTarget) (err error) {
 	case h.remote.class != h.local.class:
 		return newProtocolError("the peer answered with class %d, expected %d", h.remote.class, h.local.class)
 	}
-	_, err = h.stream.Write(h.computeProof(dialerRole, h.local, h.remote))
+	_, err = h.stream.Write(h.keys.computeProof(key, dialerRole))
 	return err
 }
 
@@ -195,7 +199,8 @@ func (h *handshake) runAsAcceptor() (err error) {
 	}
 	// A node of another cluster gets the reply too, so that both ends can log the cause.
 	h.local.class = h.remote.class
-	if _, err := h.stream.Write(append(h.local.encode(), h.computeProof(acceptorRole, h.remote, h.local)...)); err != nil {
+	h.keys.dialer, h.keys.acceptor, h.keys.localRole, h.keys.remoteRole = h.remote, h.local, acceptorRole, dialerRole
+	if _, err := h.stream.Write(append(h.local.encode(), h.keys.computeProof(chooseKey(h.ring, h.remote), acceptorRole)...)); err != nil {
 		return err
 	}
 	if err := h.checkClusterID(); err != nil {
@@ -204,7 +209,8 @@ func (h *handshake) runAsAcceptor() (err error) {
 	if h.remote.nodeID == h.local.nodeID {
 		return errOwnNodeID
 	}
-	return h.verifyProof(h.computeProof(dialerRole, h.remote, h.local))
+	_, err = h.readProof()
+	return err
 }
 
 func (h *handshake) checkClusterID() error {
@@ -215,21 +221,20 @@ func (h *handshake) checkClusterID() error {
 	return nil
 }
 
-func (h *handshake) computeProof(role string, dialer, acceptor hello) []byte {
-	mac := hmac.New(sha256.New, h.secret)
-	for _, field := range [][]byte{[]byte(role), dialer.encode(), acceptor.encode(), h.tlsBinding} {
-		mac.Write(field)
+// readProof returns the accepted key under which the peer has sent its proof.
+func (h *handshake) readProof() (clusterkey.Key, error) {
+	proof := make([]byte, proofBytes)
+	if _, err := io.ReadFull(h.stream, proof); err != nil {
+		return clusterkey.Key{}, fmt.Errorf("node %d did not send its proof of the cluster secret, as when one of the two nodes has an old cluster key file: %w",
+			h.remote.nodeID, err)
 	}
-	return mac.Sum(nil)
-}
-
-func (h *handshake) verifyProof(expected []byte) error {
-	actual := make([]byte, len(expected))
-	if _, err := io.ReadFull(h.stream, actual); err != nil {
-		return fmt.Errorf("node %d did not send its proof of the cluster secret: %w", h.remote.nodeID, err)
+	key, isProven := h.keys.findProvenKey(h.ring, h.keys.remoteRole, proof)
+	if !isProven {
+		return key, newProtocolError("node %d sent an invalid proof of the cluster secret: install the current cluster key file on both nodes", h.remote.nodeID)
 	}
-	if !hmac.Equal(actual, expected) {
-		return newProtocolError("node %d sent an invalid proof of the cluster secret", h.remote.nodeID)
+	h.keys.remote.Store(&remoteProofs{proof, h.ring})
+	if len(h.ring.ListKeys()) == 1 {
+		h.keys.sentFile = h.ring.File
 	}
-	return nil
+	return key, nil
 }

@@ -26,12 +26,13 @@ func (f queuedFrame) getCharge() int { return f.size + (f.partCount+1)*sliceOver
 
 // link is the send queue of one peer and class, with the goroutine that dials and writes.
 type link struct {
-	transport *TCP
-	nodeID    uint32
-	class     Class
-	wakeup    chan struct{} // Signals that there is something to write.
-	attached  chan struct{} // Signals a new connection, which ends the wait for a dial or a redial.
-	dialDone  chan struct{} // Closed when the last dial has ended. Only the writer accesses it.
+	transport  *TCP
+	nodeID     uint32
+	class      Class
+	wakeup     chan struct{} // Signals that there is something to write.
+	wakeWriter func()        // Signals wakeup.
+	attached   chan struct{} // Signals a new connection, which ends the wait for a dial or a redial.
+	dialDone   chan struct{} // Closed when the last dial has ended. Only the writer accesses it.
 
 	mutex       sync.Mutex
 	connection  *connection // Dialed by either end; nil if there is none.
@@ -66,13 +67,17 @@ func (l *link) getConnection() *connection {
 	return l.connection
 }
 
-// sendFrame leaves even small frames to the writer, because a write would hold the loop for about
-// 30 µs. See journal/transport.md.
-func (l *link) sendFrame(parts [][]byte, buffers []*bufferpool.Buffer, size int, delay time.Duration) {
+func (l *link) getMaxQueueBytes() int {
+	return min(sendQueueBytes[l.class], l.transport.options.MaxQueueBytes)
+}
+
+// queueFrame leaves even small frames to the writer, because a write would hold the loop for about
+// 30 µs. See journal/transport.md. The caller must wake the writer for the first frame of the queue.
+func (l *link) queueFrame(parts [][]byte, buffers []*bufferpool.Buffer, size int, delay time.Duration) (isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queuedBytes >= min(sendQueueBytes[l.class], l.transport.options.MaxQueueBytes) {
-		return
+	if l.queuedBytes >= l.getMaxQueueBytes() {
+		return false
 	}
 	if c := l.connection; c != nil {
 		c.wasUsed.Store(true)
@@ -84,11 +89,9 @@ func (l *link) sendFrame(parts [][]byte, buffers []*bufferpool.Buffer, size int,
 	if delay > 0 {
 		frame.dueTime = time.Now().Add(delay)
 	}
-	if len(l.frames) == 0 {
-		notifyChannel(l.wakeup)
-	}
 	l.frames, l.parts = append(l.frames, frame), append(l.parts, parts...)
 	l.queuedBytes += frame.getCharge()
+	return len(l.frames) == 1
 }
 
 // notifyChannel leaves a value in a channel of capacity 1.
@@ -112,13 +115,28 @@ type writeBatch struct {
 func (b *writeBatch) encode() [][]byte {
 	b.headers, b.vector = slices.Grow(b.headers[:0], len(b.frames)*frameHeaderBytes), b.vector[:0]
 	bufferpool.FillAll(b.buffers)
-	parts := b.parts
+	parts, buffers := b.parts, b.buffers
 	for _, frame := range b.frames {
-		b.headers = appendFrameHeader(b.headers, uint32(frame.size), parts[:frame.partCount])
+		b.headers = appendHeaderFields(b.headers, uint32(frame.size), computeChecksum(parts[:frame.partCount], buffers[:frame.bufferCount]))
 		b.vector = append(append(b.vector, b.headers[len(b.headers)-frameHeaderBytes:]), parts[:frame.partCount]...)
-		parts = parts[frame.partCount:]
+		parts, buffers = parts[frame.partCount:], buffers[frame.bufferCount:]
 	}
 	return b.vector
+}
+
+// computeChecksum uses the known checksums of buffers, as far as they are parts and in their order.
+func computeChecksum(parts [][]byte, buffers []*bufferpool.Buffer) (checksum uint32) {
+	for _, part := range parts {
+		var source *bufferpool.Buffer
+		for len(buffers) > 0 && buffers[0] == nil {
+			buffers = buffers[1:]
+		}
+		if len(buffers) > 0 && buffers[0].IsData(part) {
+			source, buffers = buffers[0], buffers[1:]
+		}
+		checksum = source.UpdateChecksum(checksum, part)
+	}
+	return checksum
 }
 
 // takeDueFrames moves the frames whose delay has passed into batch. It returns the due time of
@@ -169,7 +187,6 @@ func (l *link) waitForConnection() *connection {
 		t.goroutines.Go(func() {
 			defer close(done)
 			if target := t.chooseTarget(l.nodeID, l.class); target.address != "" {
-				target.link = l
 				_, _ = t.dialConnection(target)
 			}
 		})

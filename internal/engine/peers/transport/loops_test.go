@@ -42,14 +42,14 @@ func sendFromEachLoop(t *testing.T, sender, receiver *testNode, frameCount int) 
 	}
 }
 
-func TestEachLoopHasItsOwnLiveConnectionToAPeerWithOneLoop(t *testing.T) {
+func TestLoopsShareOneLiveConnection(t *testing.T) {
 	sender, receiver := startNode(t, 1, addLoops(t, 3)), startNode(t, 2)
 	sender.SetAddress(receiver.id, receiver.address)
 	sender.sendText(receiver.id, Control, "first")
 	receiver.waitForFrames(t, 1)
 	sendFromEachLoop(t, sender, receiver, 200)
-	if actual := sender.getConnectionCount(); actual != 4 {
-		t.Errorf("connection count = %d, expected 1 of class Control and 3 of class Live", actual)
+	if actual := sender.getConnectionCount(); actual != 2 {
+		t.Errorf("connection count = %d, expected 1 of class Control and 1 of class Live", actual)
 	}
 	receiver.sendText(sender.id, Live, "answer")
 	sender.waitForFrames(t, 1)

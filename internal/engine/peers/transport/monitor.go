@@ -53,6 +53,7 @@ func (t *TCP) monitorConnection(c *connection) {
 		c.closeWithCause(errSilent)
 		return
 	}
+	t.sendNewProofs(c)
 	switch introduction, hasWritten := t.gate.GetIntroduction(), c.liveness.hasWritten.Swap(false); {
 	case c.liveness.isSignaling.Load() || c.isRetiring.Load():
 	case !bytes.Equal(introduction, c.sentIntroduction):

@@ -20,10 +20,9 @@ var errReplaced = errors.New("another process answers at the node's address")
 
 // peer is another node. It is protected by TCP.mutex.
 type peer struct {
-	address   string // From SetAddress.
-	links     [ClassCount]*link
-	loopLinks []*link // The Live links of the further loops, by loop index.
-	process   peerProcess
+	address string // From SetAddress.
+	links   [ClassCount]*link
+	process peerProcess
 
 	dialError error // Of the last dial of address.
 	refusal   error
@@ -186,16 +185,13 @@ func (t *TCP) startConnection(c *connection, remote hello, target *dialTarget) e
 	}
 	p.process.advertisedAddress = resolveAdvertisedAddress(remote.address, c.socket.RemoteAddr())
 	p.process.connections, t.connections[c] = append(p.process.connections, c), struct{}{}
-	if target != nil && target.link != nil {
-		c.link = target.link
-	} else {
-		c.link = t.getLink(remote.nodeID, remote.class)
-	}
+	c.link = t.getLink(remote.nodeID, remote.class)
 	c.link.attachConnection(c)
 	if !t.startGoroutine(func() { t.runReceiver(c, p) }) {
 		c.closeWithCause(net.ErrClosed)
 		return net.ErrClosed
 	}
+	t.sendNewProofs(c)
 	if p.needsProbe() {
 		t.startProbe(remote.nodeID)
 	}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 )
 
 // receiveQueueBytes is the undelivered backlog at which a connection is no longer read.
@@ -122,17 +123,13 @@ func (r *receiver) queueFrames(frames []*bufferpool.Buffer, loopMasks []uint64) 
 	return emptyMask
 }
 
-// postDeliveries lends the calling goroutine only to the last loop of loopMask, so that the loops run in parallel.
 func (r *receiver) postDeliveries(loopMask uint64) {
-	for loopMask != 0 {
+	dispatch := eventloop.NewDispatch()
+	for ; loopMask != 0; loopMask &= loopMask - 1 {
 		loopIndex := bits.TrailingZeros64(loopMask)
-		loop, deliver := r.transport.options.Loops[loopIndex], r.queues[loopIndex].deliver
-		if loopMask &= loopMask - 1; loopMask == 0 {
-			loop.PostAndRun(deliver)
-		} else {
-			loop.Post(deliver)
-		}
+		dispatch.Post(r.transport.options.Loops[loopIndex], r.queues[loopIndex].deliver)
 	}
+	dispatch.Run()
 }
 
 func (r *receiver) isFull() bool {

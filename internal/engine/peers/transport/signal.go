@@ -23,6 +23,8 @@ const (
 	signalRefused   // The text of the gate's error.
 	signalBusy      // Another process with the dialer's node ID is connected, and may be dead.
 	signalDuplicate // Another process with the dialer's node ID has just answered at the node's address.
+
+	signalProofs // The sender's proof under each key of its file.
 )
 
 func encodeSignal(kind signalKind, body []byte) [][]byte {
@@ -57,6 +59,8 @@ func (r *receiver) handleSignal(signal []byte) error {
 		return newProtocolError("a signal is empty")
 	case signalKind(signal[0]) == signalIntroduction:
 		return t.checkPeer(r.nodeID, signal[1:])
+	case signalKind(signal[0]) == signalProofs:
+		return r.connection.keys.recordProofs(signal[1:])
 	case signalKind(signal[0]) == signalUnreachable:
 		t.failures.logFailure("this node does not answer at its peer_address; correct the address, or run 'fairlog node update'",
 			t.options.AdvertiseAddress, fmt.Errorf("node %d dialed %s", r.nodeID, signal[1:]))
@@ -71,9 +75,12 @@ func (t *TCP) checkPeer(nodeID uint32, introduction []byte) error {
 	return nil
 }
 
-// closeIfOutdated closes c, and reports true, if its peer lacks the cluster's format version.
+// closeIfOutdated closes c, and reports true, if its peer lacks the cluster's format version or an accepted key.
 func (t *TCP) closeIfOutdated(c *connection) bool {
 	err := t.gate.CheckFormatVersion(c.link.nodeID, c.introduction)
+	if err == nil && !c.keys.isKeyAccepted(t.options.Keys.GetRing()) {
+		err = newProtocolError("node %d has proven no key that this node still accepts", c.link.nodeID)
+	}
 	if err != nil {
 		c.closeWithCause(err)
 	}

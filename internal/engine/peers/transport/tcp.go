@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/dialer"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 )
 
 // Options configures a TCP transport.
@@ -28,7 +29,7 @@ type Options struct {
 
 	NodeID    uint32
 	ClusterID [16]byte
-	Secret    []byte // Shared by all nodes. Both ends of a connection prove that they know it.
+	Keys      *clusterkey.Store // Each end of a connection proves that it has a key that the other accepts.
 	// Listener accepts peers' connections. The transport closes it.
 	Listener net.Listener
 	// AdvertiseAddress is dialed by peers that have no address for this node. They replace an
@@ -54,8 +55,7 @@ type Options struct {
 // defaultIdleTimeout is the time without frames after which a connection may be closed.
 const defaultIdleTimeout = time.Minute
 
-// TCP is the Transport of a real process. It has one connection for each peer and class in use, and a further
-// Live connection for each further loop that sends to the peer.
+// TCP is the Transport of a real process. It has one connection for each peer and class in use.
 type TCP struct {
 	options    Options
 	ctx        context.Context // Ends at Close.
@@ -174,9 +174,20 @@ func (s sender) Send(nodeID uint32, class Class, parts [][]byte, buffers ...*buf
 		delay = t.options.GetDelay(nodeID)
 	}
 	t.mutex.Lock()
-	link := t.chooseLink(nodeID, class, s.loopIndex)
+	link := t.getLink(nodeID, class)
 	t.mutex.Unlock()
-	link.sendFrame(parts, buffers, size, delay)
+	if isFirst := link.queueFrame(parts, buffers, size, delay); isFirst {
+		t.options.Loops[s.loopIndex].DeferWakeup(link.wakeWriter)
+	}
+}
+
+func (s sender) HasBacklog(nodeID uint32, class Class) bool {
+	s.transport.mutex.Lock()
+	link := s.transport.getLink(nodeID, class)
+	s.transport.mutex.Unlock()
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	return link.queuedBytes >= link.getMaxQueueBytes()/2
 }
 
 // SetPartition replaces the set of peers that are cut off: all of them, or those in nodeIDs.
@@ -211,26 +222,10 @@ func (t *TCP) getLink(nodeID uint32, class Class) *link {
 	return p.links[class]
 }
 
-// chooseLink requires t.mutex. A further loop has its own Live link, so that its frames are encoded, written and read
-// in parallel with the others. That link uses only a connection that it has dialed, which a peer takes for one more of
-// its class. So the loop shares the first link with a peer that does not answer at its address.
-func (t *TCP) chooseLink(nodeID uint32, class Class, loopIndex int) *link {
-	p := t.getPeer(nodeID)
-	if class != Live || loopIndex == 0 || p.process.verifiedAddress == "" {
-		return t.getLink(nodeID, class)
-	}
-	if p.loopLinks == nil {
-		p.loopLinks = make([]*link, len(t.options.Loops))
-	}
-	if p.loopLinks[loopIndex] == nil {
-		p.loopLinks[loopIndex] = t.startLink(nodeID, class)
-	}
-	return p.loopLinks[loopIndex]
-}
-
 // startLink requires t.mutex.
 func (t *TCP) startLink(nodeID uint32, class Class) *link {
 	l := &link{transport: t, nodeID: nodeID, class: class, wakeup: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
+	l.wakeWriter = func() { notifyChannel(l.wakeup) }
 	t.startGoroutine(l.runWriter)
 	return l
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"github.com/hollowmere/fairlog/internal/server/clusterkey"
 	"io"
 	"math/big"
 	"math/rand/v2"
@@ -165,6 +166,9 @@ func TestBlockedLoopBoundsQueues(t *testing.T) {
 		for range frameCount {
 			sender.Send(receiver.id, Control, [][]byte{frame})
 		}
+		if s := sender.GetSender(0); !s.HasBacklog(receiver.id, Control) || s.HasBacklog(receiver.id, Bulk) {
+			t.Error("HasBacklog is false for Control or true for Bulk, expected a backlog only of Control")
+		}
 	})
 	close(release)
 	var frames [][]byte
@@ -242,7 +246,7 @@ func TestHandshakeFailureNamesItsCause(t *testing.T) {
 		dialerLog, acceptorLog string
 	}{
 		"cluster":              {keepOptions, func(o *Options) { o.ClusterID[0]++ }, "another cluster", "another cluster"},
-		"secret":               {keepOptions, func(o *Options) { o.Secret = []byte("other") }, "invalid proof", "did not send its proof"},
+		"secret":               {keepOptions, func(o *Options) { o.Keys = clusterkey.NewFixedStore(clusterkey.New()) }, "invalid proof", "did not send its proof"},
 		"node":                 {keepOptions, func(o *Options) { o.NodeID = 3 }, "is node 3, expected node 2", "did not send its proof"},
 		"dialer without TLS":   {keepOptions, withTLS, "hello", "does not look like a TLS handshake"},
 		"acceptor without TLS": {withTLS, keepOptions, "TLS handshake", "the peer uses TLS"},

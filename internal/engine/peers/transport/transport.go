@@ -41,6 +41,8 @@ type Sender interface {
 	// must never modify the bytes. The frame is dropped if the peer is unreachable or its queue is full.
 	// Send retains buffers, which hold some of the parts, for as long as it needs them, and fills them before it reads.
 	Send(nodeID uint32, class Class, parts [][]byte, buffers ...*bufferpool.Buffer)
+	// HasBacklog reports whether the send queue of class is half full. Send drops a frame if it is full.
+	HasBacklog(nodeID uint32, class Class) bool
 }
 
 // Transport connects a node to its peers. Its methods are called on the control loop and never block.

@@ -477,6 +477,7 @@ type Catalog struct {
 	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// The location that the metadata names. Releases before format version 3 do not set it.
 	Location      *metadatapb.ArchiveLocation `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
+	RetiredKeyIds []uint64                    `protobuf:"fixed64,20,rep,packed,name=retired_key_ids,json=retiredKeyIds,proto3" json:"retired_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,13 @@ func (x *Catalog) GetLocation() *metadatapb.ArchiveLocation {
 	return nil
 }
 
+func (x *Catalog) GetRetiredKeyIds() []uint64 {
+	if x != nil {
+		return x.RetiredKeyIds
+	}
+	return nil
+}
+
 var File_internal_lifecycle_archive_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc = "" +
@@ -619,7 +627,7 @@ const file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12+\n" +
 	"\x03end\x18\x05 \x01(\v2\x19.fairlog.archive.BoundaryR\x03end\x12\x1b\n" +
-	"\tlast_time\x18\x06 \x01(\x03R\blastTime\"\x87\x03\n" +
+	"\tlast_time\x18\x06 \x01(\x03R\blastTime\"\xaf\x03\n" +
 	"\aCatalog\x12)\n" +
 	"\x10metadata_version\x18\x01 \x01(\x04R\x0fmetadataVersion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x12\x12\n" +
@@ -630,7 +638,8 @@ const file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc = "" +
 	"\x11revoked_token_ids\x18\x06 \x03(\tR\x0frevokedTokenIds\x12B\n" +
 	"\rdeleted_names\x18\a \x03(\v2\x1d.fairlog.metadata.DeletedNameR\fdeletedNames\x12 \n" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12=\n" +
-	"\blocation\x18\t \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocationBDZBgithub.com/hollowmere/fairlog/internal/lifecycle/archive/archivepbb\x06proto3"
+	"\blocation\x18\t \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocation\x12&\n" +
+	"\x0fretired_key_ids\x18\x14 \x03(\x06R\rretiredKeyIdsBDZBgithub.com/hollowmere/fairlog/internal/lifecycle/archive/archivepbb\x06proto3"
 
 var (
 	file_internal_lifecycle_archive_archivepb_archive_proto_rawDescOnce sync.Once

@@ -27,6 +27,15 @@ type Histogram struct {
 	counts [infiniteBucket + 1]uint32
 }
 
+// NewResidentHistogram returns an empty Histogram that records the usual latencies without a page fault. Those of
+// thousands of tenants would otherwise coincide at the end of the warmup, and be measured as the cluster's latency.
+func NewResidentHistogram() *Histogram {
+	h := new(Histogram)
+	atomic.StoreUint32(&h.counts[0], 0)
+	atomic.StoreUint32(&h.counts[getBucket(50*time.Millisecond)], 0) // Less than a page later.
+	return h
+}
+
 func getBucket(latency time.Duration) int {
 	units := uint64(max(0, latency) / histogramUnit)
 	if units >= 1<<maxUnitBits {

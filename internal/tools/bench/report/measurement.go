@@ -30,6 +30,7 @@ type Measurement struct {
 	Populations         []*PopulationMeasurement `json:"populations"` // In the workload's order.
 	GeneratorLag        Histogram                `json:"generator_lag"`
 	GeneratorCPUSeconds float64                  `json:"generator_cpu_seconds"` // In the scored window.
+	Phases              PhaseSums                `json:"phases"`
 	MaxOutage           Outage                   `json:"max_outage"`
 	Verification        Verification             `json:"verification"`
 	Failures            []string                 `json:"failures"`
@@ -90,7 +91,7 @@ func (t *Throughput) Load() Throughput {
 
 // NewMeasurement returns an empty measurement with the dimensions of w.
 func NewMeasurement(w *workload.Workload) *Measurement {
-	m := &Measurement{Version: measurementVersion, WorkloadSource: w.Source, Scale: w.Scale, ShardCount: 1}
+	m := &Measurement{Version: measurementVersion, WorkloadSource: w.Source, Scale: w.Scale, ShardCount: 1, Phases: PhaseSums{}}
 	for _, p := range w.Populations {
 		var catchUps []Milliseconds
 		if p.Class == workload.ClassTail {
@@ -195,6 +196,7 @@ func Merge(shards []*Report) (*Report, error) {
 			}
 		}
 		merged.GeneratorLag.Merge(&m.GeneratorLag)
+		merged.Phases.merge(m.Phases)
 		merged.GeneratorCPUSeconds += m.GeneratorCPUSeconds
 		if m.MaxOutage.Duration > merged.MaxOutage.Duration {
 			merged.MaxOutage = m.MaxOutage

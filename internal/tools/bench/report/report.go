@@ -42,6 +42,9 @@ type Report struct {
 	// DeviceUsage is what the kernel counted on the block device of a local cluster, for all processes.
 	DeviceUsage *DiskUsage `json:"disk_device,omitempty"`
 
+	// Phases divides the latency of a sample of the in-share appends.
+	Phases []PhaseRow `json:"phases,omitempty"`
+
 	MaxOutage       Outage                 `json:"max_outage"`
 	Checks          []Check                `json:"checks"`
 	Verification    Verification           `json:"verification"`
@@ -128,6 +131,7 @@ type Node struct {
 	ScoredCPUSeconds     float64      `json:"scored_cpu_seconds"`
 	ScoredDiskWriteBytes uint64       `json:"scored_disk_write_bytes"`
 	RestartCount         int          `json:"restarts"`
+	LeaderChangeCount    int          `json:"leader_changes"` // The leaderships that it has gained since its first sample.
 	Timeline             []NodeSecond `json:"timeline"`
 }
 

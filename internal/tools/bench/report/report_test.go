@@ -54,7 +54,10 @@ expect: {`+expect+`}`, 1)
 	a.RecoveryBefore.Count, a.RecoveryAfter.Count = 100, 180
 	a.Outcomes.RefusalsByReason["THROTTLED"] = 20
 	m.MaxOutage = Outage{Duration: 700, GroupID: 3}
-	m.Nodes = []Node{{ID: 1, PeakRSSBytes: 2 << 20, ScoredCPUSeconds: 0.2}}
+	m.Nodes = []Node{{ID: 1, PeakRSSBytes: 2 << 20, ScoredCPUSeconds: 0.2, LeaderChangeCount: 7}}
+	for second, rssBytes := range []uint64{100, 900, 90, 120, 130, 10} {
+		m.Nodes[0].Timeline = append(m.Nodes[0].Timeline, NodeSecond{Second: second, RSSBytes: rssBytes})
+	}
 	m.IssuedDiskUsage.WriteBytes, m.Verification.ReadBackCount = 140e6, 1
 	m.Faults = []Fault{{Description: markupName, FromSeconds: 3, ToSeconds: 5}}
 	return w, m
@@ -62,6 +65,7 @@ expect: {`+expect+`}`, 1)
 
 func TestEachExpectKeyPassesAndFails(t *testing.T) {
 	const recovery = "recovery: {population: a, before: {from: 0s, to: 1s}, after: {from: 4s, to: 6s}, min_ratio: "
+	const growth = "memory_growth: {before: {from: 0s, to: 3s}, after: "
 	const ratio = `goodput_ratio: {of: a, to: "` + markupName + `", `
 	for _, test := range []struct{ passing, failing string }{
 		{"p99: 5100us", "p99: 5ms"},
@@ -77,6 +81,9 @@ func TestEachExpectKeyPassesAndFails(t *testing.T) {
 		{ratio + "min: 2.9}", ratio + "min: 1, max: 2.9}"},
 		{recovery + "0.89}", recovery + "0.91}"},
 		{"max_node_rss: 3MiB", "max_node_rss: 2MiB"},
+		{growth + "{from: 3s, to: 6s}, max_ratio: 1.21}", growth + "{from: 3s, to: 6s}, max_ratio: 1.19}"},
+		{"", growth + "{from: 6s, to: 9s}, max_ratio: 9}"},
+		{"min_leader_changes: 7", "min_leader_changes: 8"},
 	} {
 		for expect, expected := range map[string]bool{test.passing: true, test.failing: false} {
 			if r := Build(newTestMeasurement(t, expect)); r.Passed != expected {

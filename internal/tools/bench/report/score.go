@@ -26,6 +26,7 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		GeneratorLagP50: m.GeneratorLag.GetPercentile(50),
 		GeneratorLagP99: m.GeneratorLag.GetPercentile(99),
 		GeneratorCores:  m.GeneratorCPUSeconds / scoredSeconds,
+		Phases:          m.Phases.computeRows(),
 		MaxOutage:       m.MaxOutage,
 		Checks:          []Check{},
 		Verification:    m.Verification,
@@ -69,6 +70,8 @@ func Build(w *workload.Workload, m *Measurement) *Report {
 		r.checkCatchUps(w)
 		r.checkRefills(w)
 		r.checkMemory(w)
+		r.checkMemoryGrowth(w.Expect.MemoryGrowth)
+		r.checkLeaderChanges(w.Expect.MinLeaderChanges)
 	}
 	r.Passed = len(r.Failures) == 0
 	return r

@@ -43,6 +43,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	fmt.Fprintf(&text, "%s\n\n", r.describeSetup())
 	r.writePopulations(&text)
 	r.writePairs(&text)
+	r.writePhases(&text)
 	r.writeDiskUsage(&text)
 	r.writeNodes(&text)
 	r.writeRecoveryTimes(&text)

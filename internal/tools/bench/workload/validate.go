@@ -21,8 +21,9 @@ const (
 	maxDuration         = 20 * time.Hour // Less than key_retention, so that every key still resolves.
 	maxRate             = 100_000_000
 	maxOutstandingCount = 16 << 20
-	maxClientCount      = 1 << 16
+	maxClientCount      = MaxTenantCount
 	maxWeight           = 10000
+	maxRepeatCount      = 10000
 )
 
 // Defaults of Retry.Timeout.
@@ -62,6 +63,7 @@ func checkWindows(key string, windows ...Window) error {
 func (w *Workload) normalize() error {
 	cluster := &w.Cluster
 	cluster.Nodes, cluster.Groups = cmp.Or(cluster.Nodes, 3), cmp.Or(cluster.Groups, 8)
+	w.Generators = cmp.Or(w.Generators, 1)
 	cluster.Zones = cmp.Or(cluster.Zones, min(3, cluster.Nodes))
 	if slices.Contains(w.Populations, nil) || slices.Contains(w.Faults, nil) {
 		return errors.New("populations or faults has an empty item")
@@ -72,6 +74,7 @@ func (w *Workload) normalize() error {
 	if err := cmp.Or(
 		checkRange("duration", w.Duration, time.Millisecond, maxDuration),
 		checkRange("warmup", w.Warmup, 0, w.Duration-time.Millisecond),
+		checkRange("generators", w.Generators, 1, 64),
 		checkRange("cluster.nodes", cluster.Nodes, 1, 1000),
 		checkRange("cluster.zones", cluster.Zones, 1, 26),
 		checkRange("cluster.groups", cluster.Groups, 1, 65535),
@@ -93,11 +96,15 @@ func (w *Workload) normalize() error {
 		}
 		tenantCount += p.Tenants
 	}
+	var faults []*Fault
 	for index, fault := range w.Faults {
-		if err := w.normalizeFault(fault); err != nil {
+		repetitions, err := w.expandFault(*fault)
+		if err != nil {
 			return fmt.Errorf("fault %d: %w", index+1, err)
 		}
+		faults = append(faults, repetitions...)
 	}
+	w.Faults = faults
 	if err := w.validateExpect(); err != nil {
 		return fmt.Errorf("expect: %w", err)
 	}
@@ -243,6 +250,25 @@ func mergeWindows(windows Windows, end time.Duration) Windows {
 	return merged
 }
 
+// expandFault returns the normalized repetitions of f.
+func (w *Workload) expandFault(f Fault) (repetitions []*Fault, err error) {
+	repeat := cmp.Or(f.Repeat, &Repeat{Count: 1, Period: maxDuration})
+	if err := cmp.Or(
+		checkRange("repeat.count", repeat.Count, 1, maxRepeatCount),
+		checkRange("repeat.period", repeat.Period, time.Millisecond, maxDuration),
+	); err != nil {
+		return nil, err
+	}
+	for f.Repeat = nil; len(repetitions) < repeat.Count; f.At += repeat.Period {
+		repetition := f
+		if err := w.normalizeFault(&repetition); err != nil {
+			return nil, err
+		}
+		repetitions = append(repetitions, &repetition)
+	}
+	return repetitions, nil
+}
+
 func (w *Workload) normalizeFault(f *Fault) error {
 	if f.Pair != 0 {
 		if w.Pairs == nil {
@@ -312,6 +338,12 @@ func (w *Workload) validateExpect() error {
 			checkWindows("recovery", recovery.Before, recovery.After),
 			checkRange("the end of recovery's windows", max(recovery.Before.To, recovery.After.To), 0, w.Duration),
 			checkRange("recovery.min_ratio", recovery.MinRatio, 0, math.Inf(1)))
+	}
+	if growth := w.Expect.MemoryGrowth; growth != nil {
+		errs = append(errs,
+			checkWindows("memory_growth", growth.Before, growth.After),
+			checkRange("the end of memory_growth's windows", max(growth.Before.To, growth.After.To), 0, w.Duration),
+			checkRange("memory_growth.max_ratio", growth.MaxRatio, 1, math.Inf(1)))
 	}
 	return cmp.Or(errs...)
 }

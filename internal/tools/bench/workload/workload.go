@@ -61,6 +61,7 @@ type Workload struct {
 	Duration    time.Duration `yaml:"duration"` // Includes Warmup.
 	Warmup      time.Duration `yaml:"warmup"`
 	Cluster     Cluster       `yaml:"cluster"`
+	Generators  int           `yaml:"generators"` // The processes that share the load on a local cluster.
 	Populations []*Population `yaml:"populations"`
 	Faults      []*Fault      `yaml:"faults"`
 	Expect      Expect        `yaml:"expect"`
@@ -199,6 +200,14 @@ type Fault struct {
 	Pair int `yaml:"pair"`
 	// Skip adds that much time from At to Expect.Skip.
 	Skip time.Duration `yaml:"skip"`
+	// Repeat is nil after Parse, which replaces the fault by its repetitions.
+	Repeat *Repeat `yaml:"repeat"`
+}
+
+// Repeat injects a fault Count times, Period apart.
+type Repeat struct {
+	Count  int           `yaml:"count"`
+	Period time.Duration `yaml:"period"`
 }
 
 // NeedsProcessControl reports whether the fault signals the node's process, which must then be local.
@@ -226,6 +235,16 @@ type Expect struct {
 	Recovery       *Recovery          `yaml:"recovery"`
 	MaxNodeRSS     *ByteCount         `yaml:"max_node_rss"`
 	Paired         *PairedLimit       `yaml:"paired"`
+
+	MemoryGrowth     *MemoryGrowth `yaml:"memory_growth"`
+	MinLeaderChanges int           `yaml:"min_leader_changes"`
+}
+
+// MemoryGrowth bounds each node's median resident memory in After over that in Before.
+type MemoryGrowth struct {
+	Before   Window  `yaml:"before"`
+	After    Window  `yaml:"after"`
+	MaxRatio float64 `yaml:"max_ratio"`
 }
 
 // GoodputRatio bounds the per-tenant goodput of population Of over that of To. Max 0 is no upper bound.

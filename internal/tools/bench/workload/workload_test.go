@@ -49,6 +49,16 @@ func TestParseAppliesDefaultsUnitsAndScale(t *testing.T) {
 	}
 }
 
+func TestEachRepetitionOfAFaultHasItsSkip(t *testing.T) {
+	w, err := Parse(strings.Replace(validSource, "at: 2s", "at: 2s, skip: 1s, repeat: {count: 2, period: 5s}", 1), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(w.Faults) != 2 || w.Faults[0].At != 2*time.Second || w.Faults[1].At != 7*time.Second || !w.Expect.Skip.Contains(7500*time.Millisecond) {
+		t.Fatalf("faults = %+v and skip = %v, expected faults at 2s and 7s, each with its skip", w.Faults, w.Expect.Skip)
+	}
+}
+
 func TestParseNamesTheInvalidValue(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"warmup:", "warm_up:", `line 3: unknown key "warm_up"`},
@@ -79,6 +89,9 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{"class: read", "class: read, shards: [1]", `population "writers" creates the tenants`},
 		{"rate: 100\n", "rate: 100\n    shards: [1, 1]\n", "distinct indexes"},
 		{"at: 2s", "at: 2s, pair: 1", "has no pairs"},
+		{"at: 2s", "at: 2s, repeat: {count: 3, period: 5s}", "at is 12s"},
+		{"at: 2s", "at: 2s, repeat: {count: 3}", "repeat.period is 0s"},
+		{"max_node_rss: 1GiB", "memory_growth: {before: {from: 0s, to: 1s}, after: {from: 1s, to: 2s}}", "max_ratio is 0"},
 		{"max_node_rss: 1GiB", "paired: {p99: 20ms}", "has no pairs"},
 		{"class: read", "class: tail, protocol: http", "class tail needs sdk"},
 		{"class: read", "class: read, protocol: rest", `protocol is "rest"`},

@@ -21,6 +21,7 @@ const (
 	CheckRefusal         = "refusal"
 	CheckResponse        = "response"
 	CheckStreams         = "streams"
+	CheckConsumers       = "consumers"
 	CheckTrim            = "trim"
 	CheckReplicas        = "replicas"
 	CheckCredit          = "credit"
@@ -102,6 +103,7 @@ func Check(operations []*Operation) *Report {
 		log.checkKeyLinearizability()
 		log.checkTrims()
 		log.checkStreams()
+		log.checkConsumers()
 		log.checkReplicas()
 	}
 	return report

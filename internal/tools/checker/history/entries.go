@@ -44,7 +44,7 @@ func (e *entry) getEndOffset() uint64 { return e.firstOffset + uint64(e.recordCo
 
 // getObservedEnd returns the log's end offset, if the response states it.
 func (o *Operation) getObservedEnd() (endOffset uint64, ok bool) {
-	return o.EndOffset, (o.Kind == Read || o.Kind == ReadStream) && o.Outcome == Succeeded || o.isRefusedWith("OFFSET_MISMATCH") || o.isRefusedWith("OFFSET_OUT_OF_RANGE")
+	return o.EndOffset, (o.Kind == Read || o.Kind == ReadStream || o.Kind == GetConsumer) && o.Outcome == Succeeded || o.isRefusedWith("OFFSET_MISMATCH") || o.isRefusedWith("OFFSET_OUT_OF_RANGE")
 }
 
 // reconstructEntries merges what all responses state about stored appends, and reports contradictions.

@@ -31,6 +31,10 @@ const (
 	Replica    Kind = "replica" // NodeID is a voter of Tenant's group after the recovery.
 	Rest       Kind = "rest"    // The credit and queue bytes of NodeID after the load.
 	Error      Kind = "error"   // Message describes a crash, or a recovery that did not finish.
+
+	PutConsumer    Kind = "put-consumer" // Payload is its idempotency key.
+	GetConsumer    Kind = "get-consumer"
+	DeleteConsumer Kind = "delete-consumer"
 )
 
 // Outcome is the result class of a request. The empty Outcome is invalid.
@@ -78,6 +82,9 @@ type Operation struct {
 	FromVersion      uint64            `json:"from_version,omitempty"`
 	IsBackward       bool              `json:"backward,omitempty"`
 
+	Consumer           uint64 `json:"consumer,omitempty"`
+	ExpectedGeneration uint64 `json:"expected_generation,omitempty"`
+
 	Response `json:"response"`
 }
 
@@ -103,6 +110,10 @@ type Response struct {
 	Version         uint64            `json:"version,omitempty"`
 	NextVersion     uint64            `json:"next_version,omitempty"`
 	StreamRecords   []StreamRecord    `json:"stream_records,omitempty"`
+
+	// Of a consumer, whose position is NextOffset.
+	Generation uint64 `json:"generation,omitempty"`
+	Lag        uint64 `json:"lag,omitempty"`
 
 	OutstandingBytes uint64 `json:"outstanding_bytes,omitempty"`
 	QueuedBytes      uint64 `json:"queued_bytes,omitempty"`

@@ -52,20 +52,24 @@ func (l *tenantLog) isFailureExpected(o *Operation) bool {
 	case "DISK_FULL", "KEY_CONFLICT", "KEY_FENCED":
 		return o.Kind == Append
 	case "FAILED_PRECONDITION": // Of a recovered group before its refill.
-		return (o.Kind == Append || o.Kind == Resolve || o.Kind == Trim) && strings.Contains(o.Message, "has one voter after a recovery") &&
+		return (o.Kind == Append || o.Kind == Resolve || o.Kind == Trim || o.Kind == PutConsumer || o.Kind == DeleteConsumer) && strings.Contains(o.Message, "has one voter after a recovery") &&
 			l.overlapsRecovery(o)
 	case "OFFSET_MISMATCH":
 		return o.ExpectedOffset != nil && (o.Outcome == Unknown || *o.ExpectedOffset != o.EndOffset)
 	case "VERSION_MISMATCH":
 		return len(o.ExpectedVersions) > 0
 	case "POSITION_DISCARDED": // Of a retry after a recovery. The checker repeats a refused request with the epoch.
-		return (o.ExpectedOffset != nil || o.Kind == Trim) && o.Outcome == Unknown
+		return (o.ExpectedOffset != nil || o.Kind == Trim || o.Kind == PutConsumer) && o.Outcome == Unknown
+	case "GENERATION_MISMATCH":
+		return o.Kind == PutConsumer || o.Kind == DeleteConsumer
+	case "NOT_EXISTS":
+		return o.Kind == GetConsumer || o.Kind == DeleteConsumer
 	case "PREDECESSOR_MISSING":
 		return o.AfterKey != 0
 	case "OFFSET_TRIMMED":
 		return (o.Kind == Read || o.Kind == Tail) && o.Offset < o.StartOffset || o.Kind == ReadStream
 	case "OFFSET_OUT_OF_RANGE":
-		return (o.Kind == Read || o.Kind == Trim) && o.Offset > o.EndOffset
+		return (o.Kind == Read || o.Kind == Trim || o.Kind == PutConsumer) && o.Offset > o.EndOffset
 	default:
 		return false
 	}

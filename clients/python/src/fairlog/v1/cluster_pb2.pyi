@@ -1,4 +1,5 @@
 from fairlog.v1 import archive_pb2 as _archive_pb2
+from fairlog.v1 import keys_pb2 as _keys_pb2
 from fairlog.v1 import status_pb2 as _status_pb2
 from fairlog.v1 import usage_pb2 as _usage_pb2
 from google.protobuf import duration_pb2 as _duration_pb2
@@ -272,18 +273,20 @@ class NodeRequest(_message.Message):
     def __init__(self, node_id: _Optional[int] = ...) -> None: ...
 
 class ConfirmDiskRequest(_message.Message):
-    __slots__ = ("node_id", "accept_data_loss", "lost_node_ids", "lost_zones", "allow_single_voter")
+    __slots__ = ("node_id", "accept_data_loss", "lost_node_ids", "lost_zones", "allow_single_voter", "no_earlier_mark")
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     ACCEPT_DATA_LOSS_FIELD_NUMBER: _ClassVar[int]
     LOST_NODE_IDS_FIELD_NUMBER: _ClassVar[int]
     LOST_ZONES_FIELD_NUMBER: _ClassVar[int]
     ALLOW_SINGLE_VOTER_FIELD_NUMBER: _ClassVar[int]
+    NO_EARLIER_MARK_FIELD_NUMBER: _ClassVar[int]
     node_id: int
     accept_data_loss: bool
     lost_node_ids: _containers.RepeatedScalarFieldContainer[int]
     lost_zones: _containers.RepeatedScalarFieldContainer[str]
     allow_single_voter: bool
-    def __init__(self, node_id: _Optional[int] = ..., accept_data_loss: bool = ..., lost_node_ids: _Optional[_Iterable[int]] = ..., lost_zones: _Optional[_Iterable[str]] = ..., allow_single_voter: bool = ...) -> None: ...
+    no_earlier_mark: bool
+    def __init__(self, node_id: _Optional[int] = ..., accept_data_loss: bool = ..., lost_node_ids: _Optional[_Iterable[int]] = ..., lost_zones: _Optional[_Iterable[str]] = ..., allow_single_voter: bool = ..., no_earlier_mark: bool = ...) -> None: ...
 
 class ConfirmDiskResponse(_message.Message):
     __slots__ = ("group_ids", "recoveries")
@@ -410,7 +413,7 @@ class ListTokensResponse(_message.Message):
     def __init__(self, tokens: _Optional[_Iterable[_Union[Token, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., omitted_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
 
 class Token(_message.Message):
-    __slots__ = ("token_id", "subject", "tenant", "scopes", "issue_time", "expire_time", "revoked")
+    __slots__ = ("token_id", "subject", "tenant", "scopes", "issue_time", "expire_time", "revoked", "key_id")
     TOKEN_ID_FIELD_NUMBER: _ClassVar[int]
     SUBJECT_FIELD_NUMBER: _ClassVar[int]
     TENANT_FIELD_NUMBER: _ClassVar[int]
@@ -418,6 +421,7 @@ class Token(_message.Message):
     ISSUE_TIME_FIELD_NUMBER: _ClassVar[int]
     EXPIRE_TIME_FIELD_NUMBER: _ClassVar[int]
     REVOKED_FIELD_NUMBER: _ClassVar[int]
+    KEY_ID_FIELD_NUMBER: _ClassVar[int]
     token_id: str
     subject: str
     tenant: str
@@ -425,7 +429,8 @@ class Token(_message.Message):
     issue_time: _timestamp_pb2.Timestamp
     expire_time: _timestamp_pb2.Timestamp
     revoked: bool
-    def __init__(self, token_id: _Optional[str] = ..., subject: _Optional[str] = ..., tenant: _Optional[str] = ..., scopes: _Optional[_Iterable[str]] = ..., issue_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., revoked: bool = ...) -> None: ...
+    key_id: str
+    def __init__(self, token_id: _Optional[str] = ..., subject: _Optional[str] = ..., tenant: _Optional[str] = ..., scopes: _Optional[_Iterable[str]] = ..., issue_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., revoked: bool = ..., key_id: _Optional[str] = ...) -> None: ...
 
 class RevokeTokenRequest(_message.Message):
     __slots__ = ("token_id", "force")

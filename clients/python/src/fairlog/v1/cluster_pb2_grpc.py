@@ -4,6 +4,7 @@ import grpc
 
 from fairlog.v1 import archive_pb2 as fairlog_dot_v1_dot_archive__pb2
 from fairlog.v1 import cluster_pb2 as fairlog_dot_v1_dot_cluster__pb2
+from fairlog.v1 import keys_pb2 as fairlog_dot_v1_dot_keys__pb2
 from fairlog.v1 import status_pb2 as fairlog_dot_v1_dot_status__pb2
 from fairlog.v1 import usage_pb2 as fairlog_dot_v1_dot_usage__pb2
 
@@ -174,6 +175,21 @@ class ClusterServiceStub(object):
                 '/fairlog.v1.ClusterService/RevokeToken',
                 request_serializer=fairlog_dot_v1_dot_cluster__pb2.RevokeTokenRequest.SerializeToString,
                 response_deserializer=fairlog_dot_v1_dot_cluster__pb2.RevokeTokenResponse.FromString,
+                )
+        self.ListClusterKeys = channel.unary_unary(
+                '/fairlog.v1.ClusterService/ListClusterKeys',
+                request_serializer=fairlog_dot_v1_dot_keys__pb2.ListClusterKeysRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_keys__pb2.ListClusterKeysResponse.FromString,
+                )
+        self.ActivateClusterKey = channel.unary_unary(
+                '/fairlog.v1.ClusterService/ActivateClusterKey',
+                request_serializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyResponse.FromString,
+                )
+        self.RetireClusterKey = channel.unary_unary(
+                '/fairlog.v1.ClusterService/RetireClusterKey',
+                request_serializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyResponse.FromString,
                 )
         self.SetFaults = channel.unary_unary(
                 '/fairlog.v1.ClusterService/SetFaults',
@@ -392,6 +408,26 @@ class ClusterServiceServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ListClusterKeys(self, request, context):
+        """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ActivateClusterKey(self, request, context):
+        """ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def RetireClusterKey(self, request, context):
+        """RetireClusterKey ends the tokens and peer connections of a key that is not active.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def SetFaults(self, request, context):
         """SetFaults replaces the injected faults of the node that receives the call.
         The node must run with --enable-fault-injection.
@@ -557,6 +593,21 @@ def add_ClusterServiceServicer_to_server(servicer, server):
                     servicer.RevokeToken,
                     request_deserializer=fairlog_dot_v1_dot_cluster__pb2.RevokeTokenRequest.FromString,
                     response_serializer=fairlog_dot_v1_dot_cluster__pb2.RevokeTokenResponse.SerializeToString,
+            ),
+            'ListClusterKeys': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListClusterKeys,
+                    request_deserializer=fairlog_dot_v1_dot_keys__pb2.ListClusterKeysRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_keys__pb2.ListClusterKeysResponse.SerializeToString,
+            ),
+            'ActivateClusterKey': grpc.unary_unary_rpc_method_handler(
+                    servicer.ActivateClusterKey,
+                    request_deserializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyResponse.SerializeToString,
+            ),
+            'RetireClusterKey': grpc.unary_unary_rpc_method_handler(
+                    servicer.RetireClusterKey,
+                    request_deserializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyResponse.SerializeToString,
             ),
             'SetFaults': grpc.unary_unary_rpc_method_handler(
                     servicer.SetFaults,
@@ -1100,6 +1151,57 @@ class ClusterService(object):
         return grpc.experimental.unary_unary(request, target, '/fairlog.v1.ClusterService/RevokeToken',
             fairlog_dot_v1_dot_cluster__pb2.RevokeTokenRequest.SerializeToString,
             fairlog_dot_v1_dot_cluster__pb2.RevokeTokenResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def ListClusterKeys(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.ClusterService/ListClusterKeys',
+            fairlog_dot_v1_dot_keys__pb2.ListClusterKeysRequest.SerializeToString,
+            fairlog_dot_v1_dot_keys__pb2.ListClusterKeysResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def ActivateClusterKey(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.ClusterService/ActivateClusterKey',
+            fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyRequest.SerializeToString,
+            fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def RetireClusterKey(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.ClusterService/RetireClusterKey',
+            fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyRequest.SerializeToString,
+            fairlog_dot_v1_dot_keys__pb2.ChangeClusterKeyResponse.FromString,
             options, channel_credentials,
             insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
 

@@ -43,6 +43,7 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     INTERNAL: _ClassVar[Reason]
     POSITION_DISCARDED: _ClassVar[Reason]
     VERSION_MISMATCH: _ClassVar[Reason]
+    GENERATION_MISMATCH: _ClassVar[Reason]
 OUTCOME_UNSPECIFIED: Outcome
 NOT_STORED: Outcome
 UNKNOWN: Outcome
@@ -74,9 +75,10 @@ FAILED_PRECONDITION: Reason
 INTERNAL: Reason
 POSITION_DISCARDED: Reason
 VERSION_MISMATCH: Reason
+GENERATION_MISMATCH: Reason
 
 class Failure(_message.Message):
-    __slots__ = ("outcome", "reason", "message", "retry_after", "group_id", "leader_node_id", "first_offset", "record_count", "start_offset", "end_offset", "log_epoch", "current_versions")
+    __slots__ = ("outcome", "reason", "message", "retry_after", "group_id", "leader_node_id", "first_offset", "record_count", "start_offset", "end_offset", "log_epoch", "current_versions", "current_generation")
     class CurrentVersionsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +98,7 @@ class Failure(_message.Message):
     END_OFFSET_FIELD_NUMBER: _ClassVar[int]
     LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
     CURRENT_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    CURRENT_GENERATION_FIELD_NUMBER: _ClassVar[int]
     outcome: Outcome
     reason: Reason
     message: str
@@ -108,4 +111,5 @@ class Failure(_message.Message):
     end_offset: int
     log_epoch: int
     current_versions: _containers.ScalarMap[str, int]
-    def __init__(self, outcome: _Optional[_Union[Outcome, str]] = ..., reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., group_id: _Optional[int] = ..., leader_node_id: _Optional[int] = ..., first_offset: _Optional[int] = ..., record_count: _Optional[int] = ..., start_offset: _Optional[int] = ..., end_offset: _Optional[int] = ..., log_epoch: _Optional[int] = ..., current_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    current_generation: int
+    def __init__(self, outcome: _Optional[_Union[Outcome, str]] = ..., reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., group_id: _Optional[int] = ..., leader_node_id: _Optional[int] = ..., first_offset: _Optional[int] = ..., record_count: _Optional[int] = ..., start_offset: _Optional[int] = ..., end_offset: _Optional[int] = ..., log_epoch: _Optional[int] = ..., current_versions: _Optional[_Mapping[str, int]] = ..., current_generation: _Optional[int] = ...) -> None: ...

@@ -12,11 +12,12 @@ from google.protobuf.internal import builder as _builder
 _sym_db = _symbol_database.Default()
 
 
+from fairlog.v1 import consumer_pb2 as fairlog_dot_v1_dot_consumer__pb2
 from fairlog.v1 import failure_pb2 as fairlog_dot_v1_dot_failure__pb2
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14\x66\x61irlog/v1/log.proto\x12\nfairlog.v1\x1a\x18\x66\x61irlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf2\x05\n\rAppendRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x02 \x01(\t\x12\x0f\n\x07records\x18\x03 \x03(\x0c\x12\x1c\n\x0f\x65xpected_offset\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x11\n\tafter_key\x18\x05 \x01(\t\x12\x13\n\x0b\x66\x65nce_token\x18\x06 \x01(\x04\x12\x33\n\x0f\x66irst_sent_time\x18\x07 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x37\n\x07headers\x18\x08 \x03(\x0b\x32&.fairlog.v1.AppendRequest.HeadersEntry\x12\x0c\n\x04\x62ulk\x18\t \x01(\x08\x12\x11\n\ttenant_id\x18\n \x01(\x04\x12\x1e\n\x16\x62inary_idempotency_key\x18\x0b \x01(\x0c\x12\x18\n\x10\x62inary_after_key\x18\x0c \x01(\x0c\x12\x12\n\nrequest_id\x18\r \x01(\x04\x12\x12\n\ntimeout_ms\x18\x0e \x01(\r\x12\x18\n\x10\x61\x66ter_request_id\x18\x0f \x01(\x04\x12\x11\n\tlog_epoch\x18\x10 \x01(\x04\x12\x1a\n\x12\x66orwarded_token_id\x18\x11 \x01(\t\x12\x14\n\x0c\x61\x66ter_offset\x18\x12 \x01(\x04\x12\x17\n\x0f\x61\x66ter_log_epoch\x18\x13 \x01(\x04\x12\x0f\n\x07streams\x18\x14 \x03(\t\x12J\n\x11\x65xpected_versions\x18\x15 \x03(\x0b\x32/.fairlog.v1.AppendRequest.ExpectedVersionsEntry\x12\x1e\n\x16stream_idempotency_key\x18\x16 \x01(\x0c\x1a.\n\x0cHeadersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\x1a\x37\n\x15\x45xpectedVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x42\x12\n\x10_expected_offset\"O\n\x0e\x41ppendResponse\x12\x14\n\x0c\x66irst_offset\x18\x01 \x01(\x04\x12\x14\n\x0crecord_count\x18\x02 \x01(\r\x12\x11\n\tduplicate\x18\x03 \x01(\x08\"9\n\x0b\x41ppendBatch\x12*\n\x07\x61ppends\x18\x01 \x03(\x0b\x32\x19.fairlog.v1.AppendRequest\"\xb0\x01\n\x0c\x41ppendResult\x12\x12\n\nrequest_id\x18\x01 \x01(\x04\x12\x14\n\x0c\x66irst_offset\x18\x02 \x01(\x04\x12\x14\n\x0crecord_count\x18\x03 \x01(\r\x12\x11\n\tduplicate\x18\x04 \x01(\x08\x12$\n\x07\x66\x61ilure\x18\x05 \x01(\x0b\x32\x13.fairlog.v1.Failure\x12\x14\n\x0cwindow_bytes\x18\n \x01(\r\x12\x11\n\tlog_epoch\x18\x0b \x01(\x04\">\n\x11\x41ppendResultBatch\x12)\n\x07results\x18\x01 \x03(\x0b\x32\x18.fairlog.v1.AppendResult\"s\n\x0cUploadHeader\x12)\n\x06\x61ppend\x18\x01 \x01(\x0b\x32\x19.fairlog.v1.AppendRequest\x12\x14\n\x0crecord_count\x18\x02 \x01(\r\x12\x12\n\nbody_bytes\x18\x03 \x01(\r\x12\x0e\n\x06\x64igest\x18\x04 \x01(\x06\"H\n\rUploadRequest\x12(\n\x06header\x18\x01 \x01(\x0b\x32\x18.fairlog.v1.UploadHeader\x12\r\n\x05\x63hunk\x18\x02 \x01(\x0c\"Q\n\x0eUploadResponse\x12\x15\n\rgranted_bytes\x18\x01 \x01(\r\x12(\n\x06result\x18\x02 \x01(\x0b\x32\x18.fairlog.v1.AppendResult\"\xd4\x02\n\x06Record\x12\x0e\n\x06offset\x18\x01 \x01(\x04\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x17\n\x0fidempotency_key\x18\x03 \x01(\t\x12/\n\x0b\x63ommit_time\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x1b\n\x13\x61ppend_first_offset\x18\x05 \x01(\x04\x12\x1b\n\x13\x61ppend_record_count\x18\x06 \x01(\r\x12\x30\n\x07headers\x18\x07 \x03(\x0b\x32\x1f.fairlog.v1.Record.HeadersEntry\x12\x1e\n\x16\x62inary_idempotency_key\x18\x08 \x01(\x0c\x12\x0e\n\x06stream\x18\t \x01(\t\x12\x16\n\x0estream_version\x18\n \x01(\x04\x1a.\n\x0cHeadersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xef\x01\n\x0bReadRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x11\n\tmax_bytes\x18\x03 \x01(\r\x12\x11\n\ttenant_id\x18\x04 \x01(\x04\x12\x11\n\tlog_epoch\x18\x05 \x01(\x04\x12)\n\x05since\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0ereserved_bytes\x18\x07 \x01(\r\x12\x15\n\rskips_archive\x18\x08 \x01(\x08\x12-\n\x06stream\x18\t \x01(\x0b\x32\x1d.fairlog.v1.ReadStreamRequest\"\xe4\x02\n\x0cReadResponse\x12#\n\x07records\x18\x01 \x03(\x0b\x32\x12.fairlog.v1.Record\x12\x13\n\x0bnext_offset\x18\x02 \x01(\x04\x12\x12\n\nend_offset\x18\x03 \x01(\x04\x12\x14\n\x0cstart_offset\x18\x04 \x01(\x04\x12\x11\n\ttenant_id\x18\x05 \x01(\x04\x12\x11\n\tlog_epoch\x18\x06 \x01(\x04\x12\x1b\n\x0erequired_bytes\x18\x07 \x01(\rH\x00\x88\x01\x01\x12\x1c\n\x0f\x61rchive_skipped\x18\x08 \x01(\x08H\x01\x88\x01\x01\x12\x1b\n\x0estream_version\x18\t \x01(\x04H\x02\x88\x01\x01\x12 \n\x13next_stream_version\x18\n \x01(\x04H\x03\x88\x01\x01\x42\x11\n\x0f_required_bytesB\x12\n\x10_archive_skippedB\x11\n\x0f_stream_versionB\x16\n\x14_next_stream_version\"\x81\x01\n\x11ReadStreamRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x14\n\x0c\x66rom_version\x18\x03 \x01(\x04\x12\x10\n\x08\x62\x61\x63kward\x18\x04 \x01(\x08\x12\x11\n\tmax_bytes\x18\x05 \x01(\r\x12\x11\n\ttenant_id\x18\x06 \x01(\x04\"\x9a\x01\n\x12ReadStreamResponse\x12#\n\x07records\x18\x01 \x03(\x0b\x32\x12.fairlog.v1.Record\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x14\n\x0cnext_version\x18\x03 \x01(\x04\x12\x11\n\ttenant_id\x18\x04 \x01(\x04\x12\x11\n\tlog_epoch\x18\x05 \x01(\x04\x12\x12\n\nend_offset\x18\x06 \x01(\x04\"T\n\x0cTailPosition\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x11\n\ttenant_id\x18\x03 \x01(\x04\x12\x11\n\tlog_epoch\x18\x04 \x01(\x04\"f\n\x0bTailRequest\x12+\n\tpositions\x18\x01 \x03(\x0b\x32\x18.fairlog.v1.TailPosition\x12\x11\n\tmax_bytes\x18\x02 \x01(\r\x12\x17\n\x0f\x61\x63\x63\x65pts_batches\x18\x03 \x01(\x08\"\xcd\x01\n\x0cTailResponse\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12#\n\x07records\x18\x02 \x03(\x0b\x32\x12.fairlog.v1.Record\x12\x13\n\x0bnext_offset\x18\x03 \x01(\x04\x12$\n\x07\x66\x61ilure\x18\x04 \x01(\x0b\x32\x13.fairlog.v1.Failure\x12\x11\n\ttenant_id\x18\x05 \x01(\x04\x12\x11\n\tlog_epoch\x18\x06 \x01(\x04\x12\'\n\x05\x62\x61tch\x18\x07 \x03(\x0b\x32\x18.fairlog.v1.TailResponse\"S\n\x0bTrimRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x11\n\ttenant_id\x18\x03 \x01(\x04\x12\x11\n\tlog_epoch\x18\x04 \x01(\x04\"b\n\x0cTrimResponse\x12\x14\n\x0cstart_offset\x18\x01 \x01(\x04\x12\"\n\x15previous_start_offset\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x18\n\x16_previous_start_offset\"\x9d\x01\n\nKeyRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x02 \x01(\t\x12\x33\n\x0f\x66irst_sent_time\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x11\n\ttenant_id\x18\x04 \x01(\x04\x12\x1e\n\x16\x62inary_idempotency_key\x18\x05 \x01(\x0c\"\xd4\x01\n\x0bKeyResponse\x12,\n\x05state\x18\x01 \x01(\x0e\x32\x1d.fairlog.v1.KeyResponse.State\x12\x14\n\x0c\x66irst_offset\x18\x02 \x01(\x04\x12\x14\n\x0crecord_count\x18\x03 \x01(\r\x12\x13\n\x0b\x66\x65nce_token\x18\x04 \x01(\x04\"V\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\n\n\x06STORED\x10\x01\x12\x0e\n\nNOT_STORED\x10\x02\x12\x0b\n\x07\x45XPIRED\x10\x03\x12\r\n\tNOT_FOUND\x10\x04\x32\xdb\x04\n\nLogService\x12?\n\x06\x41ppend\x12\x19.fairlog.v1.AppendRequest\x1a\x1a.fairlog.v1.AppendResponse\x12J\n\x0c\x41ppendStream\x12\x17.fairlog.v1.AppendBatch\x1a\x1d.fairlog.v1.AppendResultBatch(\x01\x30\x01\x12\x43\n\x06Upload\x12\x19.fairlog.v1.UploadRequest\x1a\x1a.fairlog.v1.UploadResponse(\x01\x30\x01\x12\x39\n\x04Read\x12\x17.fairlog.v1.ReadRequest\x1a\x18.fairlog.v1.ReadResponse\x12K\n\nReadStream\x12\x1d.fairlog.v1.ReadStreamRequest\x1a\x1e.fairlog.v1.ReadStreamResponse\x12;\n\x04Tail\x12\x17.fairlog.v1.TailRequest\x1a\x18.fairlog.v1.TailResponse0\x01\x12\x39\n\x04Trim\x12\x17.fairlog.v1.TrimRequest\x1a\x18.fairlog.v1.TrimResponse\x12=\n\nResolveKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponse\x12<\n\tLookupKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponseBU\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14\x66\x61irlog/v1/log.proto\x12\nfairlog.v1\x1a\x19\x66\x61irlog/v1/consumer.proto\x1a\x18\x66\x61irlog/v1/failure.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x06\n\rAppendRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x02 \x01(\t\x12\x0f\n\x07records\x18\x03 \x03(\x0c\x12\x1c\n\x0f\x65xpected_offset\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x11\n\tafter_key\x18\x05 \x01(\t\x12\x13\n\x0b\x66\x65nce_token\x18\x06 \x01(\x04\x12\x33\n\x0f\x66irst_sent_time\x18\x07 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x37\n\x07headers\x18\x08 \x03(\x0b\x32&.fairlog.v1.AppendRequest.HeadersEntry\x12\x0c\n\x04\x62ulk\x18\t \x01(\x08\x12\x11\n\ttenant_id\x18\n \x01(\x04\x12\x1e\n\x16\x62inary_idempotency_key\x18\x0b \x01(\x0c\x12\x18\n\x10\x62inary_after_key\x18\x0c \x01(\x0c\x12\x12\n\nrequest_id\x18\r \x01(\x04\x12\x12\n\ntimeout_ms\x18\x0e \x01(\r\x12\x18\n\x10\x61\x66ter_request_id\x18\x0f \x01(\x04\x12\x11\n\tlog_epoch\x18\x10 \x01(\x04\x12\x1a\n\x12\x66orwarded_token_id\x18\x11 \x01(\t\x12\x14\n\x0c\x61\x66ter_offset\x18\x12 \x01(\x04\x12\x17\n\x0f\x61\x66ter_log_epoch\x18\x13 \x01(\x04\x12\x0f\n\x07streams\x18\x14 \x03(\t\x12J\n\x11\x65xpected_versions\x18\x15 \x03(\x0b\x32/.fairlog.v1.AppendRequest.ExpectedVersionsEntry\x12\x1e\n\x16stream_idempotency_key\x18\x16 \x01(\x0c\x12\r\n\x05trace\x18\x17 \x01(\x08\x1a.\n\x0cHeadersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\x1a\x37\n\x15\x45xpectedVersionsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x42\x12\n\x10_expected_offset\"O\n\x0e\x41ppendResponse\x12\x14\n\x0c\x66irst_offset\x18\x01 \x01(\x04\x12\x14\n\x0crecord_count\x18\x02 \x01(\r\x12\x11\n\tduplicate\x18\x03 \x01(\x08\"9\n\x0b\x41ppendBatch\x12*\n\x07\x61ppends\x18\x01 \x03(\x0b\x32\x19.fairlog.v1.AppendRequest\"\xd8\x01\n\x0c\x41ppendResult\x12\x12\n\nrequest_id\x18\x01 \x01(\x04\x12\x14\n\x0c\x66irst_offset\x18\x02 \x01(\x04\x12\x14\n\x0crecord_count\x18\x03 \x01(\r\x12\x11\n\tduplicate\x18\x04 \x01(\x08\x12$\n\x07\x66\x61ilure\x18\x05 \x01(\x0b\x32\x13.fairlog.v1.Failure\x12\x14\n\x0cwindow_bytes\x18\n \x01(\r\x12\x11\n\tlog_epoch\x18\x0b \x01(\x04\x12&\n\x05trace\x18\x0c \x01(\x0b\x32\x17.fairlog.v1.AppendTrace\"\x95\x02\n\x0b\x41ppendTrace\x12\x16\n\x0eleader_node_id\x18\x01 \x01(\r\x12\x18\n\x10\x66ollower_node_id\x18\x02 \x01(\r\x12\x11\n\tdecode_us\x18\x03 \x01(\r\x12\x14\n\x0cloop_wait_us\x18\x04 \x01(\r\x12\x10\n\x08\x63heck_us\x18\x05 \x01(\r\x12\x14\n\x0c\x61\x64mission_us\x18\x06 \x01(\r\x12\x16\n\x0ereplication_us\x18\x07 \x01(\r\x12\x19\n\x11\x66ollower_flush_us\x18\x08 \x01(\r\x12\x17\n\x0fleader_flush_us\x18\t \x01(\r\x12\x10\n\x08\x61pply_us\x18\n \x01(\r\x12\x11\n\tresult_us\x18\x0b \x01(\r\x12\x12\n\nover_share\x18\x0c \x01(\x08\">\n\x11\x41ppendResultBatch\x12)\n\x07results\x18\x01 \x03(\x0b\x32\x18.fairlog.v1.AppendResult\"s\n\x0cUploadHeader\x12)\n\x06\x61ppend\x18\x01 \x01(\x0b\x32\x19.fairlog.v1.AppendRequest\x12\x14\n\x0crecord_count\x18\x02 \x01(\r\x12\x12\n\nbody_bytes\x18\x03 \x01(\r\x12\x0e\n\x06\x64igest\x18\x04 \x01(\x06\"H\n\rUploadRequest\x12(\n\x06header\x18\x01 \x01(\x0b\x32\x18.fairlog.v1.UploadHeader\x12\r\n\x05\x63hunk\x18\x02 \x01(\x0c\"Q\n\x0eUploadResponse\x12\x15\n\rgranted_bytes\x18\x01 \x01(\r\x12(\n\x06result\x18\x02 \x01(\x0b\x32\x18.fairlog.v1.AppendResult\"\xd4\x02\n\x06Record\x12\x0e\n\x06offset\x18\x01 \x01(\x04\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x17\n\x0fidempotency_key\x18\x03 \x01(\t\x12/\n\x0b\x63ommit_time\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x1b\n\x13\x61ppend_first_offset\x18\x05 \x01(\x04\x12\x1b\n\x13\x61ppend_record_count\x18\x06 \x01(\r\x12\x30\n\x07headers\x18\x07 \x03(\x0b\x32\x1f.fairlog.v1.Record.HeadersEntry\x12\x1e\n\x16\x62inary_idempotency_key\x18\x08 \x01(\x0c\x12\x0e\n\x06stream\x18\t \x01(\t\x12\x16\n\x0estream_version\x18\n \x01(\x04\x1a.\n\x0cHeadersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xef\x01\n\x0bReadRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x11\n\tmax_bytes\x18\x03 \x01(\r\x12\x11\n\ttenant_id\x18\x04 \x01(\x04\x12\x11\n\tlog_epoch\x18\x05 \x01(\x04\x12)\n\x05since\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0ereserved_bytes\x18\x07 \x01(\r\x12\x15\n\rskips_archive\x18\x08 \x01(\x08\x12-\n\x06stream\x18\t \x01(\x0b\x32\x1d.fairlog.v1.ReadStreamRequest\"\xe4\x02\n\x0cReadResponse\x12#\n\x07records\x18\x01 \x03(\x0b\x32\x12.fairlog.v1.Record\x12\x13\n\x0bnext_offset\x18\x02 \x01(\x04\x12\x12\n\nend_offset\x18\x03 \x01(\x04\x12\x14\n\x0cstart_offset\x18\x04 \x01(\x04\x12\x11\n\ttenant_id\x18\x05 \x01(\x04\x12\x11\n\tlog_epoch\x18\x06 \x01(\x04\x12\x1b\n\x0erequired_bytes\x18\x07 \x01(\rH\x00\x88\x01\x01\x12\x1c\n\x0f\x61rchive_skipped\x18\x08 \x01(\x08H\x01\x88\x01\x01\x12\x1b\n\x0estream_version\x18\t \x01(\x04H\x02\x88\x01\x01\x12 \n\x13next_stream_version\x18\n \x01(\x04H\x03\x88\x01\x01\x42\x11\n\x0f_required_bytesB\x12\n\x10_archive_skippedB\x11\n\x0f_stream_versionB\x16\n\x14_next_stream_version\"\x81\x01\n\x11ReadStreamRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06stream\x18\x02 \x01(\t\x12\x14\n\x0c\x66rom_version\x18\x03 \x01(\x04\x12\x10\n\x08\x62\x61\x63kward\x18\x04 \x01(\x08\x12\x11\n\tmax_bytes\x18\x05 \x01(\r\x12\x11\n\ttenant_id\x18\x06 \x01(\x04\"\x9a\x01\n\x12ReadStreamResponse\x12#\n\x07records\x18\x01 \x03(\x0b\x32\x12.fairlog.v1.Record\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x14\n\x0cnext_version\x18\x03 \x01(\x04\x12\x11\n\ttenant_id\x18\x04 \x01(\x04\x12\x11\n\tlog_epoch\x18\x05 \x01(\x04\x12\x12\n\nend_offset\x18\x06 \x01(\x04\"T\n\x0cTailPosition\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x11\n\ttenant_id\x18\x03 \x01(\x04\x12\x11\n\tlog_epoch\x18\x04 \x01(\x04\"\x84\x02\n\x0bTailRequest\x12+\n\tpositions\x18\x01 \x03(\x0b\x32\x18.fairlog.v1.TailPosition\x12\x11\n\tmax_bytes\x18\x02 \x01(\r\x12\x17\n\x0f\x61\x63\x63\x65pts_batches\x18\x03 \x01(\x08\x12\x10\n\x08\x63onsumer\x18\x04 \x01(\t\x12\x1a\n\rtenant_prefix\x18\x05 \x01(\tH\x00\x88\x01\x01\x12\x12\n\npart_index\x18\x06 \x01(\r\x12\x12\n\npart_count\x18\x07 \x01(\r\x12\x15\n\rstream_prefix\x18\x08 \x01(\t\x12\x1d\n\x15heartbeat_interval_ms\x18\t \x01(\rB\x10\n\x0e_tenant_prefix\"\xf4\x01\n\x0cTailResponse\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12#\n\x07records\x18\x02 \x03(\x0b\x32\x12.fairlog.v1.Record\x12\x13\n\x0bnext_offset\x18\x03 \x01(\x04\x12$\n\x07\x66\x61ilure\x18\x04 \x01(\x0b\x32\x13.fairlog.v1.Failure\x12\x11\n\ttenant_id\x18\x05 \x01(\x04\x12\x11\n\tlog_epoch\x18\x06 \x01(\x04\x12\'\n\x05\x62\x61tch\x18\x07 \x03(\x0b\x32\x18.fairlog.v1.TailResponse\x12\x12\n\nend_offset\x18\x08 \x01(\x04\x12\x11\n\theartbeat\x18\t \x01(\x08\"S\n\x0bTrimRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x11\n\ttenant_id\x18\x03 \x01(\x04\x12\x11\n\tlog_epoch\x18\x04 \x01(\x04\"b\n\x0cTrimResponse\x12\x14\n\x0cstart_offset\x18\x01 \x01(\x04\x12\"\n\x15previous_start_offset\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x18\n\x16_previous_start_offset\"\x9d\x01\n\nKeyRequest\x12\x0e\n\x06tenant\x18\x01 \x01(\t\x12\x17\n\x0fidempotency_key\x18\x02 \x01(\t\x12\x33\n\x0f\x66irst_sent_time\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x11\n\ttenant_id\x18\x04 \x01(\x04\x12\x1e\n\x16\x62inary_idempotency_key\x18\x05 \x01(\x0c\"\xd4\x01\n\x0bKeyResponse\x12,\n\x05state\x18\x01 \x01(\x0e\x32\x1d.fairlog.v1.KeyResponse.State\x12\x14\n\x0c\x66irst_offset\x18\x02 \x01(\x04\x12\x14\n\x0crecord_count\x18\x03 \x01(\r\x12\x13\n\x0b\x66\x65nce_token\x18\x04 \x01(\x04\"V\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\n\n\x06STORED\x10\x01\x12\x0e\n\nNOT_STORED\x10\x02\x12\x0b\n\x07\x45XPIRED\x10\x03\x12\r\n\tNOT_FOUND\x10\x04\x32\xc0\x08\n\nLogService\x12?\n\x06\x41ppend\x12\x19.fairlog.v1.AppendRequest\x1a\x1a.fairlog.v1.AppendResponse\x12J\n\x0c\x41ppendStream\x12\x17.fairlog.v1.AppendBatch\x1a\x1d.fairlog.v1.AppendResultBatch(\x01\x30\x01\x12\x43\n\x06Upload\x12\x19.fairlog.v1.UploadRequest\x1a\x1a.fairlog.v1.UploadResponse(\x01\x30\x01\x12\x39\n\x04Read\x12\x17.fairlog.v1.ReadRequest\x1a\x18.fairlog.v1.ReadResponse\x12K\n\nReadStream\x12\x1d.fairlog.v1.ReadStreamRequest\x1a\x1e.fairlog.v1.ReadStreamResponse\x12;\n\x04Tail\x12\x17.fairlog.v1.TailRequest\x1a\x18.fairlog.v1.TailResponse0\x01\x12\x39\n\x04Trim\x12\x17.fairlog.v1.TrimRequest\x1a\x18.fairlog.v1.TrimResponse\x12=\n\nResolveKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponse\x12<\n\tLookupKey\x12\x16.fairlog.v1.KeyRequest\x1a\x17.fairlog.v1.KeyResponse\x12\x43\n\x0bPutConsumer\x12\x1e.fairlog.v1.PutConsumerRequest\x1a\x14.fairlog.v1.Consumer\x12Q\n\x0cPutConsumers\x12\x1f.fairlog.v1.PutConsumersRequest\x1a .fairlog.v1.PutConsumersResponse\x12\x43\n\x0bGetConsumer\x12\x1e.fairlog.v1.GetConsumerRequest\x1a\x14.fairlog.v1.Consumer\x12T\n\rListConsumers\x12 .fairlog.v1.ListConsumersRequest\x1a!.fairlog.v1.ListConsumersResponse\x12W\n\x0e\x44\x65leteConsumer\x12!.fairlog.v1.DeleteConsumerRequest\x1a\".fairlog.v1.DeleteConsumerResponse\x12W\n\x0eGetConsumerLag\x12!.fairlog.v1.GetConsumerLagRequest\x1a\".fairlog.v1.GetConsumerLagResponseBU\n\x19\x63om.hollowmere.fairlog.v1P\x01Z6github.com/hollowmere/fairlog/api/fairlog/v1;fairlogv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -30,54 +31,56 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _globals['_APPENDREQUEST_EXPECTEDVERSIONSENTRY']._serialized_options = b'8\001'
   _globals['_RECORD_HEADERSENTRY']._options = None
   _globals['_RECORD_HEADERSENTRY']._serialized_options = b'8\001'
-  _globals['_APPENDREQUEST']._serialized_start=96
-  _globals['_APPENDREQUEST']._serialized_end=850
-  _globals['_APPENDREQUEST_HEADERSENTRY']._serialized_start=727
-  _globals['_APPENDREQUEST_HEADERSENTRY']._serialized_end=773
-  _globals['_APPENDREQUEST_EXPECTEDVERSIONSENTRY']._serialized_start=775
-  _globals['_APPENDREQUEST_EXPECTEDVERSIONSENTRY']._serialized_end=830
-  _globals['_APPENDRESPONSE']._serialized_start=852
-  _globals['_APPENDRESPONSE']._serialized_end=931
-  _globals['_APPENDBATCH']._serialized_start=933
-  _globals['_APPENDBATCH']._serialized_end=990
-  _globals['_APPENDRESULT']._serialized_start=993
-  _globals['_APPENDRESULT']._serialized_end=1169
-  _globals['_APPENDRESULTBATCH']._serialized_start=1171
-  _globals['_APPENDRESULTBATCH']._serialized_end=1233
-  _globals['_UPLOADHEADER']._serialized_start=1235
-  _globals['_UPLOADHEADER']._serialized_end=1350
-  _globals['_UPLOADREQUEST']._serialized_start=1352
-  _globals['_UPLOADREQUEST']._serialized_end=1424
-  _globals['_UPLOADRESPONSE']._serialized_start=1426
-  _globals['_UPLOADRESPONSE']._serialized_end=1507
-  _globals['_RECORD']._serialized_start=1510
-  _globals['_RECORD']._serialized_end=1850
-  _globals['_RECORD_HEADERSENTRY']._serialized_start=727
-  _globals['_RECORD_HEADERSENTRY']._serialized_end=773
-  _globals['_READREQUEST']._serialized_start=1853
-  _globals['_READREQUEST']._serialized_end=2092
-  _globals['_READRESPONSE']._serialized_start=2095
-  _globals['_READRESPONSE']._serialized_end=2451
-  _globals['_READSTREAMREQUEST']._serialized_start=2454
-  _globals['_READSTREAMREQUEST']._serialized_end=2583
-  _globals['_READSTREAMRESPONSE']._serialized_start=2586
-  _globals['_READSTREAMRESPONSE']._serialized_end=2740
-  _globals['_TAILPOSITION']._serialized_start=2742
-  _globals['_TAILPOSITION']._serialized_end=2826
-  _globals['_TAILREQUEST']._serialized_start=2828
-  _globals['_TAILREQUEST']._serialized_end=2930
-  _globals['_TAILRESPONSE']._serialized_start=2933
-  _globals['_TAILRESPONSE']._serialized_end=3138
-  _globals['_TRIMREQUEST']._serialized_start=3140
-  _globals['_TRIMREQUEST']._serialized_end=3223
-  _globals['_TRIMRESPONSE']._serialized_start=3225
-  _globals['_TRIMRESPONSE']._serialized_end=3323
-  _globals['_KEYREQUEST']._serialized_start=3326
-  _globals['_KEYREQUEST']._serialized_end=3483
-  _globals['_KEYRESPONSE']._serialized_start=3486
-  _globals['_KEYRESPONSE']._serialized_end=3698
-  _globals['_KEYRESPONSE_STATE']._serialized_start=3612
-  _globals['_KEYRESPONSE_STATE']._serialized_end=3698
-  _globals['_LOGSERVICE']._serialized_start=3701
-  _globals['_LOGSERVICE']._serialized_end=4304
+  _globals['_APPENDREQUEST']._serialized_start=123
+  _globals['_APPENDREQUEST']._serialized_end=892
+  _globals['_APPENDREQUEST_HEADERSENTRY']._serialized_start=769
+  _globals['_APPENDREQUEST_HEADERSENTRY']._serialized_end=815
+  _globals['_APPENDREQUEST_EXPECTEDVERSIONSENTRY']._serialized_start=817
+  _globals['_APPENDREQUEST_EXPECTEDVERSIONSENTRY']._serialized_end=872
+  _globals['_APPENDRESPONSE']._serialized_start=894
+  _globals['_APPENDRESPONSE']._serialized_end=973
+  _globals['_APPENDBATCH']._serialized_start=975
+  _globals['_APPENDBATCH']._serialized_end=1032
+  _globals['_APPENDRESULT']._serialized_start=1035
+  _globals['_APPENDRESULT']._serialized_end=1251
+  _globals['_APPENDTRACE']._serialized_start=1254
+  _globals['_APPENDTRACE']._serialized_end=1531
+  _globals['_APPENDRESULTBATCH']._serialized_start=1533
+  _globals['_APPENDRESULTBATCH']._serialized_end=1595
+  _globals['_UPLOADHEADER']._serialized_start=1597
+  _globals['_UPLOADHEADER']._serialized_end=1712
+  _globals['_UPLOADREQUEST']._serialized_start=1714
+  _globals['_UPLOADREQUEST']._serialized_end=1786
+  _globals['_UPLOADRESPONSE']._serialized_start=1788
+  _globals['_UPLOADRESPONSE']._serialized_end=1869
+  _globals['_RECORD']._serialized_start=1872
+  _globals['_RECORD']._serialized_end=2212
+  _globals['_RECORD_HEADERSENTRY']._serialized_start=769
+  _globals['_RECORD_HEADERSENTRY']._serialized_end=815
+  _globals['_READREQUEST']._serialized_start=2215
+  _globals['_READREQUEST']._serialized_end=2454
+  _globals['_READRESPONSE']._serialized_start=2457
+  _globals['_READRESPONSE']._serialized_end=2813
+  _globals['_READSTREAMREQUEST']._serialized_start=2816
+  _globals['_READSTREAMREQUEST']._serialized_end=2945
+  _globals['_READSTREAMRESPONSE']._serialized_start=2948
+  _globals['_READSTREAMRESPONSE']._serialized_end=3102
+  _globals['_TAILPOSITION']._serialized_start=3104
+  _globals['_TAILPOSITION']._serialized_end=3188
+  _globals['_TAILREQUEST']._serialized_start=3191
+  _globals['_TAILREQUEST']._serialized_end=3451
+  _globals['_TAILRESPONSE']._serialized_start=3454
+  _globals['_TAILRESPONSE']._serialized_end=3698
+  _globals['_TRIMREQUEST']._serialized_start=3700
+  _globals['_TRIMREQUEST']._serialized_end=3783
+  _globals['_TRIMRESPONSE']._serialized_start=3785
+  _globals['_TRIMRESPONSE']._serialized_end=3883
+  _globals['_KEYREQUEST']._serialized_start=3886
+  _globals['_KEYREQUEST']._serialized_end=4043
+  _globals['_KEYRESPONSE']._serialized_start=4046
+  _globals['_KEYRESPONSE']._serialized_end=4258
+  _globals['_KEYRESPONSE_STATE']._serialized_start=4172
+  _globals['_KEYRESPONSE_STATE']._serialized_end=4258
+  _globals['_LOGSERVICE']._serialized_start=4261
+  _globals['_LOGSERVICE']._serialized_end=5349
 # @@protoc_insertion_point(module_scope)

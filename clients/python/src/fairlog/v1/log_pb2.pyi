@@ -1,3 +1,4 @@
+from fairlog.v1 import consumer_pb2 as _consumer_pb2
 from fairlog.v1 import failure_pb2 as _failure_pb2
 from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
@@ -9,7 +10,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AppendRequest(_message.Message):
-    __slots__ = ("tenant", "idempotency_key", "records", "expected_offset", "after_key", "fence_token", "first_sent_time", "headers", "bulk", "tenant_id", "binary_idempotency_key", "binary_after_key", "request_id", "timeout_ms", "after_request_id", "log_epoch", "forwarded_token_id", "after_offset", "after_log_epoch", "streams", "expected_versions", "stream_idempotency_key")
+    __slots__ = ("tenant", "idempotency_key", "records", "expected_offset", "after_key", "fence_token", "first_sent_time", "headers", "bulk", "tenant_id", "binary_idempotency_key", "binary_after_key", "request_id", "timeout_ms", "after_request_id", "log_epoch", "forwarded_token_id", "after_offset", "after_log_epoch", "streams", "expected_versions", "stream_idempotency_key", "trace")
     class HeadersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -46,6 +47,7 @@ class AppendRequest(_message.Message):
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     STREAM_IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    TRACE_FIELD_NUMBER: _ClassVar[int]
     tenant: str
     idempotency_key: str
     records: _containers.RepeatedScalarFieldContainer[bytes]
@@ -68,7 +70,8 @@ class AppendRequest(_message.Message):
     streams: _containers.RepeatedScalarFieldContainer[str]
     expected_versions: _containers.ScalarMap[str, int]
     stream_idempotency_key: bytes
-    def __init__(self, tenant: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., records: _Optional[_Iterable[bytes]] = ..., expected_offset: _Optional[int] = ..., after_key: _Optional[str] = ..., fence_token: _Optional[int] = ..., first_sent_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., headers: _Optional[_Mapping[str, str]] = ..., bulk: bool = ..., tenant_id: _Optional[int] = ..., binary_idempotency_key: _Optional[bytes] = ..., binary_after_key: _Optional[bytes] = ..., request_id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., after_request_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., forwarded_token_id: _Optional[str] = ..., after_offset: _Optional[int] = ..., after_log_epoch: _Optional[int] = ..., streams: _Optional[_Iterable[str]] = ..., expected_versions: _Optional[_Mapping[str, int]] = ..., stream_idempotency_key: _Optional[bytes] = ...) -> None: ...
+    trace: bool
+    def __init__(self, tenant: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., records: _Optional[_Iterable[bytes]] = ..., expected_offset: _Optional[int] = ..., after_key: _Optional[str] = ..., fence_token: _Optional[int] = ..., first_sent_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., headers: _Optional[_Mapping[str, str]] = ..., bulk: bool = ..., tenant_id: _Optional[int] = ..., binary_idempotency_key: _Optional[bytes] = ..., binary_after_key: _Optional[bytes] = ..., request_id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., after_request_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., forwarded_token_id: _Optional[str] = ..., after_offset: _Optional[int] = ..., after_log_epoch: _Optional[int] = ..., streams: _Optional[_Iterable[str]] = ..., expected_versions: _Optional[_Mapping[str, int]] = ..., stream_idempotency_key: _Optional[bytes] = ..., trace: bool = ...) -> None: ...
 
 class AppendResponse(_message.Message):
     __slots__ = ("first_offset", "record_count", "duplicate")
@@ -87,7 +90,7 @@ class AppendBatch(_message.Message):
     def __init__(self, appends: _Optional[_Iterable[_Union[AppendRequest, _Mapping]]] = ...) -> None: ...
 
 class AppendResult(_message.Message):
-    __slots__ = ("request_id", "first_offset", "record_count", "duplicate", "failure", "window_bytes", "log_epoch")
+    __slots__ = ("request_id", "first_offset", "record_count", "duplicate", "failure", "window_bytes", "log_epoch", "trace")
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FIRST_OFFSET_FIELD_NUMBER: _ClassVar[int]
     RECORD_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -95,6 +98,7 @@ class AppendResult(_message.Message):
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     WINDOW_BYTES_FIELD_NUMBER: _ClassVar[int]
     LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    TRACE_FIELD_NUMBER: _ClassVar[int]
     request_id: int
     first_offset: int
     record_count: int
@@ -102,7 +106,36 @@ class AppendResult(_message.Message):
     failure: _failure_pb2.Failure
     window_bytes: int
     log_epoch: int
-    def __init__(self, request_id: _Optional[int] = ..., first_offset: _Optional[int] = ..., record_count: _Optional[int] = ..., duplicate: bool = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., window_bytes: _Optional[int] = ..., log_epoch: _Optional[int] = ...) -> None: ...
+    trace: AppendTrace
+    def __init__(self, request_id: _Optional[int] = ..., first_offset: _Optional[int] = ..., record_count: _Optional[int] = ..., duplicate: bool = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., window_bytes: _Optional[int] = ..., log_epoch: _Optional[int] = ..., trace: _Optional[_Union[AppendTrace, _Mapping]] = ...) -> None: ...
+
+class AppendTrace(_message.Message):
+    __slots__ = ("leader_node_id", "follower_node_id", "decode_us", "loop_wait_us", "check_us", "admission_us", "replication_us", "follower_flush_us", "leader_flush_us", "apply_us", "result_us", "over_share")
+    LEADER_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWER_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    DECODE_US_FIELD_NUMBER: _ClassVar[int]
+    LOOP_WAIT_US_FIELD_NUMBER: _ClassVar[int]
+    CHECK_US_FIELD_NUMBER: _ClassVar[int]
+    ADMISSION_US_FIELD_NUMBER: _ClassVar[int]
+    REPLICATION_US_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWER_FLUSH_US_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FLUSH_US_FIELD_NUMBER: _ClassVar[int]
+    APPLY_US_FIELD_NUMBER: _ClassVar[int]
+    RESULT_US_FIELD_NUMBER: _ClassVar[int]
+    OVER_SHARE_FIELD_NUMBER: _ClassVar[int]
+    leader_node_id: int
+    follower_node_id: int
+    decode_us: int
+    loop_wait_us: int
+    check_us: int
+    admission_us: int
+    replication_us: int
+    follower_flush_us: int
+    leader_flush_us: int
+    apply_us: int
+    result_us: int
+    over_share: bool
+    def __init__(self, leader_node_id: _Optional[int] = ..., follower_node_id: _Optional[int] = ..., decode_us: _Optional[int] = ..., loop_wait_us: _Optional[int] = ..., check_us: _Optional[int] = ..., admission_us: _Optional[int] = ..., replication_us: _Optional[int] = ..., follower_flush_us: _Optional[int] = ..., leader_flush_us: _Optional[int] = ..., apply_us: _Optional[int] = ..., result_us: _Optional[int] = ..., over_share: bool = ...) -> None: ...
 
 class AppendResultBatch(_message.Message):
     __slots__ = ("results",)
@@ -260,17 +293,29 @@ class TailPosition(_message.Message):
     def __init__(self, tenant: _Optional[str] = ..., offset: _Optional[int] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ...) -> None: ...
 
 class TailRequest(_message.Message):
-    __slots__ = ("positions", "max_bytes", "accepts_batches")
+    __slots__ = ("positions", "max_bytes", "accepts_batches", "consumer", "tenant_prefix", "part_index", "part_count", "stream_prefix", "heartbeat_interval_ms")
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_BATCHES_FIELD_NUMBER: _ClassVar[int]
+    CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    TENANT_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    PART_INDEX_FIELD_NUMBER: _ClassVar[int]
+    PART_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STREAM_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    HEARTBEAT_INTERVAL_MS_FIELD_NUMBER: _ClassVar[int]
     positions: _containers.RepeatedCompositeFieldContainer[TailPosition]
     max_bytes: int
     accepts_batches: bool
-    def __init__(self, positions: _Optional[_Iterable[_Union[TailPosition, _Mapping]]] = ..., max_bytes: _Optional[int] = ..., accepts_batches: bool = ...) -> None: ...
+    consumer: str
+    tenant_prefix: str
+    part_index: int
+    part_count: int
+    stream_prefix: str
+    heartbeat_interval_ms: int
+    def __init__(self, positions: _Optional[_Iterable[_Union[TailPosition, _Mapping]]] = ..., max_bytes: _Optional[int] = ..., accepts_batches: bool = ..., consumer: _Optional[str] = ..., tenant_prefix: _Optional[str] = ..., part_index: _Optional[int] = ..., part_count: _Optional[int] = ..., stream_prefix: _Optional[str] = ..., heartbeat_interval_ms: _Optional[int] = ...) -> None: ...
 
 class TailResponse(_message.Message):
-    __slots__ = ("tenant", "records", "next_offset", "failure", "tenant_id", "log_epoch", "batch")
+    __slots__ = ("tenant", "records", "next_offset", "failure", "tenant_id", "log_epoch", "batch", "end_offset", "heartbeat")
     TENANT_FIELD_NUMBER: _ClassVar[int]
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     NEXT_OFFSET_FIELD_NUMBER: _ClassVar[int]
@@ -278,6 +323,8 @@ class TailResponse(_message.Message):
     TENANT_ID_FIELD_NUMBER: _ClassVar[int]
     LOG_EPOCH_FIELD_NUMBER: _ClassVar[int]
     BATCH_FIELD_NUMBER: _ClassVar[int]
+    END_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     tenant: str
     records: _containers.RepeatedCompositeFieldContainer[Record]
     next_offset: int
@@ -285,7 +332,9 @@ class TailResponse(_message.Message):
     tenant_id: int
     log_epoch: int
     batch: _containers.RepeatedCompositeFieldContainer[TailResponse]
-    def __init__(self, tenant: _Optional[str] = ..., records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., next_offset: _Optional[int] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., batch: _Optional[_Iterable[_Union[TailResponse, _Mapping]]] = ...) -> None: ...
+    end_offset: int
+    heartbeat: bool
+    def __init__(self, tenant: _Optional[str] = ..., records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., next_offset: _Optional[int] = ..., failure: _Optional[_Union[_failure_pb2.Failure, _Mapping]] = ..., tenant_id: _Optional[int] = ..., log_epoch: _Optional[int] = ..., batch: _Optional[_Iterable[_Union[TailResponse, _Mapping]]] = ..., end_offset: _Optional[int] = ..., heartbeat: bool = ...) -> None: ...
 
 class TrimRequest(_message.Message):
     __slots__ = ("tenant", "offset", "tenant_id", "log_epoch")

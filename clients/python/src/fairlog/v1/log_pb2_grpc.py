@@ -2,6 +2,7 @@
 """Client and server classes corresponding to protobuf-defined services."""
 import grpc
 
+from fairlog.v1 import consumer_pb2 as fairlog_dot_v1_dot_consumer__pb2
 from fairlog.v1 import log_pb2 as fairlog_dot_v1_dot_log__pb2
 
 
@@ -9,7 +10,8 @@ class LogServiceStub(object):
     """LogService appends to and reads tenants' logs.
 
     Any node accepts a unary call or Tail and forwards it to the leader, unless the call has the
-    metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
+    metadata "fairlog-no-forward: 1", which PutConsumers and GetConsumerLag ignore.
+    AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 
     A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
     binary_ field beside it instead.
@@ -71,13 +73,44 @@ class LogServiceStub(object):
                 request_serializer=fairlog_dot_v1_dot_log__pb2.KeyRequest.SerializeToString,
                 response_deserializer=fairlog_dot_v1_dot_log__pb2.KeyResponse.FromString,
                 )
+        self.PutConsumer = channel.unary_unary(
+                '/fairlog.v1.LogService/PutConsumer',
+                request_serializer=fairlog_dot_v1_dot_consumer__pb2.PutConsumerRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_consumer__pb2.Consumer.FromString,
+                )
+        self.PutConsumers = channel.unary_unary(
+                '/fairlog.v1.LogService/PutConsumers',
+                request_serializer=fairlog_dot_v1_dot_consumer__pb2.PutConsumersRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_consumer__pb2.PutConsumersResponse.FromString,
+                )
+        self.GetConsumer = channel.unary_unary(
+                '/fairlog.v1.LogService/GetConsumer',
+                request_serializer=fairlog_dot_v1_dot_consumer__pb2.GetConsumerRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_consumer__pb2.Consumer.FromString,
+                )
+        self.ListConsumers = channel.unary_unary(
+                '/fairlog.v1.LogService/ListConsumers',
+                request_serializer=fairlog_dot_v1_dot_consumer__pb2.ListConsumersRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_consumer__pb2.ListConsumersResponse.FromString,
+                )
+        self.DeleteConsumer = channel.unary_unary(
+                '/fairlog.v1.LogService/DeleteConsumer',
+                request_serializer=fairlog_dot_v1_dot_consumer__pb2.DeleteConsumerRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_consumer__pb2.DeleteConsumerResponse.FromString,
+                )
+        self.GetConsumerLag = channel.unary_unary(
+                '/fairlog.v1.LogService/GetConsumerLag',
+                request_serializer=fairlog_dot_v1_dot_consumer__pb2.GetConsumerLagRequest.SerializeToString,
+                response_deserializer=fairlog_dot_v1_dot_consumer__pb2.GetConsumerLagResponse.FromString,
+                )
 
 
 class LogServiceServicer(object):
     """LogService appends to and reads tenants' logs.
 
     Any node accepts a unary call or Tail and forwards it to the leader, unless the call has the
-    metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
+    metadata "fairlog-no-forward: 1", which PutConsumers and GetConsumerLag ignore.
+    AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 
     A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
     binary_ field beside it instead.
@@ -151,6 +184,48 @@ class LogServiceServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def PutConsumer(self, request, context):
+        """PutConsumer stores a position if the consumer has the expected generation.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def PutConsumers(self, request, context):
+        """PutConsumers makes one attempt for each of many puts, in any tenants. Repeat those with a temporary failure.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetConsumer(self, request, context):
+        """GetConsumer is linearizable. A missing consumer gets NOT_EXISTS.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListConsumers(self, request, context):
+        """ListConsumers is linearizable.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def DeleteConsumer(self, request, context):
+        """DeleteConsumer fences the consumer's workers. A missing consumer gets NOT_EXISTS.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetConsumerLag(self, request, context):
+        """GetConsumerLag returns the consumers of one name in many tenants. Any node serves it.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_LogServiceServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -199,6 +274,36 @@ def add_LogServiceServicer_to_server(servicer, server):
                     request_deserializer=fairlog_dot_v1_dot_log__pb2.KeyRequest.FromString,
                     response_serializer=fairlog_dot_v1_dot_log__pb2.KeyResponse.SerializeToString,
             ),
+            'PutConsumer': grpc.unary_unary_rpc_method_handler(
+                    servicer.PutConsumer,
+                    request_deserializer=fairlog_dot_v1_dot_consumer__pb2.PutConsumerRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_consumer__pb2.Consumer.SerializeToString,
+            ),
+            'PutConsumers': grpc.unary_unary_rpc_method_handler(
+                    servicer.PutConsumers,
+                    request_deserializer=fairlog_dot_v1_dot_consumer__pb2.PutConsumersRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_consumer__pb2.PutConsumersResponse.SerializeToString,
+            ),
+            'GetConsumer': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetConsumer,
+                    request_deserializer=fairlog_dot_v1_dot_consumer__pb2.GetConsumerRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_consumer__pb2.Consumer.SerializeToString,
+            ),
+            'ListConsumers': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListConsumers,
+                    request_deserializer=fairlog_dot_v1_dot_consumer__pb2.ListConsumersRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_consumer__pb2.ListConsumersResponse.SerializeToString,
+            ),
+            'DeleteConsumer': grpc.unary_unary_rpc_method_handler(
+                    servicer.DeleteConsumer,
+                    request_deserializer=fairlog_dot_v1_dot_consumer__pb2.DeleteConsumerRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_consumer__pb2.DeleteConsumerResponse.SerializeToString,
+            ),
+            'GetConsumerLag': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetConsumerLag,
+                    request_deserializer=fairlog_dot_v1_dot_consumer__pb2.GetConsumerLagRequest.FromString,
+                    response_serializer=fairlog_dot_v1_dot_consumer__pb2.GetConsumerLagResponse.SerializeToString,
+            ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
             'fairlog.v1.LogService', rpc_method_handlers)
@@ -210,7 +315,8 @@ class LogService(object):
     """LogService appends to and reads tenants' logs.
 
     Any node accepts a unary call or Tail and forwards it to the leader, unless the call has the
-    metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
+    metadata "fairlog-no-forward: 1", which PutConsumers and GetConsumerLag ignore.
+    AppendStream and Upload are never forwarded: they answer NOT_LEADER.
 
     A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
     binary_ field beside it instead.
@@ -371,5 +477,107 @@ class LogService(object):
         return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/LookupKey',
             fairlog_dot_v1_dot_log__pb2.KeyRequest.SerializeToString,
             fairlog_dot_v1_dot_log__pb2.KeyResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def PutConsumer(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/PutConsumer',
+            fairlog_dot_v1_dot_consumer__pb2.PutConsumerRequest.SerializeToString,
+            fairlog_dot_v1_dot_consumer__pb2.Consumer.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def PutConsumers(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/PutConsumers',
+            fairlog_dot_v1_dot_consumer__pb2.PutConsumersRequest.SerializeToString,
+            fairlog_dot_v1_dot_consumer__pb2.PutConsumersResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def GetConsumer(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/GetConsumer',
+            fairlog_dot_v1_dot_consumer__pb2.GetConsumerRequest.SerializeToString,
+            fairlog_dot_v1_dot_consumer__pb2.Consumer.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def ListConsumers(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/ListConsumers',
+            fairlog_dot_v1_dot_consumer__pb2.ListConsumersRequest.SerializeToString,
+            fairlog_dot_v1_dot_consumer__pb2.ListConsumersResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def DeleteConsumer(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/DeleteConsumer',
+            fairlog_dot_v1_dot_consumer__pb2.DeleteConsumerRequest.SerializeToString,
+            fairlog_dot_v1_dot_consumer__pb2.DeleteConsumerResponse.FromString,
+            options, channel_credentials,
+            insecure, call_credentials, compression, wait_for_ready, timeout, metadata)
+
+    @staticmethod
+    def GetConsumerLag(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(request, target, '/fairlog.v1.LogService/GetConsumerLag',
+            fairlog_dot_v1_dot_consumer__pb2.GetConsumerLagRequest.SerializeToString,
+            fairlog_dot_v1_dot_consumer__pb2.GetConsumerLagResponse.FromString,
             options, channel_credentials,
             insecure, call_credentials, compression, wait_for_ready, timeout, metadata)

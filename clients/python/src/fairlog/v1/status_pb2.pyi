@@ -1,4 +1,5 @@
 from fairlog.v1 import archive_pb2 as _archive_pb2
+from fairlog.v1 import keys_pb2 as _keys_pb2
 from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
@@ -8,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class NodeReport(_message.Message):
-    __slots__ = ("node_id", "ready", "stopping", "metadata_version", "disk", "replicas", "windows", "tenants", "queued_bytes", "stored_append_count", "point_bytes", "bulk_bytes", "refusal_counts", "in_share_p50_ms", "in_share_p99_ms", "election_count", "process", "pools", "problems", "build", "max_format_version", "disk_id", "running_peer_ids", "max_log_id", "tenant_counts", "in_share_latency", "over_share_latency", "certificate_expire_time", "expiring_tokens", "clock_skew_seconds", "archive", "balance_plan", "metadata_checksum")
+    __slots__ = ("node_id", "ready", "stopping", "metadata_version", "disk", "replicas", "windows", "tenants", "queued_bytes", "stored_append_count", "point_bytes", "bulk_bytes", "refusal_counts", "in_share_p50_ms", "in_share_p99_ms", "election_count", "process", "pools", "problems", "build", "max_format_version", "disk_id", "running_peer_ids", "max_log_id", "tenant_counts", "in_share_latency", "over_share_latency", "certificate_expire_time", "expiring_tokens", "clock_skew_seconds", "archive", "balance_plan", "metadata_checksum", "keys", "key_file_error")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -49,6 +50,8 @@ class NodeReport(_message.Message):
     ARCHIVE_FIELD_NUMBER: _ClassVar[int]
     BALANCE_PLAN_FIELD_NUMBER: _ClassVar[int]
     METADATA_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    KEY_FILE_ERROR_FIELD_NUMBER: _ClassVar[int]
     node_id: int
     ready: bool
     stopping: bool
@@ -82,7 +85,9 @@ class NodeReport(_message.Message):
     archive: _archive_pb2.ArchiveReport
     balance_plan: BalancePlan
     metadata_checksum: MetadataChecksum
-    def __init__(self, node_id: _Optional[int] = ..., ready: bool = ..., stopping: bool = ..., metadata_version: _Optional[int] = ..., disk: _Optional[_Union[DiskReport, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[ReplicaReport, _Mapping]]] = ..., windows: _Optional[_Iterable[_Union[WindowReport, _Mapping]]] = ..., tenants: _Optional[_Iterable[_Union[TenantUsage, _Mapping]]] = ..., queued_bytes: _Optional[int] = ..., stored_append_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., in_share_p50_ms: _Optional[float] = ..., in_share_p99_ms: _Optional[float] = ..., election_count: _Optional[int] = ..., process: _Optional[_Union[ProcessReport, _Mapping]] = ..., pools: _Optional[_Iterable[_Union[PoolReport, _Mapping]]] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., build: _Optional[str] = ..., max_format_version: _Optional[int] = ..., disk_id: _Optional[int] = ..., running_peer_ids: _Optional[_Iterable[int]] = ..., max_log_id: _Optional[int] = ..., tenant_counts: _Optional[_Union[TenantCounts, _Mapping]] = ..., in_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., over_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., certificate_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiring_tokens: _Optional[_Iterable[_Union[ExpiringToken, _Mapping]]] = ..., clock_skew_seconds: _Optional[float] = ..., archive: _Optional[_Union[_archive_pb2.ArchiveReport, _Mapping]] = ..., balance_plan: _Optional[_Union[BalancePlan, _Mapping]] = ..., metadata_checksum: _Optional[_Union[MetadataChecksum, _Mapping]] = ...) -> None: ...
+    keys: _containers.RepeatedCompositeFieldContainer[_keys_pb2.ClusterKey]
+    key_file_error: str
+    def __init__(self, node_id: _Optional[int] = ..., ready: bool = ..., stopping: bool = ..., metadata_version: _Optional[int] = ..., disk: _Optional[_Union[DiskReport, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[ReplicaReport, _Mapping]]] = ..., windows: _Optional[_Iterable[_Union[WindowReport, _Mapping]]] = ..., tenants: _Optional[_Iterable[_Union[TenantUsage, _Mapping]]] = ..., queued_bytes: _Optional[int] = ..., stored_append_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., in_share_p50_ms: _Optional[float] = ..., in_share_p99_ms: _Optional[float] = ..., election_count: _Optional[int] = ..., process: _Optional[_Union[ProcessReport, _Mapping]] = ..., pools: _Optional[_Iterable[_Union[PoolReport, _Mapping]]] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., build: _Optional[str] = ..., max_format_version: _Optional[int] = ..., disk_id: _Optional[int] = ..., running_peer_ids: _Optional[_Iterable[int]] = ..., max_log_id: _Optional[int] = ..., tenant_counts: _Optional[_Union[TenantCounts, _Mapping]] = ..., in_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., over_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., certificate_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiring_tokens: _Optional[_Iterable[_Union[ExpiringToken, _Mapping]]] = ..., clock_skew_seconds: _Optional[float] = ..., archive: _Optional[_Union[_archive_pb2.ArchiveReport, _Mapping]] = ..., balance_plan: _Optional[_Union[BalancePlan, _Mapping]] = ..., metadata_checksum: _Optional[_Union[MetadataChecksum, _Mapping]] = ..., keys: _Optional[_Iterable[_Union[_keys_pb2.ClusterKey, _Mapping]]] = ..., key_file_error: _Optional[str] = ...) -> None: ...
 
 class MetadataChecksum(_message.Message):
     __slots__ = ("version", "value")
@@ -262,7 +267,14 @@ class ProcessReport(_message.Message):
     def __init__(self, cpu_seconds: _Optional[float] = ..., peak_rss_bytes: _Optional[int] = ..., disk_write_bytes: _Optional[int] = ..., uninjected_fsync_p99_ms: _Optional[float] = ..., disk_read_bytes: _Optional[int] = ..., disk_read_operation_count: _Optional[int] = ..., disk_write_operation_count: _Optional[int] = ..., disk_flush_count: _Optional[int] = ..., shard_count: _Optional[int] = ..., shard_pause_count: _Optional[int] = ..., shard_pause_wait_seconds: _Optional[float] = ..., shard_pause_seconds: _Optional[float] = ...) -> None: ...
 
 class ReplicaReport(_message.Message):
-    __slots__ = ("group_id", "replica_id", "role", "leader_node_id", "term", "applied_index", "progress", "outstanding_bytes", "last_term", "last_index", "voters", "outgoing_voters", "rolled_back", "read_only")
+    __slots__ = ("group_id", "replica_id", "role", "leader_node_id", "term", "applied_index", "progress", "outstanding_bytes", "last_term", "last_index", "voters", "outgoing_voters", "rolled_back", "read_only", "unlisted_logs")
+    class UnlistedLog(_message.Message):
+        __slots__ = ("tenant_id", "log_id")
+        TENANT_ID_FIELD_NUMBER: _ClassVar[int]
+        LOG_ID_FIELD_NUMBER: _ClassVar[int]
+        tenant_id: int
+        log_id: int
+        def __init__(self, tenant_id: _Optional[int] = ..., log_id: _Optional[int] = ...) -> None: ...
     GROUP_ID_FIELD_NUMBER: _ClassVar[int]
     REPLICA_ID_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
@@ -277,6 +289,7 @@ class ReplicaReport(_message.Message):
     OUTGOING_VOTERS_FIELD_NUMBER: _ClassVar[int]
     ROLLED_BACK_FIELD_NUMBER: _ClassVar[int]
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    UNLISTED_LOGS_FIELD_NUMBER: _ClassVar[int]
     group_id: int
     replica_id: int
     role: str
@@ -291,7 +304,8 @@ class ReplicaReport(_message.Message):
     outgoing_voters: _containers.RepeatedScalarFieldContainer[int]
     rolled_back: bool
     read_only: bool
-    def __init__(self, group_id: _Optional[int] = ..., replica_id: _Optional[int] = ..., role: _Optional[str] = ..., leader_node_id: _Optional[int] = ..., term: _Optional[int] = ..., applied_index: _Optional[int] = ..., progress: _Optional[_Iterable[_Union[ProgressReport, _Mapping]]] = ..., outstanding_bytes: _Optional[int] = ..., last_term: _Optional[int] = ..., last_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., outgoing_voters: _Optional[_Iterable[int]] = ..., rolled_back: bool = ..., read_only: bool = ...) -> None: ...
+    unlisted_logs: _containers.RepeatedCompositeFieldContainer[ReplicaReport.UnlistedLog]
+    def __init__(self, group_id: _Optional[int] = ..., replica_id: _Optional[int] = ..., role: _Optional[str] = ..., leader_node_id: _Optional[int] = ..., term: _Optional[int] = ..., applied_index: _Optional[int] = ..., progress: _Optional[_Iterable[_Union[ProgressReport, _Mapping]]] = ..., outstanding_bytes: _Optional[int] = ..., last_term: _Optional[int] = ..., last_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., outgoing_voters: _Optional[_Iterable[int]] = ..., rolled_back: bool = ..., read_only: bool = ..., unlisted_logs: _Optional[_Iterable[_Union[ReplicaReport.UnlistedLog, _Mapping]]] = ...) -> None: ...
 
 class ProgressReport(_message.Message):
     __slots__ = ("node_id", "voter", "reachable", "lagging", "lag_bytes")

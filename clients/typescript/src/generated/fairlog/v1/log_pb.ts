@@ -4,6 +4,8 @@
 
 import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
+import type { ConsumerSchema, DeleteConsumerRequestSchema, DeleteConsumerResponseSchema, GetConsumerLagRequestSchema, GetConsumerLagResponseSchema, GetConsumerRequestSchema, ListConsumersRequestSchema, ListConsumersResponseSchema, PutConsumerRequestSchema, PutConsumersRequestSchema, PutConsumersResponseSchema } from "./consumer_pb.js";
+import { file_fairlog_v1_consumer } from "./consumer_pb.js";
 import type { Failure } from "./failure_pb.js";
 import { file_fairlog_v1_failure } from "./failure_pb.js";
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
@@ -14,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fairlog/v1/log.proto.
  */
 export const file_fairlog_v1_log: GenFile = /*@__PURE__*/
-  fileDesc("ChRmYWlybG9nL3YxL2xvZy5wcm90bxIKZmFpcmxvZy52MSLyBQoNQXBwZW5kUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEg8KB3JlY29yZHMYAyADKAwSHAoPZXhwZWN0ZWRfb2Zmc2V0GAQgASgESACIAQESEQoJYWZ0ZXJfa2V5GAUgASgJEhMKC2ZlbmNlX3Rva2VuGAYgASgEEjMKD2ZpcnN0X3NlbnRfdGltZRgHIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASNwoHaGVhZGVycxgIIAMoCzImLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdC5IZWFkZXJzRW50cnkSDAoEYnVsaxgJIAEoCBIRCgl0ZW5hbnRfaWQYCiABKAQSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgLIAEoDBIYChBiaW5hcnlfYWZ0ZXJfa2V5GAwgASgMEhIKCnJlcXVlc3RfaWQYDSABKAQSEgoKdGltZW91dF9tcxgOIAEoDRIYChBhZnRlcl9yZXF1ZXN0X2lkGA8gASgEEhEKCWxvZ19lcG9jaBgQIAEoBBIaChJmb3J3YXJkZWRfdG9rZW5faWQYESABKAkSFAoMYWZ0ZXJfb2Zmc2V0GBIgASgEEhcKD2FmdGVyX2xvZ19lcG9jaBgTIAEoBBIPCgdzdHJlYW1zGBQgAygJEkoKEWV4cGVjdGVkX3ZlcnNpb25zGBUgAygLMi8uZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0LkV4cGVjdGVkVmVyc2lvbnNFbnRyeRIeChZzdHJlYW1faWRlbXBvdGVuY3lfa2V5GBYgASgMGi4KDEhlYWRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBGjcKFUV4cGVjdGVkVmVyc2lvbnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQhIKEF9leHBlY3RlZF9vZmZzZXQiTwoOQXBwZW5kUmVzcG9uc2USFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEhQKDHJlY29yZF9jb3VudBgCIAEoDRIRCglkdXBsaWNhdGUYAyABKAgiOQoLQXBwZW5kQmF0Y2gSKgoHYXBwZW5kcxgBIAMoCzIZLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdCKwAQoMQXBwZW5kUmVzdWx0EhIKCnJlcXVlc3RfaWQYASABKAQSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEhQKDHJlY29yZF9jb3VudBgDIAEoDRIRCglkdXBsaWNhdGUYBCABKAgSJAoHZmFpbHVyZRgFIAEoCzITLmZhaXJsb2cudjEuRmFpbHVyZRIUCgx3aW5kb3dfYnl0ZXMYCiABKA0SEQoJbG9nX2Vwb2NoGAsgASgEIj4KEUFwcGVuZFJlc3VsdEJhdGNoEikKB3Jlc3VsdHMYASADKAsyGC5mYWlybG9nLnYxLkFwcGVuZFJlc3VsdCJzCgxVcGxvYWRIZWFkZXISKQoGYXBwZW5kGAEgASgLMhkuZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0EhQKDHJlY29yZF9jb3VudBgCIAEoDRISCgpib2R5X2J5dGVzGAMgASgNEg4KBmRpZ2VzdBgEIAEoBiJICg1VcGxvYWRSZXF1ZXN0EigKBmhlYWRlchgBIAEoCzIYLmZhaXJsb2cudjEuVXBsb2FkSGVhZGVyEg0KBWNodW5rGAIgASgMIlEKDlVwbG9hZFJlc3BvbnNlEhUKDWdyYW50ZWRfYnl0ZXMYASABKA0SKAoGcmVzdWx0GAIgASgLMhguZmFpcmxvZy52MS5BcHBlbmRSZXN1bHQi1AIKBlJlY29yZBIOCgZvZmZzZXQYASABKAQSDAoEZGF0YRgCIAEoDBIXCg9pZGVtcG90ZW5jeV9rZXkYAyABKAkSLwoLY29tbWl0X3RpbWUYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhsKE2FwcGVuZF9maXJzdF9vZmZzZXQYBSABKAQSGwoTYXBwZW5kX3JlY29yZF9jb3VudBgGIAEoDRIwCgdoZWFkZXJzGAcgAygLMh8uZmFpcmxvZy52MS5SZWNvcmQuSGVhZGVyc0VudHJ5Eh4KFmJpbmFyeV9pZGVtcG90ZW5jeV9rZXkYCCABKAwSDgoGc3RyZWFtGAkgASgJEhYKDnN0cmVhbV92ZXJzaW9uGAogASgEGi4KDEhlYWRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIu8BCgtSZWFkUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSDgoGb2Zmc2V0GAIgASgEEhEKCW1heF9ieXRlcxgDIAEoDRIRCgl0ZW5hbnRfaWQYBCABKAQSEQoJbG9nX2Vwb2NoGAUgASgEEikKBXNpbmNlGAYgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIWCg5yZXNlcnZlZF9ieXRlcxgHIAEoDRIVCg1za2lwc19hcmNoaXZlGAggASgIEi0KBnN0cmVhbRgJIAEoCzIdLmZhaXJsb2cudjEuUmVhZFN0cmVhbVJlcXVlc3Qi5AIKDFJlYWRSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmFpcmxvZy52MS5SZWNvcmQSEwoLbmV4dF9vZmZzZXQYAiABKAQSEgoKZW5kX29mZnNldBgDIAEoBBIUCgxzdGFydF9vZmZzZXQYBCABKAQSEQoJdGVuYW50X2lkGAUgASgEEhEKCWxvZ19lcG9jaBgGIAEoBBIbCg5yZXF1aXJlZF9ieXRlcxgHIAEoDUgAiAEBEhwKD2FyY2hpdmVfc2tpcHBlZBgIIAEoCEgBiAEBEhsKDnN0cmVhbV92ZXJzaW9uGAkgASgESAKIAQESIAoTbmV4dF9zdHJlYW1fdmVyc2lvbhgKIAEoBEgDiAEBQhEKD19yZXF1aXJlZF9ieXRlc0ISChBfYXJjaGl2ZV9za2lwcGVkQhEKD19zdHJlYW1fdmVyc2lvbkIWChRfbmV4dF9zdHJlYW1fdmVyc2lvbiKBAQoRUmVhZFN0cmVhbVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEg4KBnN0cmVhbRgCIAEoCRIUCgxmcm9tX3ZlcnNpb24YAyABKAQSEAoIYmFja3dhcmQYBCABKAgSEQoJbWF4X2J5dGVzGAUgASgNEhEKCXRlbmFudF9pZBgGIAEoBCKaAQoSUmVhZFN0cmVhbVJlc3BvbnNlEiMKB3JlY29yZHMYASADKAsyEi5mYWlybG9nLnYxLlJlY29yZBIPCgd2ZXJzaW9uGAIgASgEEhQKDG5leHRfdmVyc2lvbhgDIAEoBBIRCgl0ZW5hbnRfaWQYBCABKAQSEQoJbG9nX2Vwb2NoGAUgASgEEhIKCmVuZF9vZmZzZXQYBiABKAQiVAoMVGFpbFBvc2l0aW9uEg4KBnRlbmFudBgBIAEoCRIOCgZvZmZzZXQYAiABKAQSEQoJdGVuYW50X2lkGAMgASgEEhEKCWxvZ19lcG9jaBgEIAEoBCJmCgtUYWlsUmVxdWVzdBIrCglwb3NpdGlvbnMYASADKAsyGC5mYWlybG9nLnYxLlRhaWxQb3NpdGlvbhIRCgltYXhfYnl0ZXMYAiABKA0SFwoPYWNjZXB0c19iYXRjaGVzGAMgASgIIs0BCgxUYWlsUmVzcG9uc2USDgoGdGVuYW50GAEgASgJEiMKB3JlY29yZHMYAiADKAsyEi5mYWlybG9nLnYxLlJlY29yZBITCgtuZXh0X29mZnNldBgDIAEoBBIkCgdmYWlsdXJlGAQgASgLMhMuZmFpcmxvZy52MS5GYWlsdXJlEhEKCXRlbmFudF9pZBgFIAEoBBIRCglsb2dfZXBvY2gYBiABKAQSJwoFYmF0Y2gYByADKAsyGC5mYWlybG9nLnYxLlRhaWxSZXNwb25zZSJTCgtUcmltUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSDgoGb2Zmc2V0GAIgASgEEhEKCXRlbmFudF9pZBgDIAEoBBIRCglsb2dfZXBvY2gYBCABKAQiYgoMVHJpbVJlc3BvbnNlEhQKDHN0YXJ0X29mZnNldBgBIAEoBBIiChVwcmV2aW91c19zdGFydF9vZmZzZXQYAiABKARIAIgBAUIYChZfcHJldmlvdXNfc3RhcnRfb2Zmc2V0Ip0BCgpLZXlSZXF1ZXN0Eg4KBnRlbmFudBgBIAEoCRIXCg9pZGVtcG90ZW5jeV9rZXkYAiABKAkSMwoPZmlyc3Rfc2VudF90aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIRCgl0ZW5hbnRfaWQYBCABKAQSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgFIAEoDCLUAQoLS2V5UmVzcG9uc2USLAoFc3RhdGUYASABKA4yHS5mYWlybG9nLnYxLktleVJlc3BvbnNlLlN0YXRlEhQKDGZpcnN0X29mZnNldBgCIAEoBBIUCgxyZWNvcmRfY291bnQYAyABKA0SEwoLZmVuY2VfdG9rZW4YBCABKAQiVgoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIKCgZTVE9SRUQQARIOCgpOT1RfU1RPUkVEEAISCwoHRVhQSVJFRBADEg0KCU5PVF9GT1VORBAEMtsECgpMb2dTZXJ2aWNlEj8KBkFwcGVuZBIZLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdBoaLmZhaXJsb2cudjEuQXBwZW5kUmVzcG9uc2USSgoMQXBwZW5kU3RyZWFtEhcuZmFpcmxvZy52MS5BcHBlbmRCYXRjaBodLmZhaXJsb2cudjEuQXBwZW5kUmVzdWx0QmF0Y2goATABEkMKBlVwbG9hZBIZLmZhaXJsb2cudjEuVXBsb2FkUmVxdWVzdBoaLmZhaXJsb2cudjEuVXBsb2FkUmVzcG9uc2UoATABEjkKBFJlYWQSFy5mYWlybG9nLnYxLlJlYWRSZXF1ZXN0GhguZmFpcmxvZy52MS5SZWFkUmVzcG9uc2USSwoKUmVhZFN0cmVhbRIdLmZhaXJsb2cudjEuUmVhZFN0cmVhbVJlcXVlc3QaHi5mYWlybG9nLnYxLlJlYWRTdHJlYW1SZXNwb25zZRI7CgRUYWlsEhcuZmFpcmxvZy52MS5UYWlsUmVxdWVzdBoYLmZhaXJsb2cudjEuVGFpbFJlc3BvbnNlMAESOQoEVHJpbRIXLmZhaXJsb2cudjEuVHJpbVJlcXVlc3QaGC5mYWlybG9nLnYxLlRyaW1SZXNwb25zZRI9CgpSZXNvbHZlS2V5EhYuZmFpcmxvZy52MS5LZXlSZXF1ZXN0GhcuZmFpcmxvZy52MS5LZXlSZXNwb25zZRI8CglMb29rdXBLZXkSFi5mYWlybG9nLnYxLktleVJlcXVlc3QaFy5mYWlybG9nLnYxLktleVJlc3BvbnNlQlUKGWNvbS5ob2xsb3dtZXJlLmZhaXJsb2cudjFQAVo2Z2l0aHViLmNvbS9ob2xsb3dtZXJlL2ZhaXJsb2cvYXBpL2ZhaXJsb2cvdjE7ZmFpcmxvZ3YxYgZwcm90bzM", [file_fairlog_v1_failure, file_google_protobuf_timestamp]);
+  fileDesc("ChRmYWlybG9nL3YxL2xvZy5wcm90bxIKZmFpcmxvZy52MSKBBgoNQXBwZW5kUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSFwoPaWRlbXBvdGVuY3lfa2V5GAIgASgJEg8KB3JlY29yZHMYAyADKAwSHAoPZXhwZWN0ZWRfb2Zmc2V0GAQgASgESACIAQESEQoJYWZ0ZXJfa2V5GAUgASgJEhMKC2ZlbmNlX3Rva2VuGAYgASgEEjMKD2ZpcnN0X3NlbnRfdGltZRgHIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASNwoHaGVhZGVycxgIIAMoCzImLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdC5IZWFkZXJzRW50cnkSDAoEYnVsaxgJIAEoCBIRCgl0ZW5hbnRfaWQYCiABKAQSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgLIAEoDBIYChBiaW5hcnlfYWZ0ZXJfa2V5GAwgASgMEhIKCnJlcXVlc3RfaWQYDSABKAQSEgoKdGltZW91dF9tcxgOIAEoDRIYChBhZnRlcl9yZXF1ZXN0X2lkGA8gASgEEhEKCWxvZ19lcG9jaBgQIAEoBBIaChJmb3J3YXJkZWRfdG9rZW5faWQYESABKAkSFAoMYWZ0ZXJfb2Zmc2V0GBIgASgEEhcKD2FmdGVyX2xvZ19lcG9jaBgTIAEoBBIPCgdzdHJlYW1zGBQgAygJEkoKEWV4cGVjdGVkX3ZlcnNpb25zGBUgAygLMi8uZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0LkV4cGVjdGVkVmVyc2lvbnNFbnRyeRIeChZzdHJlYW1faWRlbXBvdGVuY3lfa2V5GBYgASgMEg0KBXRyYWNlGBcgASgIGi4KDEhlYWRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBGjcKFUV4cGVjdGVkVmVyc2lvbnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQhIKEF9leHBlY3RlZF9vZmZzZXQiTwoOQXBwZW5kUmVzcG9uc2USFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEhQKDHJlY29yZF9jb3VudBgCIAEoDRIRCglkdXBsaWNhdGUYAyABKAgiOQoLQXBwZW5kQmF0Y2gSKgoHYXBwZW5kcxgBIAMoCzIZLmZhaXJsb2cudjEuQXBwZW5kUmVxdWVzdCLYAQoMQXBwZW5kUmVzdWx0EhIKCnJlcXVlc3RfaWQYASABKAQSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEhQKDHJlY29yZF9jb3VudBgDIAEoDRIRCglkdXBsaWNhdGUYBCABKAgSJAoHZmFpbHVyZRgFIAEoCzITLmZhaXJsb2cudjEuRmFpbHVyZRIUCgx3aW5kb3dfYnl0ZXMYCiABKA0SEQoJbG9nX2Vwb2NoGAsgASgEEiYKBXRyYWNlGAwgASgLMhcuZmFpcmxvZy52MS5BcHBlbmRUcmFjZSKVAgoLQXBwZW5kVHJhY2USFgoObGVhZGVyX25vZGVfaWQYASABKA0SGAoQZm9sbG93ZXJfbm9kZV9pZBgCIAEoDRIRCglkZWNvZGVfdXMYAyABKA0SFAoMbG9vcF93YWl0X3VzGAQgASgNEhAKCGNoZWNrX3VzGAUgASgNEhQKDGFkbWlzc2lvbl91cxgGIAEoDRIWCg5yZXBsaWNhdGlvbl91cxgHIAEoDRIZChFmb2xsb3dlcl9mbHVzaF91cxgIIAEoDRIXCg9sZWFkZXJfZmx1c2hfdXMYCSABKA0SEAoIYXBwbHlfdXMYCiABKA0SEQoJcmVzdWx0X3VzGAsgASgNEhIKCm92ZXJfc2hhcmUYDCABKAgiPgoRQXBwZW5kUmVzdWx0QmF0Y2gSKQoHcmVzdWx0cxgBIAMoCzIYLmZhaXJsb2cudjEuQXBwZW5kUmVzdWx0InMKDFVwbG9hZEhlYWRlchIpCgZhcHBlbmQYASABKAsyGS5mYWlybG9nLnYxLkFwcGVuZFJlcXVlc3QSFAoMcmVjb3JkX2NvdW50GAIgASgNEhIKCmJvZHlfYnl0ZXMYAyABKA0SDgoGZGlnZXN0GAQgASgGIkgKDVVwbG9hZFJlcXVlc3QSKAoGaGVhZGVyGAEgASgLMhguZmFpcmxvZy52MS5VcGxvYWRIZWFkZXISDQoFY2h1bmsYAiABKAwiUQoOVXBsb2FkUmVzcG9uc2USFQoNZ3JhbnRlZF9ieXRlcxgBIAEoDRIoCgZyZXN1bHQYAiABKAsyGC5mYWlybG9nLnYxLkFwcGVuZFJlc3VsdCLUAgoGUmVjb3JkEg4KBm9mZnNldBgBIAEoBBIMCgRkYXRhGAIgASgMEhcKD2lkZW1wb3RlbmN5X2tleRgDIAEoCRIvCgtjb21taXRfdGltZRgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASGwoTYXBwZW5kX2ZpcnN0X29mZnNldBgFIAEoBBIbChNhcHBlbmRfcmVjb3JkX2NvdW50GAYgASgNEjAKB2hlYWRlcnMYByADKAsyHy5mYWlybG9nLnYxLlJlY29yZC5IZWFkZXJzRW50cnkSHgoWYmluYXJ5X2lkZW1wb3RlbmN5X2tleRgIIAEoDBIOCgZzdHJlYW0YCSABKAkSFgoOc3RyZWFtX3ZlcnNpb24YCiABKAQaLgoMSGVhZGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEi7wEKC1JlYWRSZXF1ZXN0Eg4KBnRlbmFudBgBIAEoCRIOCgZvZmZzZXQYAiABKAQSEQoJbWF4X2J5dGVzGAMgASgNEhEKCXRlbmFudF9pZBgEIAEoBBIRCglsb2dfZXBvY2gYBSABKAQSKQoFc2luY2UYBiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhYKDnJlc2VydmVkX2J5dGVzGAcgASgNEhUKDXNraXBzX2FyY2hpdmUYCCABKAgSLQoGc3RyZWFtGAkgASgLMh0uZmFpcmxvZy52MS5SZWFkU3RyZWFtUmVxdWVzdCLkAgoMUmVhZFJlc3BvbnNlEiMKB3JlY29yZHMYASADKAsyEi5mYWlybG9nLnYxLlJlY29yZBITCgtuZXh0X29mZnNldBgCIAEoBBISCgplbmRfb2Zmc2V0GAMgASgEEhQKDHN0YXJ0X29mZnNldBgEIAEoBBIRCgl0ZW5hbnRfaWQYBSABKAQSEQoJbG9nX2Vwb2NoGAYgASgEEhsKDnJlcXVpcmVkX2J5dGVzGAcgASgNSACIAQESHAoPYXJjaGl2ZV9za2lwcGVkGAggASgISAGIAQESGwoOc3RyZWFtX3ZlcnNpb24YCSABKARIAogBARIgChNuZXh0X3N0cmVhbV92ZXJzaW9uGAogASgESAOIAQFCEQoPX3JlcXVpcmVkX2J5dGVzQhIKEF9hcmNoaXZlX3NraXBwZWRCEQoPX3N0cmVhbV92ZXJzaW9uQhYKFF9uZXh0X3N0cmVhbV92ZXJzaW9uIoEBChFSZWFkU3RyZWFtUmVxdWVzdBIOCgZ0ZW5hbnQYASABKAkSDgoGc3RyZWFtGAIgASgJEhQKDGZyb21fdmVyc2lvbhgDIAEoBBIQCghiYWNrd2FyZBgEIAEoCBIRCgltYXhfYnl0ZXMYBSABKA0SEQoJdGVuYW50X2lkGAYgASgEIpoBChJSZWFkU3RyZWFtUmVzcG9uc2USIwoHcmVjb3JkcxgBIAMoCzISLmZhaXJsb2cudjEuUmVjb3JkEg8KB3ZlcnNpb24YAiABKAQSFAoMbmV4dF92ZXJzaW9uGAMgASgEEhEKCXRlbmFudF9pZBgEIAEoBBIRCglsb2dfZXBvY2gYBSABKAQSEgoKZW5kX29mZnNldBgGIAEoBCJUCgxUYWlsUG9zaXRpb24SDgoGdGVuYW50GAEgASgJEg4KBm9mZnNldBgCIAEoBBIRCgl0ZW5hbnRfaWQYAyABKAQSEQoJbG9nX2Vwb2NoGAQgASgEIoQCCgtUYWlsUmVxdWVzdBIrCglwb3NpdGlvbnMYASADKAsyGC5mYWlybG9nLnYxLlRhaWxQb3NpdGlvbhIRCgltYXhfYnl0ZXMYAiABKA0SFwoPYWNjZXB0c19iYXRjaGVzGAMgASgIEhAKCGNvbnN1bWVyGAQgASgJEhoKDXRlbmFudF9wcmVmaXgYBSABKAlIAIgBARISCgpwYXJ0X2luZGV4GAYgASgNEhIKCnBhcnRfY291bnQYByABKA0SFQoNc3RyZWFtX3ByZWZpeBgIIAEoCRIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYCSABKA1CEAoOX3RlbmFudF9wcmVmaXgi9AEKDFRhaWxSZXNwb25zZRIOCgZ0ZW5hbnQYASABKAkSIwoHcmVjb3JkcxgCIAMoCzISLmZhaXJsb2cudjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAMgASgEEiQKB2ZhaWx1cmUYBCABKAsyEy5mYWlybG9nLnYxLkZhaWx1cmUSEQoJdGVuYW50X2lkGAUgASgEEhEKCWxvZ19lcG9jaBgGIAEoBBInCgViYXRjaBgHIAMoCzIYLmZhaXJsb2cudjEuVGFpbFJlc3BvbnNlEhIKCmVuZF9vZmZzZXQYCCABKAQSEQoJaGVhcnRiZWF0GAkgASgIIlMKC1RyaW1SZXF1ZXN0Eg4KBnRlbmFudBgBIAEoCRIOCgZvZmZzZXQYAiABKAQSEQoJdGVuYW50X2lkGAMgASgEEhEKCWxvZ19lcG9jaBgEIAEoBCJiCgxUcmltUmVzcG9uc2USFAoMc3RhcnRfb2Zmc2V0GAEgASgEEiIKFXByZXZpb3VzX3N0YXJ0X29mZnNldBgCIAEoBEgAiAEBQhgKFl9wcmV2aW91c19zdGFydF9vZmZzZXQinQEKCktleVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEhcKD2lkZW1wb3RlbmN5X2tleRgCIAEoCRIzCg9maXJzdF9zZW50X3RpbWUYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCXRlbmFudF9pZBgEIAEoBBIeChZiaW5hcnlfaWRlbXBvdGVuY3lfa2V5GAUgASgMItQBCgtLZXlSZXNwb25zZRIsCgVzdGF0ZRgBIAEoDjIdLmZhaXJsb2cudjEuS2V5UmVzcG9uc2UuU3RhdGUSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEhQKDHJlY29yZF9jb3VudBgDIAEoDRITCgtmZW5jZV90b2tlbhgEIAEoBCJWCgVTdGF0ZRIVChFTVEFURV9VTlNQRUNJRklFRBAAEgoKBlNUT1JFRBABEg4KCk5PVF9TVE9SRUQQAhILCgdFWFBJUkVEEAMSDQoJTk9UX0ZPVU5EEAQywAgKCkxvZ1NlcnZpY2USPwoGQXBwZW5kEhkuZmFpcmxvZy52MS5BcHBlbmRSZXF1ZXN0GhouZmFpcmxvZy52MS5BcHBlbmRSZXNwb25zZRJKCgxBcHBlbmRTdHJlYW0SFy5mYWlybG9nLnYxLkFwcGVuZEJhdGNoGh0uZmFpcmxvZy52MS5BcHBlbmRSZXN1bHRCYXRjaCgBMAESQwoGVXBsb2FkEhkuZmFpcmxvZy52MS5VcGxvYWRSZXF1ZXN0GhouZmFpcmxvZy52MS5VcGxvYWRSZXNwb25zZSgBMAESOQoEUmVhZBIXLmZhaXJsb2cudjEuUmVhZFJlcXVlc3QaGC5mYWlybG9nLnYxLlJlYWRSZXNwb25zZRJLCgpSZWFkU3RyZWFtEh0uZmFpcmxvZy52MS5SZWFkU3RyZWFtUmVxdWVzdBoeLmZhaXJsb2cudjEuUmVhZFN0cmVhbVJlc3BvbnNlEjsKBFRhaWwSFy5mYWlybG9nLnYxLlRhaWxSZXF1ZXN0GhguZmFpcmxvZy52MS5UYWlsUmVzcG9uc2UwARI5CgRUcmltEhcuZmFpcmxvZy52MS5UcmltUmVxdWVzdBoYLmZhaXJsb2cudjEuVHJpbVJlc3BvbnNlEj0KClJlc29sdmVLZXkSFi5mYWlybG9nLnYxLktleVJlcXVlc3QaFy5mYWlybG9nLnYxLktleVJlc3BvbnNlEjwKCUxvb2t1cEtleRIWLmZhaXJsb2cudjEuS2V5UmVxdWVzdBoXLmZhaXJsb2cudjEuS2V5UmVzcG9uc2USQwoLUHV0Q29uc3VtZXISHi5mYWlybG9nLnYxLlB1dENvbnN1bWVyUmVxdWVzdBoULmZhaXJsb2cudjEuQ29uc3VtZXISUQoMUHV0Q29uc3VtZXJzEh8uZmFpcmxvZy52MS5QdXRDb25zdW1lcnNSZXF1ZXN0GiAuZmFpcmxvZy52MS5QdXRDb25zdW1lcnNSZXNwb25zZRJDCgtHZXRDb25zdW1lchIeLmZhaXJsb2cudjEuR2V0Q29uc3VtZXJSZXF1ZXN0GhQuZmFpcmxvZy52MS5Db25zdW1lchJUCg1MaXN0Q29uc3VtZXJzEiAuZmFpcmxvZy52MS5MaXN0Q29uc3VtZXJzUmVxdWVzdBohLmZhaXJsb2cudjEuTGlzdENvbnN1bWVyc1Jlc3BvbnNlElcKDkRlbGV0ZUNvbnN1bWVyEiEuZmFpcmxvZy52MS5EZWxldGVDb25zdW1lclJlcXVlc3QaIi5mYWlybG9nLnYxLkRlbGV0ZUNvbnN1bWVyUmVzcG9uc2USVwoOR2V0Q29uc3VtZXJMYWcSIS5mYWlybG9nLnYxLkdldENvbnN1bWVyTGFnUmVxdWVzdBoiLmZhaXJsb2cudjEuR2V0Q29uc3VtZXJMYWdSZXNwb25zZUJVChljb20uaG9sbG93bWVyZS5mYWlybG9nLnYxUAFaNmdpdGh1Yi5jb20vaG9sbG93bWVyZS9mYWlybG9nL2FwaS9mYWlybG9nL3YxO2ZhaXJsb2d2MWIGcHJvdG8z", [file_fairlog_v1_consumer, file_fairlog_v1_failure, file_google_protobuf_timestamp]);
 
 /**
  * @generated from message fairlog.v1.AppendRequest
@@ -114,7 +116,8 @@ export type AppendRequest = Message<"fairlog.v1.AppendRequest"> & {
   logEpoch: bigint;
 
   /**
-   * Set by a node that forwards the append: the ID of its client's token. Ignored from other callers.
+   * Set by a node that forwards the append: the ID of its client's token, and during a key rotation "/" and the ID of its key.
+   * Ignored from other callers.
    *
    * @generated from field: string forwarded_token_id = 17;
    */
@@ -155,6 +158,13 @@ export type AppendRequest = Message<"fairlog.v1.AppendRequest"> & {
    * @generated from field: bytes stream_idempotency_key = 22;
    */
   streamIdempotencyKey: Uint8Array;
+
+  /**
+   * On AppendStream: asks for AppendResult.trace.
+   *
+   * @generated from field: bool trace = 23;
+   */
+  trace: boolean;
 };
 
 /**
@@ -256,6 +266,13 @@ export type AppendResult = Message<"fairlog.v1.AppendResult"> & {
    * @generated from field: uint64 log_epoch = 11;
    */
   logEpoch: bigint;
+
+  /**
+   * Set if the request has asked for it, and this attempt has stored the append.
+   *
+   * @generated from field: fairlog.v1.AppendTrace trace = 12;
+   */
+  trace?: AppendTrace;
 };
 
 /**
@@ -264,6 +281,102 @@ export type AppendResult = Message<"fairlog.v1.AppendResult"> & {
  */
 export const AppendResultSchema: GenMessage<AppendResult> = /*@__PURE__*/
   messageDesc(file_fairlog_v1_log, 3);
+
+/**
+ * AppendTrace divides an append's time at its leader into consecutive phases, in microseconds.
+ *
+ * @generated from message fairlog.v1.AppendTrace
+ */
+export type AppendTrace = Message<"fairlog.v1.AppendTrace"> & {
+  /**
+   * @generated from field: uint32 leader_node_id = 1;
+   */
+  leaderNodeId: number;
+
+  /**
+   * The last follower that acknowledged before the commit, or 0 if there was none.
+   *
+   * @generated from field: uint32 follower_node_id = 2;
+   */
+  followerNodeId: number;
+
+  /**
+   * Decoding and hashing the message that carried the append.
+   *
+   * @generated from field: uint32 decode_us = 3;
+   */
+  decodeUs: number;
+
+  /**
+   * The wait for the event loop.
+   *
+   * @generated from field: uint32 loop_wait_us = 4;
+   */
+  loopWaitUs: number;
+
+  /**
+   * The checks of the key, the streams and the predecessor, with their disk reads.
+   *
+   * @generated from field: uint32 check_us = 5;
+   */
+  checkUs: number;
+
+  /**
+   * The wait for admission and for the next round of proposals.
+   *
+   * @generated from field: uint32 admission_us = 6;
+   */
+  admissionUs: number;
+
+  /**
+   * The entry's way to that follower and the acknowledgment's way back, with both nodes' queues.
+   *
+   * @generated from field: uint32 replication_us = 7;
+   */
+  replicationUs: number;
+
+  /**
+   * The time for which the follower held its acknowledgment until the entry was durable.
+   *
+   * @generated from field: uint32 follower_flush_us = 8;
+   */
+  followerFlushUs: number;
+
+  /**
+   * The further wait for the leader's own disk, which works in parallel with the two phases above.
+   *
+   * @generated from field: uint32 leader_flush_us = 9;
+   */
+  leaderFlushUs: number;
+
+  /**
+   * Applying the entry and those that committed with it.
+   *
+   * @generated from field: uint32 apply_us = 10;
+   */
+  applyUs: number;
+
+  /**
+   * The wait for the stream's sender.
+   *
+   * @generated from field: uint32 result_us = 11;
+   */
+  resultUs: number;
+
+  /**
+   * Whether admission queued the append as beyond its tenant's share.
+   *
+   * @generated from field: bool over_share = 12;
+   */
+  overShare: boolean;
+};
+
+/**
+ * Describes the message fairlog.v1.AppendTrace.
+ * Use `create(AppendTraceSchema)` to create a new message.
+ */
+export const AppendTraceSchema: GenMessage<AppendTrace> = /*@__PURE__*/
+  messageDesc(file_fairlog_v1_log, 4);
 
 /**
  * @generated from message fairlog.v1.AppendResultBatch
@@ -280,7 +393,7 @@ export type AppendResultBatch = Message<"fairlog.v1.AppendResultBatch"> & {
  * Use `create(AppendResultBatchSchema)` to create a new message.
  */
 export const AppendResultBatchSchema: GenMessage<AppendResultBatch> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 4);
+  messageDesc(file_fairlog_v1_log, 5);
 
 /**
  * UploadHeader announces a body: for each record, its length as an unsigned varint and then its bytes.
@@ -318,7 +431,7 @@ export type UploadHeader = Message<"fairlog.v1.UploadHeader"> & {
  * Use `create(UploadHeaderSchema)` to create a new message.
  */
 export const UploadHeaderSchema: GenMessage<UploadHeader> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 5);
+  messageDesc(file_fairlog_v1_log, 6);
 
 /**
  * UploadRequest has the header in the first message, and then consecutive chunks of at most 64 KiB.
@@ -342,7 +455,7 @@ export type UploadRequest = Message<"fairlog.v1.UploadRequest"> & {
  * Use `create(UploadRequestSchema)` to create a new message.
  */
 export const UploadRequestSchema: GenMessage<UploadRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 6);
+  messageDesc(file_fairlog_v1_log, 7);
 
 /**
  * @generated from message fairlog.v1.UploadResponse
@@ -368,7 +481,7 @@ export type UploadResponse = Message<"fairlog.v1.UploadResponse"> & {
  * Use `create(UploadResponseSchema)` to create a new message.
  */
 export const UploadResponseSchema: GenMessage<UploadResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 7);
+  messageDesc(file_fairlog_v1_log, 8);
 
 /**
  * @generated from message fairlog.v1.Record
@@ -432,7 +545,7 @@ export type Record = Message<"fairlog.v1.Record"> & {
  * Use `create(RecordSchema)` to create a new message.
  */
 export const RecordSchema: GenMessage<Record> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 8);
+  messageDesc(file_fairlog_v1_log, 9);
 
 /**
  * @generated from message fairlog.v1.ReadRequest
@@ -501,7 +614,7 @@ export type ReadRequest = Message<"fairlog.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 9);
+  messageDesc(file_fairlog_v1_log, 10);
 
 /**
  * @generated from message fairlog.v1.ReadResponse
@@ -571,7 +684,7 @@ export type ReadResponse = Message<"fairlog.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 10);
+  messageDesc(file_fairlog_v1_log, 11);
 
 /**
  * @generated from message fairlog.v1.ReadStreamRequest
@@ -618,7 +731,7 @@ export type ReadStreamRequest = Message<"fairlog.v1.ReadStreamRequest"> & {
  * Use `create(ReadStreamRequestSchema)` to create a new message.
  */
 export const ReadStreamRequestSchema: GenMessage<ReadStreamRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 11);
+  messageDesc(file_fairlog_v1_log, 12);
 
 /**
  * @generated from message fairlog.v1.ReadStreamResponse
@@ -668,7 +781,7 @@ export type ReadStreamResponse = Message<"fairlog.v1.ReadStreamResponse"> & {
  * Use `create(ReadStreamResponseSchema)` to create a new message.
  */
 export const ReadStreamResponseSchema: GenMessage<ReadStreamResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 12);
+  messageDesc(file_fairlog_v1_log, 13);
 
 /**
  * @generated from message fairlog.v1.TailPosition
@@ -700,7 +813,7 @@ export type TailPosition = Message<"fairlog.v1.TailPosition"> & {
  * Use `create(TailPositionSchema)` to create a new message.
  */
 export const TailPositionSchema: GenMessage<TailPosition> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 13);
+  messageDesc(file_fairlog_v1_log, 14);
 
 /**
  * @generated from message fairlog.v1.TailRequest
@@ -722,6 +835,48 @@ export type TailRequest = Message<"fairlog.v1.TailRequest"> & {
    * @generated from field: bool accepts_batches = 3;
    */
   acceptsBatches: boolean;
+
+  /**
+   * A tenant starts at this consumer's position, or at its oldest retained record if it has none, unless positions has
+   * a tenant_id, log_epoch or offset for it. Tail does not change the consumer.
+   *
+   * @generated from field: string consumer = 4;
+   */
+  consumer: string;
+
+  /**
+   * Also follows each tenant of the token whose name starts with this, including new ones, up to 10,000. The empty prefix
+   * selects all. It is the default with consumer or part_count, if positions is empty.
+   *
+   * @generated from field: optional string tenant_prefix = 5;
+   */
+  tenantPrefix?: string;
+
+  /**
+   * Selects one part of those tenants, as in GetConsumerLagRequest.
+   *
+   * @generated from field: uint32 part_index = 6;
+   */
+  partIndex: number;
+
+  /**
+   * @generated from field: uint32 part_count = 7;
+   */
+  partCount: number;
+
+  /**
+   * Omits the records whose stream does not start with this. A response can then have only a next_offset.
+   *
+   * @generated from field: string stream_prefix = 8;
+   */
+  streamPrefix: string;
+
+  /**
+   * 100 to 600,000. The default is 10,000 with consumer or tenant_prefix, and over HTTP. Otherwise it is no heartbeats.
+   *
+   * @generated from field: uint32 heartbeat_interval_ms = 9;
+   */
+  heartbeatIntervalMs: number;
 };
 
 /**
@@ -729,7 +884,7 @@ export type TailRequest = Message<"fairlog.v1.TailRequest"> & {
  * Use `create(TailRequestSchema)` to create a new message.
  */
 export const TailRequestSchema: GenMessage<TailRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 14);
+  messageDesc(file_fairlog_v1_log, 15);
 
 /**
  * TailResponse has whole appends of one tenant, or the failure that ends that tenant's part of the stream.
@@ -776,6 +931,21 @@ export type TailResponse = Message<"fairlog.v1.TailResponse"> & {
    * @generated from field: repeated fairlog.v1.TailResponse batch = 7;
    */
   batch: TailResponse[];
+
+  /**
+   * The log's end when the node took these records from it.
+   *
+   * @generated from field: uint64 end_offset = 8;
+   */
+  endOffset: bigint;
+
+  /**
+   * The tenant's leader has confirmed that next_offset is the log's end. An idle tenant has one at the start, and in each
+   * interval. A heartbeat without a tenant only shows that the node is up.
+   *
+   * @generated from field: bool heartbeat = 9;
+   */
+  heartbeat: boolean;
 };
 
 /**
@@ -783,7 +953,7 @@ export type TailResponse = Message<"fairlog.v1.TailResponse"> & {
  * Use `create(TailResponseSchema)` to create a new message.
  */
 export const TailResponseSchema: GenMessage<TailResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 15);
+  messageDesc(file_fairlog_v1_log, 16);
 
 /**
  * @generated from message fairlog.v1.TrimRequest
@@ -815,7 +985,7 @@ export type TrimRequest = Message<"fairlog.v1.TrimRequest"> & {
  * Use `create(TrimRequestSchema)` to create a new message.
  */
 export const TrimRequestSchema: GenMessage<TrimRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 16);
+  messageDesc(file_fairlog_v1_log, 17);
 
 /**
  * @generated from message fairlog.v1.TrimResponse
@@ -839,7 +1009,7 @@ export type TrimResponse = Message<"fairlog.v1.TrimResponse"> & {
  * Use `create(TrimResponseSchema)` to create a new message.
  */
 export const TrimResponseSchema: GenMessage<TrimResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 17);
+  messageDesc(file_fairlog_v1_log, 18);
 
 /**
  * @generated from message fairlog.v1.KeyRequest
@@ -876,7 +1046,7 @@ export type KeyRequest = Message<"fairlog.v1.KeyRequest"> & {
  * Use `create(KeyRequestSchema)` to create a new message.
  */
 export const KeyRequestSchema: GenMessage<KeyRequest> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 18);
+  messageDesc(file_fairlog_v1_log, 19);
 
 /**
  * @generated from message fairlog.v1.KeyResponse
@@ -908,7 +1078,7 @@ export type KeyResponse = Message<"fairlog.v1.KeyResponse"> & {
  * Use `create(KeyResponseSchema)` to create a new message.
  */
 export const KeyResponseSchema: GenMessage<KeyResponse> = /*@__PURE__*/
-  messageDesc(file_fairlog_v1_log, 19);
+  messageDesc(file_fairlog_v1_log, 20);
 
 /**
  * @generated from enum fairlog.v1.KeyResponse.State
@@ -948,13 +1118,14 @@ export enum KeyResponse_State {
  * Describes the enum fairlog.v1.KeyResponse.State.
  */
 export const KeyResponse_StateSchema: GenEnum<KeyResponse_State> = /*@__PURE__*/
-  enumDesc(file_fairlog_v1_log, 19, 0);
+  enumDesc(file_fairlog_v1_log, 20, 0);
 
 /**
  * LogService appends to and reads tenants' logs.
  *
  * Any node accepts a unary call or Tail and forwards it to the leader, unless the call has the
- * metadata "fairlog-no-forward: 1". AppendStream and Upload are never forwarded: they answer NOT_LEADER.
+ * metadata "fairlog-no-forward: 1", which PutConsumers and GetConsumerLag ignore.
+ * AppendStream and Upload are never forwarded: they answer NOT_LEADER.
  *
  * A key is 1 to 255 bytes. Each key field is a string; a key that is not UTF-8 travels in the
  * binary_ field beside it instead.
@@ -1056,6 +1227,66 @@ export const LogService: GenService<{
     methodKind: "unary";
     input: typeof KeyRequestSchema;
     output: typeof KeyResponseSchema;
+  },
+  /**
+   * PutConsumer stores a position if the consumer has the expected generation.
+   *
+   * @generated from rpc fairlog.v1.LogService.PutConsumer
+   */
+  putConsumer: {
+    methodKind: "unary";
+    input: typeof PutConsumerRequestSchema;
+    output: typeof ConsumerSchema;
+  },
+  /**
+   * PutConsumers makes one attempt for each of many puts, in any tenants. Repeat those with a temporary failure.
+   *
+   * @generated from rpc fairlog.v1.LogService.PutConsumers
+   */
+  putConsumers: {
+    methodKind: "unary";
+    input: typeof PutConsumersRequestSchema;
+    output: typeof PutConsumersResponseSchema;
+  },
+  /**
+   * GetConsumer is linearizable. A missing consumer gets NOT_EXISTS.
+   *
+   * @generated from rpc fairlog.v1.LogService.GetConsumer
+   */
+  getConsumer: {
+    methodKind: "unary";
+    input: typeof GetConsumerRequestSchema;
+    output: typeof ConsumerSchema;
+  },
+  /**
+   * ListConsumers is linearizable.
+   *
+   * @generated from rpc fairlog.v1.LogService.ListConsumers
+   */
+  listConsumers: {
+    methodKind: "unary";
+    input: typeof ListConsumersRequestSchema;
+    output: typeof ListConsumersResponseSchema;
+  },
+  /**
+   * DeleteConsumer fences the consumer's workers. A missing consumer gets NOT_EXISTS.
+   *
+   * @generated from rpc fairlog.v1.LogService.DeleteConsumer
+   */
+  deleteConsumer: {
+    methodKind: "unary";
+    input: typeof DeleteConsumerRequestSchema;
+    output: typeof DeleteConsumerResponseSchema;
+  },
+  /**
+   * GetConsumerLag returns the consumers of one name in many tenants. Any node serves it.
+   *
+   * @generated from rpc fairlog.v1.LogService.GetConsumerLag
+   */
+  getConsumerLag: {
+    methodKind: "unary";
+    input: typeof GetConsumerLagRequestSchema;
+    output: typeof GetConsumerLagResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_fairlog_v1_log, 0);

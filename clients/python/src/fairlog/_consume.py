@@ -1,0 +1,162 @@
+"""Takes the tenants of a consumer over, and commits their positions."""
+
+import asyncio
+import contextlib
+import math
+import secrets
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from fairlog._consumers import ConsumerCalls, create_lag_request
+from fairlog._dispatcher import Dispatcher
+from fairlog._errors import FairlogError, OutcomeUnknownError, create_argument_error
+from fairlog._put_batcher import PutBatcher
+from fairlog._tail import Tail, report_error
+from fairlog._types import ConsumeOptions, Consumer, Position, RetryPolicy, TailBatch, TailOptions
+
+FINAL_COMMIT_TIMEOUT = 10.0
+# A put stops counting after that time, so the tenants of a group without a leader do not stop the others' commits.
+MAX_CONCURRENT_PUTS = 128
+MAX_PUT_COUNT_TIME = 1.0
+
+_UNLIMITED = RetryPolicy(timeout=math.inf)
+
+
+@dataclass(eq=False, slots=True)
+class _Claim:
+    """A tenant that the worker has taken over."""
+
+    committed: Consumer
+    commit_time: float
+    handled: Position
+    committer: asyncio.Task[None] | None = None  # It stays set after a failure, so no other commit follows.
+
+
+class Worker:
+    def __init__(self, dispatcher: Dispatcher, consumer: str, options: ConsumeOptions, retry: RetryPolicy) -> None:
+        if unknown_names := options.keys() - ConsumeOptions.__optional_keys__:
+            raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
+        tenants, self._interval = options.get("tenants"), options.get("commit_interval", 1.0)
+        if not consumer or not self._interval >= 0:
+            raise create_argument_error(
+                f"consumer is {consumer!r} and commit_interval {self._interval}, expected a name and 0 or more"
+            )
+        tail_options: TailOptions = {
+            "consumer": consumer,
+            "tenant_prefix": options.get("tenant_prefix"),
+            "part": options.get("part"),
+            "stream_prefix": options.get("stream_prefix", ""),
+        }
+        if tenants is not None and (isinstance(tenants, str) or not tenants or options.get("tenant_prefix")):
+            raise create_argument_error(f"tenants is {tenants!r}, expected at least one name, and no tenant_prefix")
+        if tenants:
+            tail_options["tenant_prefix"] = None
+        positions = dict.fromkeys(tenants or (), Position())
+        self.tail = Tail(dispatcher, positions, options.get("max_bytes", 1 << 20), retry, tail_options)
+        self.tail.take_over = self._take_over
+        self._has_named_tenants = bool(tenants)
+        self._dispatcher, self._calls, self._retry = dispatcher, ConsumerCalls(dispatcher), retry
+        self._batcher = PutBatcher(dispatcher)
+        self._claims: dict[str, _Claim] = {}
+        self._committers: set[asyncio.Task[None]] = set()
+        self._put_slots = asyncio.Semaphore(MAX_CONCURRENT_PUTS)
+        self._stopped = asyncio.Event()
+        self._commit_errors: list[FairlogError] = []  # Until the caller has received them.
+
+    def report_error(self, error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> None:
+        """Handle the error that has ended one tenant. It can run on any thread."""
+        with contextlib.suppress(ValueError):
+            self._commit_errors.remove(error)
+        if error.reason == "PERMISSION_DENIED":
+            raise error
+        if on_error or error.reason != "TENANT_NOT_FOUND" or self._has_named_tenants:
+            report_error(error, on_error)
+
+    async def _put_position(self, current: Consumer, position: Position) -> Consumer:
+        """Repeat a put, with one key, until its outcome is known."""
+        key = secrets.token_hex(16)
+        if stored := await self._batcher.try_put(current, position, key):
+            return stored
+        await self._put_slots.acquire()
+        slot = contextlib.ExitStack()
+        slot.callback(self._put_slots.release)
+        timer = asyncio.get_running_loop().call_later(MAX_PUT_COUNT_TIME, slot.close)
+        try:
+            return await self._calls.put_consumer(
+                current.tenant, current.name, position, current.generation, key, _UNLIMITED
+            )
+        finally:
+            timer.cancel()
+            slot.close()
+
+    async def _take_over(self, found: Consumer) -> Consumer:
+        """Store the consumer's own position, and return the consumer that the put has replaced."""
+        while True:
+            try:
+                taken = await self._put_position(found, found.position)
+            except FairlogError as error:
+                if error.reason != "GENERATION_MISMATCH":
+                    raise
+            else:
+                self._claims[found.tenant] = _Claim(taken, asyncio.get_running_loop().time(), taken.position)
+                return found
+            # The previous worker has committed meanwhile. If this read fails, so does the next put.
+            with contextlib.suppress(FairlogError):
+                request = create_lag_request(found.name, include_missing=True)
+                lag, _ = await self._calls.fetch_lag(request, [found.tenant], self._retry)
+                if lag.consumers and lag.consumers[0].position.tenant_id == found.position.tenant_id:
+                    found = lag.consumers[0]
+
+    def record_handled(self, batch: TailBatch) -> None:
+        claim = self._claims[batch.tenant]
+        if claim.committed.position.tenant_id != batch.next_position.tenant_id:
+            return
+        claim.handled = batch.next_position
+        if not claim.committer:
+            self._dispatcher.close_callbacks.add(self._stopped.set)
+            claim.committer = self._dispatcher.start_caller(self._commit_positions(claim))
+            self._committers.add(claim.committer)
+            claim.committer.add_done_callback(self._committers.discard)
+
+    async def _commit_positions(self, claim: _Claim) -> None:
+        loop, position = asyncio.get_running_loop(), None
+        while position != claim.handled:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(claim.commit_time + self._interval):
+                    await self._stopped.wait()
+            position = claim.handled
+            try:
+                claim.committed = await self._put_position(claim.committed, position)
+            except FairlogError as error:
+                if (self._stopped.is_set() or self.tail.end_tenant(error)) and error.reason != "TENANT_NOT_FOUND":
+                    self._commit_errors.append(error)
+                return
+            claim.commit_time = loop.time()
+        claim.committer = None
+
+    async def finish(self) -> FairlogError | None:
+        """End the tail, commit the handled positions, and return the error of one that is not committed."""
+        self.tail.stop_followers()
+        self._stopped.set()
+        self._dispatcher.close_callbacks.discard(self._stopped.set)
+        if self._committers:
+            _, unfinished = await asyncio.wait(self._committers, timeout=FINAL_COMMIT_TIMEOUT)
+            for committer in unfinished:
+                committer.cancel()
+            if unfinished:
+                return OutcomeUnknownError("TIMEOUT", f"{len(unfinished)} tenants have not committed in time")
+        return next(iter(self._commit_errors), None)
+
+
+@contextlib.contextmanager
+def report_final_error() -> Iterator[list[FairlogError | None]]:
+    """Raise the result of `Worker.finish` that the block adds to the list, or note it in the block's own exception."""
+    final_errors: list[FairlogError | None] = []
+    try:
+        yield final_errors
+    except BaseException as cause:
+        for error in filter(None, final_errors):
+            cause.add_note(f"the last position was not committed: {error}")
+        raise
+    for error in filter(None, final_errors):
+        raise error

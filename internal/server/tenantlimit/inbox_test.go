@@ -1,0 +1,50 @@
+package tenantlimit
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+)
+
+// inlineLoop is always idle.
+type inlineLoop struct {
+	eventloop.Loop
+	mutex sync.Mutex
+}
+
+func (l *inlineLoop) PostAndRun(event func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	event()
+}
+
+func TestRunnableCallsOfABusyNodeShareRounds(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const roundCount, callCount = 10, 20
+	l, _, engine := newTestGate()
+	inbox := l.ListInboxes()[0]
+	inbox.loop = new(inlineLoop)
+	for range roundCount {
+		inbox.lastCallTime = ReadClock() + time.Hour
+		var calls sync.WaitGroup
+		for range callCount {
+			request := &Append{Append: nodeapi.Append{TenantID: 1}}
+			if failure := l.GetAccount(1).AdmitAppend(request, 1000, ReadClock()); failure != nil {
+				t.Fatal(failure)
+			}
+			calls.Go(func() { l.SubmitAppend(request) })
+		}
+		calls.Wait()
+	}
+	appendCount := 0
+	for round := range engine.rounds {
+		appendCount += engine.countAppends(round, 1)
+	}
+	if appendCount != roundCount*callCount || len(engine.rounds) > appendCount/2 {
+		t.Errorf("%d appends in %d rounds, expected %d in at most half as many", appendCount, len(engine.rounds), roundCount*callCount)
+	}
+}

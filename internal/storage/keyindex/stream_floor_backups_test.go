@@ -1,0 +1,84 @@
+package keyindex
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+// recoverFloors runs the steps of a recovery, and returns the commit time that the log then has.
+func (f *streamFixture) recoverFloors(log SurvivingLog) (lastTime int64) {
+	needsRestore := false
+	for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
+		page, nextCursor, err := f.exportPage(streamLogID, 0, cursor, 4096)
+		_, discardErr := f.DiscardKeysFrom(streamLogID, page, log.EndOffset)
+		resetTime, hasReset, resetErr := f.ResetLaterFloors(streamLogID, page, log)
+		if err != nil || discardErr != nil || resetErr != nil {
+			f.t.Fatalf("errors of the export, the discard and the reset = %v, %v, %v, expected none", err, discardErr, resetErr)
+		}
+		cursor, lastTime, needsRestore = nextCursor, max(lastTime, resetTime), needsRestore || hasReset
+	}
+	if f.checkpointAndMerge(); needsRestore {
+		f.RestoreStreamFloors(streamLogID, func(restoreTime int64, err error) {
+			if lastTime = max(lastTime, restoreTime); err != nil {
+				f.t.Fatal(err)
+			}
+		})
+		f.manual.RunUntilIdle()
+	}
+	f.checkpointAndMerge()
+	return lastTime
+}
+
+// copyLaterFloors stores the floors of all versions, as a copy does that is ahead of the log.
+func (f *streamFixture) copyLaterFloors(commitTime int64) {
+	var floors []StreamFloor
+	for number, offsets := range f.offsets {
+		floors = append(floors, StreamFloor{makeTestStream(number), uint64(len(offsets))})
+	}
+	if err := f.PutStreamFloors(streamLogID, EncodeStreamFloors(floors, commitTime), f.endOffset+1); err != nil {
+		f.t.Fatal(err)
+	}
+	f.checkpointAndMerge()
+}
+
+func TestEachRecoveryRestoresTheFloorsOfTheSurvivingLog(t *testing.T) {
+	f := newStreamFixture(t, Options{})
+	f.expireEntries(2000, 10_000)
+	log := SurvivingLog{EndOffset: 3000, LastTime: 10_000}
+	for range 2 {
+		f.copyLaterFloors(log.LastTime + 1000)
+		lastTime := max(f.recoverFloors(log), f.recoverFloors(log)) // As after a crash.
+		f.checkVersions(streamLogID, log.EndOffset, 0)
+		log.LastTime = lastTime
+	}
+	f.expireEntries(10_001, 20_000) // The first backups expire.
+	f.copyLaterFloors(30_000)
+	f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: 20_000})
+	f.checkVersions(streamLogID, 3000, 0)
+}
+
+func TestRecoveryKeepsTheCopiedFloorsOfALogThatHasSkippedAppends(t *testing.T) {
+	f := newStreamFixture(t, Options{})
+	f.copyLaterFloors(10_000)
+	f.SetStreamHorizon(streamLogID, 10_000)
+	lastTime := f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: 3000, HasSkipped: true})
+	f.checkVersions(streamLogID, f.endOffset, 0)
+	f.copyLaterFloors(20_000)
+	f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: lastTime})
+	f.checkVersions(streamLogID, f.endOffset, 0)
+}
+
+func TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords(t *testing.T) {
+	f := newStreamFixture(t, Options{})
+	f.copyLaterFloors(10_000)
+	f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: 3000, HasSkipped: true})
+	var actual uint64
+	query := StreamQuery{LogID: streamLogID, Stream: makeTestStream(0), EndOffset: 3000, StartDeadline: math.MaxInt64}
+	f.FindStreamVersion(query, func(version uint64, _ int, _ error) { actual = version })
+	f.manual.RunUntilIdle()
+	expected, _ := slices.BinarySearch(f.offsets[0], 3000)
+	knownissue.ExpectFailure(t, "recovery-keeps-floor-of-lost-records", actual > uint64(expected), "version = %d, expected %d", actual, expected)
+}
