@@ -13,11 +13,12 @@ const (
 	FormatVersion2 uint32 = 2
 	FormatVersion3 uint32 = 3
 	FormatVersion4 uint32 = 4
+	FormatVersion5 uint32 = 5
 	// MinFormatVersion is the lowest version that a peer must support. Below it, this program only replays and replicates
 	// the metadata group, and proposes the raise.
 	MinFormatVersion = FormatVersion3
 	// MaxFormatVersion is the highest version that this program supports, and the version of a new cluster.
-	MaxFormatVersion = FormatVersion4
+	MaxFormatVersion = FormatVersion5
 )
 
 // GetFormatVersion returns the format version that every registered node supports. It takes no lock.
