@@ -94,16 +94,17 @@ func New(config Config) (*Node, error) {
 
 func (n *Node) newShard(config Config, index int, own control.ShardConfig) *shard.Shard {
 	host, peers, store := n.GetShardHost(index, own.Loop), n.GetPeers(index), config.Store.Shards[index]
+	var first *shard.Shard
 	var firstArchiver *archiver.Service
 	var firstCopies *logcopy.Service
 	if index > 0 {
-		firstArchiver, firstCopies = n.shards[0].Archiver, n.shards[0].Copies
+		first, firstArchiver, firstCopies = n.shards[0], n.shards[0].Archiver, n.shards[0].Copies
 	}
 	return shard.New(shard.Config{
 		NodeID: config.NodeID, Loop: own.Loop, Host: host, WAL: store.WAL, Disk: store, Peers: peers,
 		Metadata: config.Metadata, Clock: n.GetClock(), Rounds: &n.rounds, Logger: config.Logger, Observer: config.Observer,
 		Indexes: own.Indexes, Random: own.Random, Admission: config.Admission,
-		ShardCount: len(config.Loops), MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
+		First: first, ShardCount: len(config.Loops), MaxLogMemoryBytes: cmp.Or(config.ReplicationBytes, math.MaxInt) / len(config.Loops),
 		NewCopies: func(copyHost logcopy.Host) *logcopy.Service {
 			return logcopy.NewService(logcopy.Config{
 				NodeID: config.NodeID, Loop: own.Loop, Store: store, Metadata: config.Metadata, Random: own.Random,

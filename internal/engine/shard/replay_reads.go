@@ -2,16 +2,12 @@ package shard
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
-
-// The entries of all groups are interleaved in the WAL. A replay of one group takes a disk read for nearly each entry,
-// which can be slower than new entries arrive. The replays for one peer therefore share one pass over the WAL.
-// See journal/bugs/catch-up-never-ends-with-few-iops.md.
 
 const (
 	// The entries of a range of the WAL are loaded for one peer at a time. It has at least minReplayRangeBytes, and
@@ -22,37 +18,34 @@ const (
 	replayJobCount = 4
 )
 
-// replay is a lagging follower of a group that commits without it.
-type replay struct {
-	group    *Group
-	follower *replica.Follower
+// shardLoad is a Load, and the shard on whose loop it must end.
+type shardLoad struct {
+	replica.Load
+	shard *Shard
 }
 
-// loadReplayRange loads the entries of replays, which are those of one peer, from the lowest position that one of them
-// needs. It is at most one range ahead of the one that is being sent, so that they advance together.
-func (s *Shard) loadReplayRange(replays []replay) {
-	startPosition, cacheStart := uint64(math.MaxUint64), s.wal.GetCacheStart()
-	for _, r := range replays {
-		if !r.follower.CanStartLoad() {
-			return
-		}
-		startPosition = min(startPosition, r.group.Replica.GetLoadPosition(r.follower, cacheStart))
-	}
-	if startPosition == math.MaxUint64 {
-		return
-	}
-	var loads []replica.Load
-	endPosition := startPosition + max(minReplayRangeBytes, s.host.GetReceiveWindowBytes()/replayRangeDivisor)
-	for _, r := range replays {
-		if r.group.Replica.GetLoadPosition(r.follower, cacheStart) < endPosition {
-			loads = append(loads, r.group.Replica.StartLoad(r.follower, endPosition))
-		}
-	}
-	s.readMergedLoads(loads)
+func (s *Shard) getReplayRangeBytes() uint64 {
+	return max(minReplayRangeBytes, s.host.GetReceiveWindowBytes()/replayRangeDivisor)
 }
+
+// advanceReplays takes part in the pass for each peer. replays has the shard's lagging followers.
+func (s *Shard) advanceReplays(replays map[*peers.Peer][]replay) {
+	for _, p := range s.peers.ListPeers() {
+		if len(replays[p])+len(s.lastReplays[p]) == 0 {
+			continue
+		}
+		if round := s.replayPasses.advancePass(s, p.ID, replays[p]); round != nil && len(round.loads) > 0 {
+			s.readMergedLoads(round.loads, round.isUrgent)
+		}
+	}
+	s.lastReplays = replays
+}
+
+// CountReplays implements logcopy.Host.
+func (s *Shard) CountReplays(nodeID uint32) int { return s.replayPasses.countReplays(nodeID) }
 
 // readMergedLoads reads the records of loads in the order of the WAL, so that adjacent ones share a disk read.
-func (s *Shard) readMergedLoads(loads []replica.Load) {
+func (s *Shard) readMergedLoads(loads []shardLoad, isUrgent bool) {
 	var locations []wal.Location
 	for _, load := range loads {
 		locations = append(locations, load.Locations...)
@@ -60,14 +53,14 @@ func (s *Shard) readMergedLoads(loads []replica.Load) {
 	slices.SortFunc(locations, func(a, b wal.Location) int { return cmp.Compare(a.Position, b.Position) })
 	recordsByPosition, pendingCount := make(map[uint64][]byte, len(locations)), len(locations)
 	for part := range slices.Chunk(locations, (len(locations)+replayJobCount-1)/replayJobCount) {
-		s.wal.ReadRecords(part, false, func(records [][]byte, err error) {
+		s.wal.ReadRecords(part, isUrgent, func(records [][]byte, err error) {
 			_ = s.CheckStorageError(err) // finishLoad handles the missing records.
 			for index, record := range records {
 				recordsByPosition[part[index].Position] = record
 			}
 			if pendingCount -= len(part); pendingCount == 0 {
 				for _, load := range loads {
-					s.loop.Post(func() { finishLoad(load, recordsByPosition) })
+					load.shard.loop.Post(func() { finishLoad(load.Load, recordsByPosition) })
 				}
 			}
 		})

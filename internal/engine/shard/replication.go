@@ -64,7 +64,8 @@ func (s *Shard) sendEntries() {
 			p.CatchUpBytes += inFlightBytes
 		}
 	})
-	endPosition, replays := s.wal.GetEndPosition(), map[*peers.Peer][]replay{}
+	var replays map[*peers.Peer][]replay
+	endPosition := s.wal.GetEndPosition()
 	batchBudgetBytes := batchCatchUpBytes + int(endPosition-cmp.Or(s.lastBatchPosition, endPosition))
 	s.lastBatchPosition = endPosition
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
@@ -88,11 +89,13 @@ func (s *Shard) sendEntries() {
 		if isSuspended {
 			budgetBytes = 0
 		}
-		// Neither the metadata group nor one that cannot commit waits for the replays of other groups.
-		readsAlone := g.ID == metadata.GroupID || isUrgent && !g.Replica.GetConfiguration().HasQuorum(g.Replica.IsCurrent)
+		readsAlone := g.ID == metadata.GroupID // It does not wait for the replays of other groups.
 		sentBytes := g.Replica.SendEntries(follower, budgetBytes, readsAlone)
 		if !follower.IsLive() && follower.IsReachable() && !readsAlone && !isSuspended {
-			replays[p] = append(replays[p], replay{g, follower})
+			if replays == nil {
+				replays = map[*peers.Peer][]replay{}
+			}
+			replays[p] = append(replays[p], g.describeReplay(follower, s.wal.GetCacheStart()))
 		}
 		p.InFlightBytes += sentBytes
 		if isCatchUp {
@@ -105,11 +108,7 @@ func (s *Shard) sendEntries() {
 			p.Link.AddQuorumBytes(sentBytes)
 		}
 	})
-	for _, p := range s.peers.ListPeers() {
-		if len(replays[p]) > 0 {
-			s.loadReplayRange(replays[p])
-		}
-	}
+	s.advanceReplays(replays)
 }
 
 // DetectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this
@@ -130,6 +129,11 @@ func (s *Shard) DetectStarvedCatchUp(now time.Duration) bool {
 // WAL. The latter does not count on a slow disk, which must not limit the groups that commit without it.
 func (s *Shard) HasBacklog() bool {
 	return s.Archiver.HasBacklog() || !s.self.Status.Slow && s.Indexes.Logs.HasBacklog()
+}
+
+// hasCurrentQuorum reports whether the group commits without its lagging followers.
+func (g *Group) hasCurrentQuorum() bool {
+	return g.Replica.GetConfiguration().HasQuorum(g.Replica.IsCurrent)
 }
 
 // hasFastQuorum reports whether the group commits without its slow disks.
@@ -155,7 +159,7 @@ func (g *Group) NeedsCatchUpForQuorum() bool {
 		follower, p := g.Replica.GetFollower(replicaID), g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID))
 		return (follower == nil || follower.IsReachable()) && !p.Status.Slow && p.GetSpaceLevel() != storage.SpaceFull
 	}
-	return !configuration.HasQuorum(g.Replica.IsCurrent) || !g.hasFastQuorum() && configuration.HasQuorum(isFastAndReachable)
+	return !g.hasCurrentQuorum() || !g.hasFastQuorum() && configuration.HasQuorum(isFastAndReachable)
 }
 
 // hasQuorumWithSpace reports whether a majority of the group is reachable and has more space than level.

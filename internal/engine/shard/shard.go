@@ -30,7 +30,7 @@ const (
 	MaxStatusAge = 5 * TickPeriod
 )
 
-// Config holds what a Shard is built from. Every field but Observer is required.
+// Config holds what a Shard is built from. Every field but Observer and First is required.
 type Config struct {
 	NodeID   uint32
 	Loop     eventloop.Loop
@@ -51,6 +51,8 @@ type Config struct {
 	NewCopies   func(logcopy.Host) *logcopy.Service
 	NewArchiver func(archiver.Host) *archiver.Service
 
+	// First is the node's first shard, or nil for that one.
+	First *Shard
 	// ShardCount is the number of the node's shards.
 	ShardCount int
 	// MaxLogMemoryBytes limits the result of GetLogMemoryBytes.
@@ -71,6 +73,7 @@ type Shard struct {
 	Archiver  *archiver.Service
 
 	nodeID   uint32
+	index    int // Among the node's shards.
 	loop     eventloop.Loop
 	host     Host
 	wal      WAL
@@ -99,6 +102,9 @@ type Shard struct {
 	logCount            int // Of all groups, at the start of the tick.
 	ledLogCount         int // The part of it that the shard leads.
 
+	replayPasses *replayPasses
+	lastReplays  map[*peers.Peer][]replay // Of the last batch.
+
 	siblingFairRate float64 // See ExchangeRates.
 }
 
@@ -114,6 +120,10 @@ func New(config Config) *Shard {
 		maxLogMemoryBytes: config.MaxLogMemoryBytes,
 		groupsByID:        map[uint32]*Group{},
 	}
+	if s.replayPasses = (&replayPasses{passes: map[uint32]*replayPass{}}); config.First != nil {
+		s.replayPasses = config.First.replayPasses
+	}
+	s.index, s.replayPasses.shards = len(s.replayPasses.shards), append(s.replayPasses.shards, s)
 	s.Scheduler.SetShardCount(config.ShardCount)
 	s.Copies, s.Archiver = config.NewCopies(s), config.NewArchiver(s)
 	s.leaders = leader.NewSet(leader.Config{

@@ -34,6 +34,8 @@ type Host interface {
 	// GetNodeSpaceLevel returns the last known level of a node, which may be this one.
 	GetNodeSpaceLevel(nodeID uint32) storage.SpaceLevel
 	IsNodeInContact(nodeID uint32) bool
+	// CountReplays returns the number of the node's groups that share their disk reads of entries for nodeID.
+	CountReplays(nodeID uint32) int
 	// AppendCopiedData adds a record that ends with data, and that a replay ignores, to the WAL.
 	AppendCopiedData(data []byte) wal.Location
 	// CheckStorageError stops the node if err reports damage, and returns err.

@@ -105,12 +105,7 @@ func (g *Group) estimateScatteredReads(follower *replica.Follower) int {
 	if sizeBytes >= entryCount*ioscheduler.OperationCostBytes {
 		return 0
 	}
-	groupCount := 0
-	for _, other := range g.service.groups {
-		if peer := other.findFollower(metadata.GetNodeID(follower.ID)); other == g || peer != nil && peer.IsFedFromDisk() {
-			groupCount++
-		}
-	}
+	groupCount := max(g.Host.CountReplays(metadata.GetNodeID(follower.ID)), 1)
 	spanBytes := cacheStart - min(leader.GetLoadPosition(follower, cacheStart), cacheStart)
 	return min(entryCount, int(spanBytes/wal.MaxGapBytes)) / groupCount
 }
@@ -177,16 +172,6 @@ func (g *Group) shouldDeferSnapshot(now time.Duration, follower *replica.Followe
 		receiver, out := other.findReceiver(metadata.GetNodeID(follower.ID)), other.outgoing
 		return receiver != nil && (out.isFlushing || !receiver.NeedsSnapshot() && now-out.offeredAt < snapshotWaitTimeout)
 	})
-}
-
-// findFollower returns the follower on nodeID, or nil.
-func (g *Group) findFollower(nodeID uint32) *replica.Follower {
-	for _, follower := range g.member.GetReplica().GetFollowers() {
-		if metadata.GetNodeID(follower.ID) == nodeID {
-			return follower
-		}
-	}
-	return nil
 }
 
 // findReceiver returns the follower on nodeID that awaits a snapshot, or nil.

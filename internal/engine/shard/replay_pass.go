@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+)
+
+// The entries of all groups of all shards are interleaved in the WAL. A replay of one group takes a disk read for nearly
+// each entry, which can be slower than new entries arrive. A node's replays for one peer therefore share one pass over
+// the WAL. See journal/catch-up.md.
+
+// noPosition is the result of replica.Replica.GetLoadPosition for a follower that needs no disk read.
+const noPosition = math.MaxUint64
+
+// replay describes a lagging follower, as of the last batch of its shard. Only that shard may dereference its pointers.
+type replay struct {
+	group    *Group
+	follower *replica.Follower
+
+	shardIndex int
+	position   uint64 // Of its first unloaded entry, or noPosition.
+	isBusy     bool   // It cannot start a load.
+	isUrgent   bool   // Its group cannot commit until it has caught up.
+	// soloCostBytes estimates the disk reads of an urgent replay that shares none.
+	soloCostBytes uint64
+}
+
+func (g *Group) describeReplay(follower *replica.Follower, cacheStart uint64) replay {
+	r := replay{
+		group: g, follower: follower, shardIndex: g.Shard.index,
+		position: g.Replica.GetLoadPosition(follower, cacheStart), isBusy: !follower.CanStartLoad(), isUrgent: !g.hasCurrentQuorum(),
+	}
+	if r.isUrgent {
+		entryCount, sizeBytes := g.Replica.DescribeReplay(follower, cacheStart)
+		r.soloCostBytes = uint64(sizeBytes + entryCount*ioscheduler.OperationCostBytes)
+	}
+	return r
+}
+
+// replayRound is one range of a pass. Each shard adds the loads of its members in its next batch.
+type replayRound struct {
+	members     []replay // Of the shards that have not done so.
+	endPosition uint64
+	isUrgent    bool
+	loads       []shardLoad
+}
+
+// replayPass is the replays for one peer.
+type replayPass struct {
+	replays []replay
+	round   *replayRound // Nil unless loads are being added.
+}
+
+// replayPasses is shared by the shards of a node.
+type replayPasses struct {
+	shards []*Shard
+
+	mutex  sync.Mutex
+	passes map[uint32]*replayPass // By node ID.
+}
+
+// countReplays returns the number of groups that read entries from disk for nodeID.
+func (n *replayPasses) countReplays(nodeID uint32) (count int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if pass := n.passes[nodeID]; pass != nil {
+		for _, r := range pass.replays {
+			if r.position != noPosition {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// advancePass replaces the shard's replays for nodeID, and does its part of the pass. It returns a round whose loads
+// are complete, or nil. The shard must call it in each batch, up to the first in which replays is empty.
+func (n *replayPasses) advancePass(s *Shard, nodeID uint32, replays []replay) (complete *replayRound) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.passes[nodeID] == nil {
+		n.passes[nodeID] = &replayPass{}
+	}
+	pass, isOwn := n.passes[nodeID], func(r replay) bool { return r.shardIndex == s.index }
+	pass.replays = append(slices.DeleteFunc(pass.replays, isOwn), replays...)
+	if pass.round == nil {
+		if pass.round = planRound(selectReplays(pass.replays, s.wal.GetCacheStart()), s.getReplayRangeBytes()); pass.round == nil {
+			return nil
+		}
+		for _, other := range n.shards {
+			if other != s && slices.ContainsFunc(pass.round.members, func(r replay) bool { return r.shardIndex == other.index }) {
+				other.loop.Post(func() {})
+			}
+		}
+	}
+	round := pass.round
+	for index := len(pass.replays) - len(replays); index < len(pass.replays); index++ {
+		r := &pass.replays[index]
+		isMember := slices.ContainsFunc(round.members, func(member replay) bool { return member.follower == r.follower })
+		if isMember && !r.isBusy && r.position < round.endPosition {
+			round.loads, r.isBusy = append(round.loads, shardLoad{r.group.Replica.StartLoad(r.follower, round.endPosition), s}), true
+		}
+	}
+	if round.members = slices.DeleteFunc(round.members, isOwn); len(round.members) > 0 {
+		return nil
+	}
+	pass.round = nil
+	return round
+}
+
+// selectReplays returns the replays that the pass serves now. The urgent ones come first, and among them those that cost
+// less alone than an equal part of their pass.
+func selectReplays(replays []replay, cacheStart uint64) []replay {
+	urgent := filterReplays(replays, func(r replay) bool { return r.isUrgent })
+	if urgent == nil {
+		return replays
+	}
+	partBytes := (cacheStart - min(findStartPosition(urgent), cacheStart)) / uint64(len(urgent))
+	if short := filterReplays(urgent, func(r replay) bool { return r.soloCostBytes < partBytes }); short != nil {
+		return short
+	}
+	return urgent
+}
+
+// filterReplays returns the replays that match, or nil if none of those needs a disk read.
+func filterReplays(replays []replay, matches func(replay) bool) (matching []replay) {
+	for _, r := range replays {
+		if matches(r) {
+			matching = append(matching, r)
+		}
+	}
+	if findStartPosition(matching) == noPosition {
+		return nil
+	}
+	return matching
+}
+
+func findStartPosition(replays []replay) uint64 {
+	position := uint64(noPosition)
+	for _, r := range replays {
+		position = min(position, r.position)
+	}
+	return position
+}
+
+// planRound returns the range from the lowest position that one of replays needs, or nil. It is at most one range ahead
+// of the one that is being sent, so that they advance together.
+func planRound(replays []replay, rangeBytes uint64) *replayRound {
+	startPosition := findStartPosition(replays)
+	if startPosition == noPosition || slices.ContainsFunc(replays, func(r replay) bool { return r.isBusy }) {
+		return nil
+	}
+	endPosition := startPosition + rangeBytes
+	members := filterReplays(replays, func(r replay) bool { return r.position < endPosition })
+	return &replayRound{members: members, endPosition: endPosition, isUrgent: members[0].isUrgent}
+}
