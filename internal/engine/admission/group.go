@@ -70,6 +70,7 @@ type Group struct {
 	isBlocked         bool
 	needsSlowDisk     bool // Every majority has a slow disk.
 	starvesBackground bool // A reachable member has Window.IsBackgroundStarved.
+	stallsCatchUp     bool // Likewise for Window.IsCatchUpStalled.
 	isStalled         bool // Its oldest uncommitted entry has reached stallTime.
 	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
 	memberLag, unusualMemberLag time.Duration
@@ -212,9 +213,10 @@ func (g *Group) readSource(elapsed time.Duration) {
 
 func (g *Group) readMembers(commitLag time.Duration) {
 	s, slowMargin := g.scheduler, 0
-	g.memberLag, g.unusualMemberLag, g.starvesBackground = 0, 0, false
+	g.memberLag, g.unusualMemberLag, g.starvesBackground, g.stallsCatchUp = 0, 0, false, false
 	for index, member := range g.members {
 		g.starvesBackground = g.starvesBackground || member.Window.IsBackgroundStarved && member.State != Unreachable
+		g.stallsCatchUp = g.stallsCatchUp || member.Window.IsCatchUpStalled && member.State != Unreachable
 		if member.IsVoter && member.Window.Slow {
 			slowMargin++
 		} else if member.IsVoter {
@@ -249,7 +251,7 @@ func (g *Group) countLaggingBytes(position int) int {
 
 // isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
 func (g *Group) isGivingWay() bool {
-	return g.needsSlowDisk || g.starvesBackground || g.path != nil && g.path.isCatchingUp
+	return g.needsSlowDisk || g.starvesBackground || g.stallsCatchUp || g.path != nil && g.path.isCatchingUp
 }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
@@ -299,6 +301,8 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
+	case g.stallsCatchUp: // One item in flight can be all that the disk has left. The probes still admit a few.
+		return 0
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes / float64(g.scheduler.shardCount)
 	case g.starvesBackground: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.

@@ -44,6 +44,8 @@ type Window struct {
 	Slow bool
 	// IsBackgroundStarved is set while the node's reads for a catch-up, or its work that frees disk space, are behind.
 	IsBackgroundStarved bool
+	// IsCatchUpStalled is set while a catch-up from the node's disk gains too little on the logs.
+	IsCatchUpStalled bool
 	// Grant is this node's part of the disk.
 	Grant Grant
 

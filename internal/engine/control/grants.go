@@ -10,11 +10,10 @@ import (
 )
 
 // divideGrant divides what the disk's budget leaves to floods and imports among the nodes that may write to it, and
-// updates this node's demands on their disks. The next statuses carry both.
-func (n *Node) divideGrant(now time.Duration) {
+// updates this node's demands on their disks. The next statuses carry both. It returns what floods and imports write.
+func (n *Node) divideGrant(now time.Duration) (elasticRate float64) {
 	var writers []*peers.Peer
 	var demands []admission.Demand
-	elasticRate := 0.0
 	for _, p := range n.peers.ListPeers() {
 		if p == n.self || p.SharesGroup && p.IsHeard(now, shard.MaxStatusAge) {
 			demand := p.GetDemand(now)
@@ -28,6 +27,7 @@ func (n *Node) divideGrant(now time.Duration) {
 		grant.IsOverloaded = n.isDiskOverloaded
 		writers[index].SetGrant(now, grant)
 	}
+	return elasticRate
 }
 
 func (n *Node) describeBudget() *fairlogv1.DiskBudgetReport {

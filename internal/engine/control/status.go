@@ -31,6 +31,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.
 func (n *Node) applyStatus(p *peers.Peer) {
 	for _, shardPeer := range p.ListShardPeers() {
 		shardPeer.Window.IsBackgroundStarved, shardPeer.Window.Slow = p.Status.BackgroundStarved, p.Status.Slow
+		shardPeer.Window.IsCatchUpStalled = p.Status.CatchUpStalled
 	}
 }
 
@@ -58,7 +59,7 @@ func (n *Node) tickPeers(now time.Duration) {
 	for _, s := range n.shards {
 		status.BackgroundStarved = s.DetectStarvedCatchUp(now) || status.BackgroundStarved || s.HasBacklog()
 	}
-	n.divideGrant(now)
+	status.CatchUpStalled = shard.DetectStalledCatchUp(n.shards, now, n.divideGrant(now))
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {

@@ -18,6 +18,9 @@ func (s *Shard) HandleRequest(callerID uint32, request *peerpb.Request, respond 
 	switch request.Method {
 	case peerpb.Request_FETCH_RECORDS, peerpb.Request_FETCH_KEYS, peerpb.Request_FETCH_KEY_BATCH, peerpb.Request_FETCH_CHUNKS,
 		peerpb.Request_FETCH_SNAPSHOT_STATE, peerpb.Request_FETCH_LOG_ORDER:
+		if isLeaderCopy(request) && request.TenantId == 0 {
+			respond = s.countSnapshotFetch(callerID, respond)
+		}
 		s.Copies.ServeFetch(callerID, request, respond)
 	default:
 		s.handleLeaderRequest(callerID, request, respond)

@@ -101,6 +101,7 @@ func (s *Shard) sendEntries() {
 		if isCatchUp {
 			p.CatchUpBytes += sentBytes
 			batchBudgetBytes -= sentBytes
+			s.getCatchUpCounts(p.ID).sentBytes += sentBytes
 		}
 		if isSpare {
 			p.Link.AddSentBytes(sentBytes)

@@ -104,6 +104,9 @@ type Shard struct {
 
 	replayPasses *replayPasses
 	lastReplays  map[*peers.Peer][]replay // Of the last batch.
+	// Both are by node ID. The shards share catchUpMeters, which change only while they are paused.
+	catchUpCounts map[uint32]*catchUpCounts
+	catchUpMeters map[uint32]*catchUpMeter
 
 	siblingFairRate float64 // See ExchangeRates.
 }
@@ -119,9 +122,11 @@ func New(config Config) *Shard {
 		random: config.Random, logger: config.Logger, observer: config.Observer,
 		maxLogMemoryBytes: config.MaxLogMemoryBytes,
 		groupsByID:        map[uint32]*Group{},
+		catchUpCounts:     map[uint32]*catchUpCounts{}, catchUpMeters: map[uint32]*catchUpMeter{},
+		replayPasses: &replayPasses{passes: map[uint32]*replayPass{}},
 	}
-	if s.replayPasses = (&replayPasses{passes: map[uint32]*replayPass{}}); config.First != nil {
-		s.replayPasses = config.First.replayPasses
+	if config.First != nil {
+		s.replayPasses, s.catchUpMeters = config.First.replayPasses, config.First.catchUpMeters
 	}
 	s.index, s.replayPasses.shards = len(s.replayPasses.shards), append(s.replayPasses.shards, s)
 	s.Scheduler.SetShardCount(config.ShardCount)

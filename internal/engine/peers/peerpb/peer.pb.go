@@ -268,6 +268,8 @@ type Status struct {
 	BulkRate float64 `protobuf:"fixed64,83,opt,name=bulk_rate,json=bulkRate,proto3" json:"bulk_rate,omitempty"`
 	// A follower's catch-up, the compaction of the WAL or the archive is behind at the sender, so floods and imports give way.
 	BackgroundStarved bool `protobuf:"varint,84,opt,name=background_starved,json=backgroundStarved,proto3" json:"background_starved,omitempty"`
+	// A follower's catch-up waits for the sender's disk and gains too little, so floods and imports pause.
+	CatchUpStalled bool `protobuf:"varint,85,opt,name=catch_up_stalled,json=catchUpStalled,proto3" json:"catch_up_stalled,omitempty"`
 	// The admission.Demand of the sender's leaders on the receiver's disk.
 	PointWeight float64 `protobuf:"fixed64,160,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
 	BulkWeight  float64 `protobuf:"fixed64,161,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
@@ -486,6 +488,13 @@ func (x *Status) GetBulkRate() float64 {
 func (x *Status) GetBackgroundStarved() bool {
 	if x != nil {
 		return x.BackgroundStarved
+	}
+	return false
+}
+
+func (x *Status) GetCatchUpStalled() bool {
+	if x != nil {
+		return x.CatchUpStalled
 	}
 	return false
 }
@@ -1517,7 +1526,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xbc\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xe6\n" +
 	"\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -1546,7 +1555,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x11stalled_group_ids\x18o \x03(\rR\x0fstalledGroupIds\x12\x1b\n" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
 	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12-\n" +
-	"\x12background_starved\x18T \x01(\bR\x11backgroundStarved\x12\"\n" +
+	"\x12background_starved\x18T \x01(\bR\x11backgroundStarved\x12(\n" +
+	"\x10catch_up_stalled\x18U \x01(\bR\x0ecatchUpStalled\x12\"\n" +
 	"\fpoint_weight\x18\xa0\x01 \x01(\x01R\vpointWeight\x12 \n" +
 	"\vbulk_weight\x18\xa1\x01 \x01(\x01R\n" +
 	"bulkWeight\x12\"\n" +

@@ -68,6 +68,7 @@ func (m *Status) CloneVT() *Status {
 	r.FairRate = m.FairRate
 	r.BulkRate = m.BulkRate
 	r.BackgroundStarved = m.BackgroundStarved
+	r.CatchUpStalled = m.CatchUpStalled
 	r.PointWeight = m.PointWeight
 	r.BulkWeight = m.BulkWeight
 	r.ElasticRate = m.ElasticRate
@@ -613,6 +614,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.CatchUpStalled {
+		i--
+		if m.CatchUpStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.BackgroundStarved {
 		i--
@@ -1805,6 +1818,9 @@ func (m *Status) SizeVT() (n int) {
 		n += 10
 	}
 	if m.BackgroundStarved {
+		n += 3
+	}
+	if m.CatchUpStalled {
 		n += 3
 	}
 	if m.DiskDelayMicroseconds != 0 {
@@ -3091,6 +3107,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BackgroundStarved = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatchUpStalled = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
@@ -6415,6 +6451,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.BackgroundStarved = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatchUpStalled = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)

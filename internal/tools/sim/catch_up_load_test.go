@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// limitedDisks describes a cluster whose disks limit its catch-ups.
+type limitedDisks struct {
+	groupCount, shardCount int
+	bandwidth              float64
+	readsPerSecond         int // What the WAL leaves of the operations. 0 is no limit.
+}
+
+func runLimitedDiskScript(t *testing.T, disks limitedDisks, body func(s *script)) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.shardCounts, sizes.diskBandwidth = disks.groupCount, []int{disks.shardCount}, disks.bandwidth
+	if disks.readsPerSecond > 0 {
+		sizes.diskReadTime = time.Second / time.Duration(disks.readsPerSecond)
+	}
+	sizes.storage.SegmentBytes, sizes.storage.CheckpointInterval, sizes.storage.Logs.CacheBytes = 4<<20, 0, 16<<20
+	runScriptWith(t, sizes, func(s *script) {
+		s.workload.isRunning = true
+		body(s)
+		s.settings.diskReadTime, s.settings.diskBandwidth = 0, 1e9 // The final checks read every record.
+	})
+}
+
+// startSpreadPayments sends bytesPerSecond in appends of recordBytes to one new tenant of each group.
+func (s *script) startSpreadPayments(bytesPerSecond float64, recordBytes int, retentionAge time.Duration) *load {
+	l := &load{}
+	var writers []*tenant
+	for groupID := range uint32(s.settings.groupCount) {
+		writers = append(writers, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1, RetentionAge: durationpb.New(retentionAge)}))
+	}
+	s.repeat(time.Duration(float64(recordBytes)/bytesPerSecond*float64(time.Second)), func() {
+		if s.workload.isRunning && !l.isStopped {
+			s.sendLoadWrite(l, s.newWrite(drawElement(s.random, writers...), 1, recordBytes), func() {})
+		}
+	})
+	return l
+}
+
+// restartAfterOutage stops s.c for outageDuration.
+func (s *script) restartAfterOutage(outageDuration time.Duration) {
+	s.advance(2 * time.Second)
+	s.c.stopNode(false)
+	s.advance(outageDuration)
+	s.c.restartNode()
+}
+
+// expectCatchUp checks that s.c becomes ready within timeout.
+func (s *script) expectCatchUp(timeout time.Duration) {
+	startTime := s.now
+	for s.advance(time.Second); !s.c.process.engine.GetReport().Ready; s.advance(250 * time.Millisecond) {
+		s.assertTrue(s.now-startTime < timeout, "the catch-up has not ended after %v, with %d snapshots", timeout, s.counts[copiedSnapshotLog])
+	}
+	s.t.Logf("catch-up time = %v, snapshot count = %d", s.now-startTime, s.counts[copiedSnapshotLog])
+}
+
+// measureOutages stops s.b, and returns for each of writers the time until it has stored an append.
+func (s *script) measureOutages(writers []*tenant, timeout time.Duration) []time.Duration {
+	s.b.stopNode(false)
+	startTime, outages := s.now, make([]time.Duration, len(writers))
+	for index, writer := range writers {
+		s.sendLoadWrite(&load{}, s.newWrite(writer, 1, 100), func() { outages[index] = s.now - startTime })
+	}
+	for ; slices.Contains(outages, 0); s.advance(100 * time.Millisecond) {
+		s.assertTrue(s.now-startTime < timeout, "outages = %v, expected each to end within %v", outages, timeout)
+	}
+	s.t.Logf("outages = %v", outages)
+	return outages
+}
+
+func (s *script) addTenantToEachGroup() (writers []*tenant) {
+	for groupID := range uint32(s.settings.groupCount) {
+		writers = append(writers, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: groupID + 1}))
+	}
+	return writers
+}
+
+// A shard's entries are 60 KB apart on average, so a pass for each shard takes more reads than the disks have.
+func TestShardsShareTheDiskReadsOfACatchUp(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 4, bandwidth: 40e6, readsPerSecond: 300}, func(s *script) {
+		s.startSpreadPayments(4e6, 4000, 30*time.Second)
+		s.restartAfterOutage(8 * time.Second)
+		s.expectCatchUp(10 * time.Second)
+	})
+}
+
+// The lag spans 90 MB of the WAL, which is 2.3 s of a disk. Its 12,000 entries are 30 s of that disk's reads.
+func TestCatchUpThatQuorumsWaitForTakesAboutTheTimeOfItsBytes(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 4, bandwidth: 40e6, readsPerSecond: 400}, func(s *script) {
+		probes, payments := s.addTenantToEachGroup(), s.startSpreadPayments(5e6, 4000, time.Minute)
+		s.restartAfterOutage(10 * time.Second)
+		payments.isStopped = true
+		s.advance(300 * time.Millisecond)
+		s.measureOutages(probes, 4*time.Second)
+	})
+}
+
+func TestShortCatchUpThatAQuorumWaitsForPrecedesALongOne(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 2, shardCount: 2, bandwidth: 30e6, readsPerSecond: 400}, func(s *script) {
+		probes := s.addTenantToEachGroup()
+		s.startPayments(200 * time.Millisecond)
+		imports := s.startSteadyWrites(2, 0)
+		s.restartAfterOutage(6 * time.Second)
+		imports.isStopped = true
+		s.advance(300 * time.Millisecond)
+		outages := s.measureOutages(probes, 10*time.Second)
+		s.assertTrue(outages[0] < outages[1]/3, "outage of the group with few entries = %v, expected under a third of %v", outages[0], outages[1])
+	})
+}
+
+// One chunk in flight at each leader is more than the payments and their catch-up leave of a disk.
+func TestImportsPauseUntilACatchUpGains(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 6, shardCount: 3, bandwidth: 30e6}, func(s *script) {
+		s.startSpreadPayments(13e6, 16_000, 30*time.Second)
+		var imports []*load
+		for groupID := range uint32(s.settings.groupCount) {
+			imports = append(imports, s.startGroupWriters(groupID+1, 1, 16, 64<<10))
+		}
+		s.restartAfterOutage(2 * time.Second)
+		s.expectCatchUp(20 * time.Second)
+		previousBytes := imports[0].storedBytes
+		s.advance(3 * time.Second)
+		s.assertTrue(imports[0].storedBytes > previousBytes, "the imports have not resumed")
+	})
+}
+
+// The follower's disk is below the payments' rate, so its lag grows whatever the imports do.
+func TestImportsDoNotPauseForAFollowerThatCannotKeepUp(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 1, shardCount: 1, bandwidth: 40e6}, func(s *script) {
+		imports := s.startImports(2)
+		s.startSpreadPayments(4e6, 16_000, time.Hour)
+		s.restartAfterOutage(2 * time.Second)
+		s.c.disk.isStalled = true
+		s.advance(3 * time.Second)
+		previousBytes := imports.storedBytes
+		s.advance(2 * time.Second)
+		actual := (imports.storedBytes - previousBytes) / 2
+		s.assertTrue(actual > 10e6, "import rate = %d, expected over 10 MB/s", actual)
+		s.c.disk.isStalled = false
+	})
+}
