@@ -19,7 +19,7 @@ Those reads also congested the disk, so that sorts stopped. A snapshot did not h
 
 | Change | Reason |
 |---|---|
-| The replays for one peer share one pass over the WAL (`loadReplayRange`) | Adjacent entries of different groups take one read, whatever the retention |
+| The replays for one peer share one pass over the WAL (now `replayPasses`) | Adjacent entries of different groups take one read, whatever the retention |
 | So do the replays that would spare the commits a slow disk, which are now paced | A leader whose own disk was briefly flagged slow read for all groups separately and at once, which kept it slow. The last case above took 27 s with that, and 11 s without |
 | No snapshot replaces a replay that waits for the leader's disk while retained records there are unsorted | The earlier check saw only the follower's oldest entry, whose record was trimmed. One such snapshot took most reads, so the other replays lost ground and became snapshots too. The simulated test did not end |
 

@@ -11,7 +11,7 @@ import (
 
 // The entries of all groups of all shards are interleaved in the WAL. A replay of one group takes a disk read for nearly
 // each entry, which can be slower than new entries arrive. A node's replays for one peer therefore share one pass over
-// the WAL. See journal/catch-up.md.
+// the WAL. See journal/bugs/sharded-catch-up-never-ends.md.
 
 // noPosition is the result of replica.Replica.GetLoadPosition for a follower that needs no disk read.
 const noPosition = math.MaxUint64
