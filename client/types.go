@@ -83,8 +83,7 @@ type WriterOptions = sdk.WriterOptions
 //		// AfterKey, if set, is the key of an append that must precede this one. A Writer sets it itself.
 //		AfterKey string
 //		// After, if set, is the NextPosition of an earlier append. If a recovery or a restore has discarded a record
-//		// before it, this append fails with a *PositionDiscardedError. A Writer sets it itself after its first append.
-//		// With ExpectedVersions, a Writer checks both positions, and the append can fail after any recovery between the two.
+//		// before it, this append fails with a *PositionDiscardedError. A Writer checks it in addition to its own position.
 //		After Position
 //		// FenceToken is the token from ResolveKey, if that fenced Key.
 //		FenceToken uint64

@@ -8,33 +8,42 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/mocknode"
 )
 
-func TestWriterChecksThePositionOfExpectedVersionsAndItsOwn(t *testing.T) {
-	for _, isReadDiscarded := range []bool{true, false} {
+func TestWriterChecksTheCallersPositionAndItsOwn(t *testing.T) {
+	for _, test := range []struct{ isOwnEarlier, isDiscarded, hasVersions bool }{
+		{true, true, true}, {true, true, false}, {true, false, true}, {true, false, false},
+		{false, true, true}, {false, true, false}, {false, false, true}, {false, false, false},
+	} {
 		node, ctx := mocknode.Start(t, mocknode.Options{}), newContext(t)
 		c, err := client.New(ctx, client.Config{Endpoints: []string{node.Address}, Token: mocknode.Token})
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = c.Close() })
 		writer := c.NewWriter(mocknode.TenantName, client.WriterOptions{})
 		appendBefore, appendAfter := c.Append, writer.Append
-		if !isReadDiscarded {
+		if test.isOwnEarlier {
 			appendBefore, appendAfter = appendAfter, appendBefore
 		}
-		discarded, err := appendBefore(ctx, newRequest(mocknode.TenantName, "discarded"))
+		earlier, err := appendBefore(ctx, newRequest(mocknode.TenantName, "earlier"))
 		requireNoError(t, err)
-		node.DiscardRecords(0)
-		later := newRequest(mocknode.TenantName, "later")
-		later.Records = append(later.Records, nil)
-		kept, err := appendAfter(ctx, later)
+		if test.isDiscarded {
+			node.DiscardRecords(0)
+		} else {
+			node.DiscardRecords(1)
+		}
+		request := newRequest(mocknode.TenantName, "later")
+		request.Records = append(request.Records, nil)
+		later, err := appendAfter(ctx, request)
 		requireNoError(t, err)
 
-		request := newRequest(mocknode.TenantName, "decision")
-		request.ExpectedVersions, request.After = map[string]uint64{"s": 0}, kept.NextPosition()
-		if isReadDiscarded {
-			request.After = discarded.NextPosition()
+		request = newRequest(mocknode.TenantName, "decision")
+		if request.After = earlier.NextPosition(); test.isOwnEarlier {
+			request.After = later.NextPosition()
+		}
+		if test.hasVersions {
+			request.ExpectedVersions = map[string]uint64{"s": 0}
 		}
 		_, err = writer.Append(ctx, request)
-		if _, ok := errors.AsType[*client.PositionDiscardedError](err); !ok {
-			t.Errorf("append with isReadDiscarded=%t = %v, expected a PositionDiscardedError", isReadDiscarded, err)
+		if _, isRefused := errors.AsType[*client.PositionDiscardedError](err); isRefused != test.isDiscarded || !isRefused && err != nil {
+			t.Errorf("append with %+v = %v, expected a PositionDiscardedError if isDiscarded, and otherwise nil", test, err)
 		}
 	}
 }

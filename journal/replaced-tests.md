@@ -707,6 +707,12 @@ Each row is one run of each program on 12 shared cores.
 A first attempt polled only the source's leader, and missed the round in two of three scripts: since the redirection, the target's leader refuses the tenant.
 Its refusal starts just before the source is sealed, so the fault can now come that much earlier in the round.
 
+## A writer checks both positions
+
+| Test | Change |
+|---|---|
+| `TestWriterChecksThePositionOfExpectedVersionsAndItsOwn` became `TestWriterChecksTheCallersPositionAndItsOwn`, and likewise in Python and TypeScript | It keeps its cases, and adds those without `expected_versions` and those in which both positions have survived |
+
 ## A late upload slows nobody
 
 | Test | Change |

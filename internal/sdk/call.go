@@ -60,7 +60,6 @@ type call struct {
 
 	hasDefaultTimeout   bool // policy.Timeout was 0.
 	hasDefaultFirstSent bool // request.FirstSentTime is the time of issue.
-	hasReadPosition     bool // A Writer's append has ExpectedVersions, and the caller's After.
 
 	forwardedTokenID string // Set by ForwardAppend.
 	isForwarded      bool   // The call is repeated within its attempt if its node goes silent. See NewForwarder.

@@ -54,6 +54,8 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		if isRedirect = call.writer != nil && call.request.AfterKey != ""; isRedirect {
 			call.refusedSendCount = call.predecessorSendCount
 		}
+	case fairlogv1.Reason_POSITION_DISCARDED:
+		isRedirect = call.writer != nil && call.recordDiscard(failure)
 	default:
 	}
 

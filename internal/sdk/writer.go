@@ -31,11 +31,15 @@ type Writer struct {
 	endPosition  Position           // The highest NextPosition of a stored append.
 	refusal      *fairlogv1.Failure // Of the appends after a failed one.
 	firstError   error              // In issue order.
+	// As of currentEpoch, the positions of retainedEnd's epoch up to its offset had survived. Set by POSITION_DISCARDED.
+	retainedEnd  Position
+	currentEpoch uint64
 }
 
 // writerLink is the part of a call that orders it within its Writer.
 type writerLink struct {
-	writer *Writer
+	writer        *Writer
+	givenPosition Position // The caller's After.
 	// predecessor is the nearest earlier append that is not a finished duplicate, or nil once that is stored.
 	predecessor    *call
 	afterRequestID uint64 // Of the last send.
@@ -102,7 +106,7 @@ func (w *Writer) submitAppend(call *call) {
 	c, request := w.client, &call.request
 	request.Tenant, request.Retry = cmp.Or(request.Tenant, w.tenant), cmp.Or(request.Retry, w.options.Retry)
 	call.applyDefaults()
-	call.hasReadPosition = len(request.ExpectedVersions) > 0 && request.After.Offset > 0
+	call.givenPosition = request.After
 	failure := c.prepareAppend(call)
 	if failure == nil && (request.Tenant != w.tenant || request.AfterKey != "") {
 		failure = fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT,
@@ -189,14 +193,35 @@ func (c *call) namePredecessor(stream *appendStream) bool {
 	return true
 }
 
-// nameEndPosition makes a detached call depend on its Writer's acknowledged appends.
+// nameEndPosition makes a detached call depend on the caller's position and on its Writer's acknowledged appends.
+// A request has one position. The earlier epoch with the higher offset fails whenever either of the two would.
 func (c *call) nameEndPosition() {
-	switch position, after := c.writer.endPosition, &c.request.After; {
-	case c.hasReadPosition && position.Offset > 0: // The earlier epoch with the higher offset covers both positions.
-		after.LogEpoch, after.Offset = min(after.LogEpoch, position.LogEpoch), max(after.Offset, position.Offset)
-	case position.Offset > after.Offset:
-		*after = position
+	own, given := c.writer.updateEpoch(c.writer.endPosition), c.writer.updateEpoch(c.givenPosition)
+	switch {
+	case given.Offset == 0:
+		c.request.After = own
+	case own.Offset == 0:
+		c.request.After = given
+	default:
+		c.request.After = Position{LogEpoch: min(own.LogEpoch, given.LogEpoch), Offset: max(own.Offset, given.Offset)}
 	}
+}
+
+// updateEpoch returns position in the latest epoch that is known to have all records before it.
+func (w *Writer) updateEpoch(position Position) Position {
+	if position.LogEpoch == w.retainedEnd.LogEpoch && position.Offset <= w.retainedEnd.Offset {
+		position.LogEpoch = w.currentEpoch
+	}
+	return position
+}
+
+// recordDiscard applies the POSITION_DISCARDED of a detached call. It reports whether the position of the earlier
+// epoch has survived, so that the call must be sent again to check the other one.
+func (c *call) recordDiscard(failure *fairlogv1.Failure) bool {
+	sentEpoch := c.request.After.LogEpoch
+	c.writer.retainedEnd, c.writer.currentEpoch = Position{LogEpoch: sentEpoch, Offset: failure.EndOffset}, failure.LogEpoch
+	c.nameEndPosition()
+	return c.request.After.LogEpoch > sentEpoch
 }
 
 // findDependent returns the unfinished call whose predecessor is c, or nil.

@@ -1,5 +1,6 @@
 """Tests against a scripted node, for sequences of answers that a cluster gives only by chance."""
 
+import asyncio
 import contextlib
 import queue
 import threading
@@ -194,18 +195,58 @@ def test_append_that_waits_for_a_reduced_window_is_throttled(node: MockNode) -> 
         node.client.append("t", [b"a"], retry=fairlog.RetryPolicy(timeout=0.05))
 
 
-@pytest.mark.parametrize(("log_epoch", "offset", "expected"), [(2, 5, (2, 11)), (4, 20, (3, 20))])
-def test_writer_checks_the_position_of_expected_versions_and_its_own(
-    node: MockNode, log_epoch: int, offset: int, expected: tuple[int, int]
+@pytest.mark.parametrize("options", [{}, {"expected_versions": {"s": 1}}])
+@pytest.mark.parametrize(
+    ("given", "end_offset", "expected_positions"),
+    [
+        ("7:2:5", 4, [(2, 11)]),
+        ("7:2:5", 5, [(2, 11), (3, 11)]),
+        ("7:4:20", 10, [(3, 20)]),
+        ("7:4:20", 11, [(3, 20), (4, 20)]),
+    ],
+)
+def test_writer_checks_the_callers_position_and_its_own(
+    node: MockNode, options: fairlog.AppendOptions, given: str, end_offset: int, expected_positions: list[object]
 ) -> None:
-    writer = node.client.create_writer("t")
+    writer = node.client.create_writer("t", retry=fairlog.RetryPolicy(attempt_timeout=TIMEOUT, max_attempts=1))
     writer.submit([b"a"])
     node.store_append(node.receive_append(), offset=10)
     writer.flush()
-    position = fairlog.Position(log_epoch=log_epoch, offset=offset)
-    writer.submit([b"a"], expected_versions={"s": 1}, after_position=position)
-    request = node.receive_append()
-    assert (request.after_log_epoch, request.after_offset) == expected
+    outcome = writer.submit([b"a"], **(options | {"after_position": fairlog.Position.parse(given)}))
+    for expected in expected_positions:
+        request = node.receive_append()
+        assert (request.after_log_epoch, request.after_offset) == expected
+        refusal = Failure(outcome=NOT_STORED, reason=Reason.POSITION_DISCARDED, end_offset=end_offset, log_epoch=5)
+        if expected is expected_positions[0]:
+            node.fail_append(request, refusal)
+        else:
+            node.store_append(request, offset=30)
+    assert isinstance(outcome.exception(TIMEOUT), fairlog.PositionDiscardedError) == (len(expected_positions) == 1)
+
+
+def test_writer_sets_first_sent_time_at_the_first_send(node: MockNode) -> None:
+    writer = node.client.create_writer("t")
+    for _ in range(2):
+        writer.submit([b"a"], key="k")  # An equal key waits for its predecessor's result.
+    first, result_time = node.receive_append(), datetime.now(UTC)
+    node.store_append(first)
+    assert node.receive_append().first_sent_time.ToDatetime(UTC) >= result_time
+
+
+def test_canceled_submit_fails_the_writer(node: MockNode) -> None:
+    async def submit_appends() -> None:
+        async with fairlog.AsyncClient([node.address], token="t") as client:
+            writer = client.create_writer("t", max_pending_appends=1)
+            await writer.submit([b"a"])
+            canceled, later = (asyncio.create_task(writer.submit([b"a"])) for _ in range(2))
+            request = await asyncio.to_thread(node.receive_append)
+            canceled.cancel()
+            node.store_append(request)
+            for awaitable in (later, writer.close()):
+                with pytest.raises(fairlog.NotStoredError, match="PREDECESSOR_MISSING"):
+                    await awaitable
+
+    asyncio.run(submit_appends())
 
 
 def test_writer_resends_its_chain_behind_the_acknowledged_position(node: MockNode) -> None:

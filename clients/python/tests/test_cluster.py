@@ -112,6 +112,19 @@ def test_writer_stops_at_a_failed_append(client: fairlog.Client, tenant: str) ->
     assert read_log(client, tenant) == [b"a"]
 
 
+@pytest.mark.parametrize("invalid_record", [bytes(17 << 20), "text"], ids=["size", "type"])
+def test_writer_stops_at_an_invalid_append(client: fairlog.Client, tenant: str, invalid_record: bytes) -> None:
+    writer = client.create_writer(tenant)
+    writer.submit([b"a"])
+    with pytest.raises((fairlog.InvalidArgumentError, TypeError)) as refused:
+        writer.submit([invalid_record])
+    with pytest.raises(fairlog.NotStoredError, match="PREDECESSOR_MISSING"):
+        writer.submit([b"c"]).result()
+    with pytest.raises(refused.type):
+        writer.close()
+    assert read_log(client, tenant) == [b"a"]
+
+
 def test_only_calls_without_a_position_follow_a_reused_name(
     cluster: LocalCluster, client: fairlog.Client, tenant: str
 ) -> None:
@@ -130,6 +143,16 @@ def test_only_calls_without_a_position_follow_a_reused_name(
     with pytest.raises(fairlog.TenantNotFoundError):
         writer.submit([b"old"]).result()
     assert read_log(client, tenant) == [b"new", b"new"]
+
+
+def test_new_writer_follows_a_reused_name(cluster: LocalCluster, client: fairlog.Client, tenant: str) -> None:
+    client.append(tenant, [b"old"])
+    cluster.run_command("tenant", "delete", tenant, "--yes")
+    cluster.run_command("tenant", "create", tenant)
+    with client.create_writer(tenant) as writer:
+        for _ in range(5):
+            writer.submit([b"new"])
+    assert read_log(client, tenant) == [b"new"] * 5
 
 
 def test_tail_reports_a_missing_tenant_and_follows_the_others(client: fairlog.Client, tenant: str) -> None:

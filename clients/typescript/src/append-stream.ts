@@ -40,7 +40,7 @@ export class Send {
   requestId = 0n;
   /** Has no failure if the append is stored. */
   readonly answer = new Deferred<Failure | undefined>();
-  private readonly submitTime = performance.now();
+  submitTime = performance.now();
 
   constructor(
     readonly stream: AppendStream,

@@ -6,7 +6,8 @@ import { Call, DEFAULT_TIMEOUTS, mergeOptions } from "./call.js";
 import { createArgumentError, createRefusal, createUnknownFailure, type FairlogError } from "./errors.js";
 import { type Failure, Reason } from "./generated/fairlog/v1/failure_pb.js";
 import * as log from "./generated/fairlog/v1/log_pb.js";
-import { chooseFirstSentTime, convertDate, generateKey, measureText, normalizeKey, splitKey } from "./keys.js";
+import { convertDate, findCreationTime, generateKey, measureText, normalizeKey, splitKey } from "./keys.js";
+import { isPlainObject, validateOptions } from "./options.js";
 import { convertPosition, convertUint64, Position } from "./position.js";
 import { convertStreamFields } from "./streams.js";
 import type { AppendOptions, AppendResult, CallOptions, Key, RecordData } from "./types.js";
@@ -26,44 +27,22 @@ const STREAMS_UNSUPPORTED = createRefusal(
   Reason.FAILED_PRECONDITION,
   "the tenant's leader runs a release without streams: upgrade every node first",
 );
-// A misspelled `key` or `expectedOffset` would otherwise drop a guarantee without an error.
-const OPTION_NAMES: Record<keyof AppendOptions, true> = {
-  afterKey: true,
-  afterPosition: true,
-  attemptTimeoutMs: true,
-  bulk: true,
-  expectedOffset: true,
-  expectedVersions: true,
-  fenceToken: true,
-  firstSentTime: true,
-  headers: true,
-  key: true,
-  maxAttempts: true,
-  onProgress: true,
-  signal: true,
-  streams: true,
-  tenantId: true,
-  timeoutMs: true,
-};
 
 /** A validated append with a copy of its records. Validation keeps a bad one from breaking a shared stream. */
 export class Append extends Call {
   readonly cost: number;
   readonly key: Key;
-  readonly firstSentTime: Date;
   readonly request: log.AppendRequest;
   readonly onProgress: AppendOptions["onProgress"];
-  /** It has expected versions and the caller's `afterPosition`, which a writer must not replace. */
-  readonly hasReadPosition: boolean;
+  readonly afterPosition?: Position;
   /** Of any send, even one whose attempt has ended. */
   result?: AppendResult;
   private readonly logEpoch: bigint;
+  /** The default is set at the first send: after a long backlog, the key would otherwise look expired. */
+  private firstSentTime?: Date;
 
   constructor(tenant: string, records: readonly RecordData[], options: AppendOptions, defaults: CallOptions) {
-    if (typeof options !== "object") throw new TypeError(`options is of type ${typeof options}, expected an object`);
-    for (const name in options) {
-      if (!Object.hasOwn(OPTION_NAMES, name)) throw new TypeError(`append has the unknown option ${name}`);
-    }
+    validateOptions("append", options);
     const payloadBytes = measureRecords(records) + measureHeaders(options.headers);
     const streamFields = convertStreamFields(records.length, options);
     const cost = payloadBytes + APPEND_COST + records.length * RECORD_COST + (streamFields?.cost ?? 0);
@@ -78,13 +57,17 @@ export class Append extends Call {
     this.logEpoch = expected?.logEpoch ?? 0n;
     const givenKey = options.key === undefined ? undefined : normalizeKey(options.key, "key");
     this.key = givenKey ?? generateKey();
-    this.firstSentTime = options.firstSentTime ?? chooseFirstSentTime(givenKey);
+    this.afterPosition = after;
 
     const request = create(log.AppendRequestSchema);
     request.tenant = tenant;
     request.records = records.map((record) => Buffer.from(record));
     request.bulk = isBulk;
-    request.firstSentTime = convertDate(this.firstSentTime, "firstSentTime");
+    const firstSentTime = options.firstSentTime ?? findCreationTime(givenKey);
+    if (firstSentTime !== undefined) {
+      request.firstSentTime = convertDate(firstSentTime, "firstSentTime");
+      this.firstSentTime = new Date(firstSentTime);
+    }
     request.fenceToken = convertUint64(options.fenceToken ?? 0n, "fenceToken");
     if (streamFields) {
       // A node that does not know these fields finds no key, and refuses the append instead of skipping the check.
@@ -101,11 +84,11 @@ export class Append extends Call {
       [request.afterKey, request.binaryAfterKey] = splitKey(normalizeKey(options.afterKey, "afterKey"));
     }
     this.request = request;
-    this.hasReadPosition = request.afterOffset > 0n && Object.keys(request.expectedVersions).length > 0;
   }
 
   /** Returns a copy of the request with the fields that depend on the attempt. */
   prepareRequest(now: number): log.AppendRequest {
+    this.fixFirstSentTime();
     const request = { ...this.request };
     request.tenantId = this.tenantId;
     request.logEpoch = this.omitAmbiguousEpoch(this.logEpoch);
@@ -125,7 +108,7 @@ export class Append extends Call {
       duplicate,
       nextPosition,
       key: this.key,
-      firstSentTime: this.firstSentTime,
+      firstSentTime: this.fixFirstSentTime(),
     };
     return undefined;
   }
@@ -134,7 +117,13 @@ export class Append extends Call {
     const isUnsupported =
       this.request.streamIdempotencyKey.length > 0 && lastFailure.message.startsWith("idempotency_key is empty");
     const error = super.createError(isUnsupported ? STREAMS_UNSUPPORTED : lastFailure, cause);
-    return Object.assign(error, { key: this.key, firstSentTime: this.firstSentTime });
+    return Object.assign(error, { key: this.key, firstSentTime: this.fixFirstSentTime() });
+  }
+
+  private fixFirstSentTime(): Date {
+    this.firstSentTime ??= new Date();
+    this.request.firstSentTime ??= convertDate(this.firstSentTime, "firstSentTime");
+    return this.firstSentTime;
   }
 }
 
@@ -166,7 +155,7 @@ function measureRecords(records: readonly RecordData[]): number {
 
 function measureHeaders(headers: AppendOptions["headers"]): number {
   if (!headers) return 0;
-  if (Symbol.iterator in Object(headers)) throw new TypeError("headers is iterable, expected a plain object");
+  if (!isPlainObject(headers)) throw new TypeError(`headers is ${headers}, expected a plain object`);
   const entries = Object.entries(headers);
   let headerBytes = 0;
   for (const [name, value] of entries) {

@@ -8,6 +8,7 @@ import { Dispatcher, sendUnary } from "./dispatcher.js";
 import { KeyResponse_State, LogService } from "./generated/fairlog/v1/log_pb.js";
 import { convertDate, normalizeKey, splitKey } from "./keys.js";
 import { Session } from "./node.js";
+import { type Callee, captureOptions, isPlainObject, validateOptions } from "./options.js";
 import { convertPosition, convertUint64, type Offset, Position } from "./position.js";
 import { convertRecords, validateMaxBytes } from "./records.js";
 import { measureStreamName } from "./streams.js";
@@ -37,6 +38,7 @@ export class Client {
   readonly #defaults: types.RetryOptions;
 
   constructor(options: ClientOptions) {
+    validateOptions("Client", options);
     const { endpoints, token, tls } = options;
     const isAddress = (endpoint: string): boolean => /^[^/, ]+:\d+$/.test(endpoint);
     if (!Array.isArray(endpoints) || endpoints.length === 0 || !endpoints.every(isAddress)) {
@@ -72,8 +74,8 @@ export class Client {
 
   /** Returns a writer that keeps appends in order. */
   createWriter(tenant: string, options: types.WriterOptions = {}): Writer {
-    const { maxPendingAppends = DEFAULT_MAX_PENDING_APPENDS } = options;
-    return new Writer(this.#dispatcher, tenant, maxPendingAppends, mergeOptions(this.#defaults, options));
+    const limits = this.#checkOptions("createWriter", options);
+    return new Writer(this.#dispatcher, tenant, options.maxPendingAppends ?? DEFAULT_MAX_PENDING_APPENDS, limits);
   }
 
   /**
@@ -99,10 +101,11 @@ export class Client {
     position: Position | Offset | Date = 0n,
     options: types.ReadOptions = {},
   ): Promise<types.Page> {
+    const limits = this.#checkOptions("read", options);
     const since = isDate(position) ? convertDate(position, "position") : undefined;
     const start = convertPosition(isDate(position) ? 0n : position);
     const maxBytes = validateMaxBytes(options.maxBytes);
-    const call = new Call(tenant, start.tenantId, mergeOptions(this.#defaults, options), READ_TIMEOUTS);
+    const call = new Call(tenant, start.tenantId, limits, READ_TIMEOUTS);
     const page = await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method.read, { ...describePosition(call, start), since, maxBytes }),
     );
@@ -120,13 +123,13 @@ export class Client {
    * @throws {OffsetTrimmedError} The read is forward, and `fromVersion` is trimmed.
    */
   async readStream(tenant: string, stream: string, options: types.StreamOptions = {}): Promise<types.StreamPage> {
-    if (typeof options !== "object") throw new TypeError(`options is of type ${typeof options}, expected an object`);
+    const limits = this.#checkOptions("readStream", options);
     measureStreamName(stream);
     const fromVersion = convertUint64(options.fromVersion ?? 0n, "fromVersion");
     const maxBytes = validateMaxBytes(options.maxBytes);
     const request = { tenant, stream, fromVersion, backward: Boolean(options.backward), maxBytes };
     const tenantId = convertUint64(options.tenantId ?? 0n, "tenantId");
-    const call = new Call(tenant, tenantId, mergeOptions(this.#defaults, options), READ_TIMEOUTS);
+    const call = new Call(tenant, tenantId, limits, READ_TIMEOUTS);
     const { records, version, nextVersion, logEpoch, endOffset } = await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method.readStream, { ...request, tenantId: call.tenantId }),
     );
@@ -142,7 +145,7 @@ export class Client {
   /** Drops the whole appends before `position`, and returns the log's new start offset. */
   async trim(tenant: string, position: Position | Offset, options: types.CallOptions = {}): Promise<bigint> {
     const end = convertPosition(position);
-    const call = new Call(tenant, end.tenantId, mergeOptions(this.#defaults, options));
+    const call = new Call(tenant, end.tenantId, this.#checkOptions("trim", options));
     const response = await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method.trim, describePosition(call, end)),
     );
@@ -157,13 +160,13 @@ export class Client {
     positions: Readonly<Record<string, Position | Offset>> | ReadonlyMap<string, Position | Offset>,
     options: types.TailOptions = {},
   ): AsyncGenerator<types.TailBatch, void, undefined> {
-    if (typeof positions !== "object" || Array.isArray(positions)) {
+    if (!isPlainObject(positions) && !isMap(positions)) {
       throw new TypeError("positions is not an object or a Map, expected a position for each tenant name");
     }
     const entries = isMap(positions)
       ? (positions as ReadonlyMap<string, Position | Offset>)
       : Object.entries(positions);
-    return new Tail(this.#dispatcher, entries, options).generateBatches(this.#defaults);
+    return new Tail(this.#dispatcher, entries, captureOptions("tail", options)).generateBatches(this.#defaults);
   }
 
   /**
@@ -179,7 +182,7 @@ export class Client {
     handler: (batch: types.TailBatch) => unknown,
     options: types.ConsumeOptions = {},
   ): Promise<void> {
-    await new Worker(this.#dispatcher, consumer, options, this.#defaults).run(handler);
+    await new Worker(this.#dispatcher, consumer, captureOptions("consume", options), this.#defaults).run(handler);
   }
 
   /**
@@ -194,19 +197,15 @@ export class Client {
     position: Position | Offset,
     options: types.PutConsumerOptions,
   ): Promise<types.Consumer> {
-    const generation = convertUint64(options?.expectedGeneration, "expectedGeneration");
+    const limits = this.#checkOptions("putConsumer", options);
+    const generation = convertUint64(options.expectedGeneration, "expectedGeneration");
     const consumer = { tenant, name, position: convertPosition(position), generation };
-    return await putConsumer(
-      this.#dispatcher,
-      consumer,
-      mergeOptions(this.#defaults, options),
-      options.key || undefined,
-    );
+    return await putConsumer(this.#dispatcher, consumer, limits, options.key || undefined);
   }
 
   /** Returns a consumer's position, generation and lag, or throws `ConsumerNotFoundError`. It is linearizable. */
   async getConsumer(tenant: string, name: string, options: types.CallOptions = {}): Promise<types.Consumer> {
-    const call = new Call(tenant, 0n, mergeOptions(this.#defaults, options));
+    const call = new Call(tenant, 0n, this.#checkOptions("getConsumer", options));
     const response = await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method.getConsumer, { tenant, name, tenantId: call.tenantId }),
     );
@@ -215,7 +214,7 @@ export class Client {
 
   /** Returns all consumers of `tenant`, sorted by name. It is linearizable. */
   async listConsumers(tenant: string, options: types.CallOptions = {}): Promise<types.Consumer[]> {
-    const call = new Call(tenant, 0n, mergeOptions(this.#defaults, options));
+    const call = new Call(tenant, 0n, this.#checkOptions("listConsumers", options));
     const response = await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method.listConsumers, { tenant, tenantId: call.tenantId }),
     );
@@ -224,8 +223,8 @@ export class Client {
 
   /** Deletes a consumer, which fences its workers. */
   async deleteConsumer(tenant: string, name: string, options: types.DeleteConsumerOptions = {}): Promise<void> {
+    const call = new Call(tenant, 0n, this.#checkOptions("deleteConsumer", options));
     const expectedGeneration = convertUint64(options.expectedGeneration ?? 0n, "expectedGeneration");
-    const call = new Call(tenant, 0n, mergeOptions(this.#defaults, options));
     await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method.deleteConsumer, {
         tenant,
@@ -238,7 +237,7 @@ export class Client {
 
   /** Returns a consumer in all tenants of the token, or in those that `options` select. */
   async getConsumerLag(name: string, options: types.ConsumerLagOptions = {}): Promise<types.ConsumerLag> {
-    const merged = { ...options, ...mergeOptions(this.#defaults, options) };
+    const merged = { ...captureOptions("getConsumerLag", options), ...mergeOptions(this.#defaults, options) };
     const { consumers, errors } = await fetchLag(this.#dispatcher, name, merged);
     return { consumers, errors };
   }
@@ -252,20 +251,23 @@ export class Client {
     return this.close();
   }
 
+  /** Validates the options of `callee`, and returns its limits. */
+  #checkOptions(callee: Callee, options: types.CallOptions): types.CallOptions {
+    validateOptions(callee, options);
+    return mergeOptions(this.#defaults, options);
+  }
+
   async #queryKey(
     methodName: "resolveKey" | "lookupKey",
     tenant: string,
     key: types.Key,
     options: types.KeyOptions,
   ): Promise<types.ResolveKeyResult | types.LookupKeyResult> {
+    const limits = this.#checkOptions(methodName, options);
     const [idempotencyKey, binaryIdempotencyKey] = splitKey(normalizeKey(key, "key"));
     const firstSentTime = options.firstSentTime && convertDate(options.firstSentTime, "firstSentTime");
     const request = { tenant, idempotencyKey, binaryIdempotencyKey, firstSentTime };
-    const call = new Call(
-      tenant,
-      convertUint64(options.tenantId ?? 0n, "tenantId"),
-      mergeOptions(this.#defaults, options),
-    );
+    const call = new Call(tenant, convertUint64(options.tenantId ?? 0n, "tenantId"), limits);
     const { state, firstOffset, recordCount, fenceToken } = await this.#dispatcher.runCall(call, (_, node) =>
       sendUnary(call, node, LogService.method[methodName], { ...request, tenantId: call.tenantId }),
     );

@@ -14,7 +14,8 @@ const MAX_PAGE_TENANTS = 1000;
 
 export function convertConsumer(message: ConsumerMessage): Consumer {
   const { tenant, name, generation, lag, startOffset, endOffset, discardedOffset } = message;
-  return { tenant, name, position: new Position(message), generation, lag, startOffset, endOffset, discardedOffset };
+  const position = new Position({ tenantId: message.tenantId, logEpoch: message.logEpoch, offset: message.offset });
+  return { tenant, name, position, generation, lag, startOffset, endOffset, discardedOffset };
 }
 
 /** Returns the fields of a request for `selection`. */

@@ -40,12 +40,11 @@ export function splitKey(key: Key): [string, Uint8Array] {
   return typeof key === "string" ? [key, NO_BYTES] : ["", key];
 }
 
-/** Returns the time in a `key` that is a UUIDv7, which an earlier process may have sent, or else the current time. */
-export function chooseFirstSentTime(key: Key | undefined): Date {
-  const now = Date.now();
-  if (typeof key !== "string" || !UUID_V7.test(key)) return new Date(now);
+/** Returns the time in a `key` that is a UUIDv7, which an earlier process may have sent. */
+export function findCreationTime(key: Key | undefined): Date | undefined {
+  if (typeof key !== "string" || !UUID_V7.test(key)) return undefined;
   const time = Number.parseInt(key.slice(0, 8) + key.slice(9, 13), 16);
-  return new Date(time >= MIN_KEY_TIME && time < now ? time : now);
+  return time >= MIN_KEY_TIME && time < Date.now() ? new Date(time) : undefined;
 }
 
 export function convertDate(date: Date, name: string): Timestamp {

@@ -1,3 +1,5 @@
+import { validateOptions } from "./options.js";
+
 /** An offset in whichever log has the tenant's name now. A number must be a safe integer. */
 export type Offset = bigint | number;
 
@@ -13,6 +15,7 @@ export class Position {
   readonly offset: bigint;
 
   constructor(fields: { tenantId?: bigint; logEpoch?: bigint; offset?: Offset } = {}) {
+    validateOptions("Position", fields);
     this.tenantId = convertUint64(fields.tenantId ?? 0n, "tenantId");
     this.logEpoch = convertUint64(fields.logEpoch ?? 0n, "logEpoch");
     this.offset = convertUint64(fields.offset ?? 0n, "offset");

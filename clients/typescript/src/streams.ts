@@ -4,6 +4,7 @@ import { isMap } from "node:util/types";
 import { createArgumentError } from "./errors.js";
 import { Reason } from "./generated/fairlog/v1/failure_pb.js";
 import { measureText } from "./keys.js";
+import { isPlainObject } from "./options.js";
 import { convertUint64 } from "./position.js";
 import type { AppendOptions } from "./types.js";
 
@@ -56,9 +57,8 @@ export function convertStreamFields(recordCount: number, options: AppendOptions)
   return { streams: [...streams], expectedVersions: versions, cost: nameBytes + names.length * STREAM_COST };
 }
 
-/** Any other object, such as a promise, has no entries, and would drop the check without an error. */
 function convertVersions(versions: object): Record<string, bigint> {
-  if (!isMap(versions) && Object.prototype.toString.call(versions) !== "[object Object]") {
+  if (!isMap(versions) && !isPlainObject(versions)) {
     throw new TypeError(`expectedVersions is ${versions}, expected a plain object or a Map`);
   }
   const entries = isMap(versions) ? [...versions] : Object.entries(versions);

@@ -46,6 +46,10 @@ export class Writer {
   private endPosition?: Position;
   private lastOutcome?: Promise<unknown>;
   private firstError?: FairlogError;
+  /** Of an append that was not issued. It follows all pending and waiting ones. */
+  private submitError?: unknown;
+  /** As of `currentEpoch`, the positions of `logEpoch` up to `endOffset` had survived. Set by POSITION_DISCARDED. */
+  private retained?: { logEpoch: bigint; endOffset: bigint; currentEpoch: bigint };
   /** Of further appends. */
   private refusal?: Failure;
 
@@ -64,20 +68,14 @@ export class Writer {
    * Issues an append, and returns the promise of its outcome as `result`. Results settle in order, and need not be
    * awaited, because `flush` throws the first error.
    *
-   * It waits only while the writer has `maxPendingAppends` or 64 MiB pending. If it throws, as it does once an earlier
-   * append has failed, the append was not issued.
+   * It waits only while the writer has `maxPendingAppends` or 64 MiB pending. If it throws, the append was not issued,
+   * and has failed the writer.
    */
   async submit(
     records: readonly RecordData[],
     options: SubmitOptions = {},
   ): Promise<{ result: Promise<AppendResult> }> {
-    if ((options as AppendOptions).afterKey !== undefined || (options as AppendOptions).signal !== undefined) {
-      throw createArgumentError("append has an afterKey or a signal, which the writer sets itself");
-    }
-    const append = new Append(this.tenant, records, options, this.defaults);
-    const refusal = this.dispatcher.session.isClosed ? CLOSED : this.refusal;
-    if (refusal) throw append.createError(refusal, this.firstError);
-    const entry: Entry = { append, outcome: new Deferred() };
+    const entry: Entry = { append: this.createAppend(records, options), outcome: new Deferred() };
     this.lastOutcome = entry.outcome.promise.catch(() => {});
     if (this.waiting.length > 0 || !this.hasCapacity()) {
       entry.admission = new Deferred();
@@ -93,7 +91,8 @@ export class Writer {
   /** Waits for the outcomes of the appends submitted so far, and throws the error of the first that has failed. */
   async flush(): Promise<void> {
     await this.lastOutcome;
-    if (this.firstError) throw this.firstError;
+    const error = this.firstError ?? this.submitError;
+    if (error) throw error;
   }
 
   /** Refuses further appends, and flushes. */
@@ -104,6 +103,28 @@ export class Writer {
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
+  }
+
+  /** Validates an append. An error refuses the later ones too, which would otherwise be stored behind a gap. */
+  private createAppend(records: readonly RecordData[], options: AppendOptions): Append {
+    try {
+      if (options.afterKey !== undefined || options.signal !== undefined) {
+        throw createArgumentError("append has an afterKey or a signal, which the writer sets itself");
+      }
+      const append = new Append(this.tenant, records, options, this.defaults);
+      const refusal = this.dispatcher.session.isClosed ? CLOSED : this.refusal;
+      if (refusal) throw append.createError(refusal, this.firstError ?? this.submitError);
+      return append;
+    } catch (error) {
+      if (!this.refusal) {
+        this.refusal = createRefusal(
+          Reason.PREDECESSOR_MISSING,
+          `the writer's earlier append was not issued: ${error}`,
+        );
+        this.submitError = error;
+      }
+      throw error;
+    }
   }
 
   private hasCapacity(): boolean {
@@ -136,30 +157,55 @@ export class Writer {
     this.chainEnd = undefined;
   }
 
-  /** Makes `append` depend on the writer's acknowledged appends. */
+  /** Makes `append` depend on the caller's position and on the writer's acknowledged appends. */
   private bindAppend(append: Append): Append {
-    if (this.endPosition) {
-      const { tenantId, logEpoch, offset } = this.endPosition;
-      const { request } = append;
-      if (!append.isPinned) [append.tenantId, append.isPinned] = [tenantId, true];
-      // The earlier epoch with the higher offset covers both positions.
-      const takesEpoch = append.hasReadPosition ? logEpoch < request.afterLogEpoch : offset > request.afterOffset;
-      if (takesEpoch) request.afterLogEpoch = logEpoch;
-      if (offset > request.afterOffset) request.afterOffset = offset;
+    const { request } = append;
+    if (this.endPosition && !append.isPinned) [append.tenantId, append.isPinned] = [this.endPosition.tenantId, true];
+    request.afterOffset = 0n;
+    // A request has one position. The earlier epoch with the higher offset fails whenever either of the two would.
+    for (const position of [append.afterPosition, this.endPosition]) {
+      if (!position?.offset) continue;
+      const logEpoch = this.findLatestEpoch(position);
+      if (!request.afterOffset || logEpoch < request.afterLogEpoch) request.afterLogEpoch = logEpoch;
+      if (position.offset > request.afterOffset) request.afterOffset = position.offset;
     }
     return append;
   }
 
-  /** Sends one attempt of the first pending append, unless it is on its way to `node` as a link of a chain. */
+  /** Returns the latest epoch that is known to have all records before `position`. */
+  private findLatestEpoch({ logEpoch, offset }: Position): bigint {
+    const { retained } = this;
+    return retained?.logEpoch === logEpoch && offset <= retained.endOffset ? retained.currentEpoch : logEpoch;
+  }
+
+  /** Sends one attempt of the first pending append, again if only the merger of two positions was refused. */
   private readonly sendFirst = async (append: Append, node: Node): Promise<AppendResult> => {
+    for (;;) {
+      const sentEpoch = append.request.afterLogEpoch;
+      try {
+        return await this.sendChain(append, node);
+      } catch (error) {
+        const { reason, endOffset, logEpoch } = requireAttemptError(error).failure;
+        if (reason !== Reason.POSITION_DISCARDED) throw error;
+        this.retained = { logEpoch: sentEpoch, endOffset, currentEpoch: logEpoch };
+        if (this.bindAppend(append).request.afterLogEpoch <= sentEpoch) throw error;
+      }
+    }
+  };
+
+  /** Sends the first pending append, unless it is on its way to `node` as a link of a chain. */
+  private async sendChain(append: Append, node: Node): Promise<AppendResult> {
     if (append.request.bulk) return this.dispatcher.sendAppend(append, node);
     const link = this.pending[0]?.send;
     try {
       if (link?.stream.node === node) {
+        link.submitTime = performance.now(); // Its attempt starts only now.
         try {
           return await link.waitForResult();
         } catch (error) {
-          if (requireAttemptError(error).failure.reason !== Reason.PREDECESSOR_MISSING) throw error;
+          // A link has named the positions of its own time, which `sendFirst` does not know.
+          const { reason } = requireAttemptError(error).failure;
+          if (reason !== Reason.PREDECESSOR_MISSING && reason !== Reason.POSITION_DISCARDED) throw error;
         }
       }
       this.breakChain();
@@ -171,7 +217,7 @@ export class Writer {
       this.breakChain();
       throw error;
     }
-  };
+  }
 
   private extendChain(entry: Entry): void {
     const { append } = entry;
@@ -183,7 +229,8 @@ export class Writer {
     }
     this.bindAppend(append);
     append.route = previous.append.route;
-    append.tenantId ||= previous.append.tenantId;
+    // The ID of an earlier chain can be that of a deleted tenant.
+    if (!append.isPinned) append.tenantId = previous.append.tenantId;
     this.chainEnd = entry.send = previous.stream.submitAppend(append, previous);
   }
 

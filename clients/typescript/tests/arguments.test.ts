@@ -50,6 +50,39 @@ test("an invalid append names its cause", async () => {
   }
 });
 
+test("every call refuses options that it does not know", async () => {
+  await using client = new Client({ endpoints, token: "t" });
+  const calls: Record<string, (options: never) => unknown> = {
+    append: (options) => client.append("t", ["a"], options),
+    consume: (options) => client.consume("c", () => {}, options),
+    createWriter: (options) => client.createWriter("t", options),
+    deleteConsumer: (options) => client.deleteConsumer("t", "c", options),
+    getConsumer: (options) => client.getConsumer("t", "c", options),
+    getConsumerLag: (options) => client.getConsumerLag("c", options),
+    listConsumers: (options) => client.listConsumers("t", options),
+    lookupKey: (options) => client.lookupKey("t", "k", options),
+    putConsumer: (options) => client.putConsumer("t", "c", 0, options),
+    read: (options) => client.read("t", 0, options),
+    readStream: (options) => client.readStream("t", "s", options),
+    resolveKey: (options) => client.resolveKey("t", "k", options),
+    tail: (options) => client.tail({ t: 0 }, options),
+    trim: (options) => client.trim("t", 0, options),
+  };
+  const methodNames = Object.getOwnPropertyNames(Client.prototype).filter((name) => !Object.hasOwn(calls, name));
+  assert.deepEqual(methodNames, ["constructor", "close"]);
+  calls.Client = (options) => new Client(options);
+  calls.Position = (options) => new Position(options);
+  calls.submit = (options) => client.createWriter("t").submit(["a"], options);
+  await client.close(); // A call that passes validation fails at once.
+  for (const [name, call] of Object.entries(calls)) {
+    await assert.rejects(async () => call({ backwards: true } as never), /unknown option backwards/, name);
+    for (const options of [5, new Map(), Promise.resolve({})]) {
+      await assert.rejects(async () => call(options as never), /expected a plain object/, name);
+    }
+  }
+  await assert.rejects(client.readStream("t", "s", { backward: "false" as never }), /backward is of type string/);
+});
+
 test("invalid endpoints are refused", () => {
   for (const invalid of [[], "127.0.0.1:7400", ["node1"], ["http://node1:7400"], ["a:1,b:2"]]) {
     assert.throws(() => new Client({ endpoints: invalid as string[], token: "t" }), /host:port/);

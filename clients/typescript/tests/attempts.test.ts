@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { getEventListeners, once } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { Position } from "fairlog";
 import { Outcome, Reason } from "fairlog/v1/failure_pb";
@@ -151,17 +152,54 @@ test("an append that waits for a reduced window is throttled", async () => {
   await assert.rejects(node.client.append("t", ["a"], { timeoutMs: 50 }), { name: "ThrottledError" });
 });
 
-test("a writer checks the position of expected versions and its own", async () => {
+test("a writer checks the caller's position and its own", async () => {
+  const cases: [string, bigint, string[]][] = [
+    ["7:2:5", 4n, ["2:11"]],
+    ["7:2:5", 5n, ["2:11", "3:11"]],
+    ["7:4:20", 10n, ["3:20"]],
+    ["7:4:20", 11n, ["3:20", "4:20"]],
+  ];
+  for (const expectedVersions of [undefined, { s: 1 }]) {
+    for (const [given, endOffset, expectedPositions] of cases) {
+      await using node = await MockNode.start();
+      const writer = node.client.createWriter("t", { attemptTimeoutMs: 60_000, maxAttempts: 1 });
+      await writer.submit(["a"]);
+      node.storeAppend(await node.receiveAppend(), 10n);
+      await writer.flush();
+      await writer.submit(["a"], { expectedVersions, afterPosition: Position.parse(given) });
+      for (const [index, expected] of expectedPositions.entries()) {
+        const request = await node.receiveAppend();
+        assert.equal(`${request.afterLogEpoch}:${request.afterOffset}`, expected);
+        if (index > 0) node.storeAppend(request, 30n);
+        else
+          node.failAppend(request, { outcome: NOT_STORED, reason: Reason.POSITION_DISCARDED, endOffset, logEpoch: 5n });
+      }
+      await (expectedPositions.length > 1 ? writer.close() : assert.rejects(writer.close(), /POSITION_DISCARDED/));
+    }
+  }
+});
+
+test("a writer stops at an invalid append, behind those that wait", async () => {
+  await using node = await MockNode.start();
+  const writer = node.client.createWriter("t", { maxPendingAppends: 1 });
+  const submissions = Promise.allSettled(["a", "b", "", "c"].map((key) => writer.submit(["a"], { key })));
+  for (const offset of [0n, 1n]) node.storeAppend(await node.receiveAppend(), offset);
+  const reasons = (await submissions).map((result) => result.status === "rejected" && result.reason.reason);
+  assert.deepEqual(reasons, [false, false, "INVALID_ARGUMENT", "PREDECESSOR_MISSING"]);
+  await assert.rejects(writer.close(), /key has 0 bytes/);
+});
+
+test("a writer sets firstSentTime at the first send", async () => {
   await using node = await MockNode.start();
   const writer = node.client.createWriter("t");
-  await writer.submit(["a"]);
-  node.storeAppend(await node.receiveAppend(), 10n);
-  await writer.flush();
-  for (const [given, expected] of Object.entries({ "7:2:5": [2n, 11n], "7:4:20": [3n, 20n] })) {
-    await writer.submit(["a"], { expectedVersions: { s: 1 }, afterPosition: Position.parse(given) });
-    const request = await node.receiveAppend();
-    assert.deepEqual([request.afterLogEpoch, request.afterOffset], expected);
-  }
+  await writer.submit(["a"], { key: "k" });
+  const { result } = await writer.submit(["a"], { key: "k" }); // An equal key waits for its predecessor's result.
+  const first = await node.receiveAppend();
+  await sleep(5); // A Date has whole milliseconds.
+  const resultTime = Date.now();
+  node.storeAppend(first);
+  node.storeAppend(await node.receiveAppend());
+  assert.ok((await result).firstSentTime.getTime() >= resultTime);
 });
 
 test("a writer resends its chain behind the acknowledged position", async () => {

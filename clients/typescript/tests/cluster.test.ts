@@ -135,6 +135,16 @@ test("only calls without a position follow a reused name", async () => {
   assert.deepEqual(await readLog(), ["new", "new"]);
 });
 
+test("a new writer follows a reused name", async () => {
+  await client.append(tenant, ["old"]);
+  await cluster.runCommand("tenant", "delete", tenant, "--yes");
+  await cluster.runCommand("tenant", "create", tenant);
+  const writer = client.createWriter(tenant);
+  for (let index = 0; index < 5; index++) await writer.submit(["new"]);
+  await writer.close();
+  assert.deepEqual(await readLog(), Array(5).fill("new"));
+});
+
 test("a tail reports a missing tenant, follows the others, and ends with its signal", async () => {
   const errors: FairlogError[] = [];
   const controller = new AbortController();

@@ -100,8 +100,8 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
       case "GetConsumer":
       case "DeleteConsumer": {
         const request = fromJson(PutConsumerRequestSchema, line.request); // It has the fields of all three.
-        const { tenant, name, expectedGeneration } = request;
-        const options = { ...retry, expectedGeneration, key: request.idempotencyKey };
+        const { tenant, name, logEpoch, offset, expectedGeneration, idempotencyKey: key } = request;
+        const options = { ...retry, expectedGeneration };
         if (line.method === "DeleteConsumer") {
           await client.deleteConsumer(tenant, name, options);
           writeReply(DeleteConsumerResponseSchema, {});
@@ -109,7 +109,7 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
         }
         const consumer = await (line.method === "GetConsumer"
           ? client.getConsumer(tenant, name, retry)
-          : client.putConsumer(tenant, name, new fairlog.Position(request), options));
+          : client.putConsumer(tenant, name, new fairlog.Position({ logEpoch, offset }), { ...options, key }));
         writeReply(ConsumerSchema, { ...consumer, offset: consumer.position.offset });
         break;
       }

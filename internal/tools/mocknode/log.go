@@ -37,7 +37,9 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 	logEpoch := uint64(len(n.epochEndOffsets) + 1)
 	switch {
 	case request.AfterLogEpoch != 0 && request.AfterLogEpoch < logEpoch && request.AfterOffset > n.epochEndOffsets[request.AfterLogEpoch-1]:
-		return refuse(fairlogv1.Reason_POSITION_DISCARDED)
+		result := refuse(fairlogv1.Reason_POSITION_DISCARDED)
+		result.Failure.EndOffset, result.Failure.LogEpoch = n.epochEndOffsets[request.AfterLogEpoch-1], logEpoch
+		return result
 	case entry.recordCount > 0 && entry.digest == digest:
 		return &fairlogv1.AppendResult{FirstOffset: entry.firstOffset, RecordCount: entry.recordCount, Duplicate: true, LogEpoch: logEpoch}
 	case entry.recordCount > 0:

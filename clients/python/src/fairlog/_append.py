@@ -1,10 +1,11 @@
 """The call of an append."""
 
 from collections.abc import Sequence
+from datetime import UTC, datetime
 
 from fairlog._call import Call
 from fairlog._errors import FairlogError, create_argument_error, create_refusal
-from fairlog._keys import choose_first_sent_time, generate_key, set_timestamp, split_key
+from fairlog._keys import find_creation_time, generate_key, set_timestamp, split_key
 from fairlog._streams import compute_stream_cost
 from fairlog._types import AppendOptions, AppendResult, Key, Position, RetryPolicy, convert_position
 from fairlog.v1 import log_pb2
@@ -47,9 +48,11 @@ class Append(Call):
         key = options.get("key")
         text_key, binary_key = (generate_key(), b"") if key is None else split_key(key)
         self.key: Key = text_key or binary_key
-        self.first_sent_time = options.get("first_sent_time") or choose_first_sent_time("" if key is None else text_key)
         self.request = request = log_pb2.AppendRequest(tenant=tenant, idempotency_key=text_key, records=records)
-        set_timestamp(request.first_sent_time, self.first_sent_time, "first_sent_time")
+        # The default is set at the first send: after a long backlog, the key would otherwise look expired.
+        self._first_sent_time = options.get("first_sent_time") or (find_creation_time(text_key) if key else None)
+        if self._first_sent_time:
+            set_timestamp(request.first_sent_time, self._first_sent_time, "first_sent_time")
         if has_streams:
             # A node that does not know these fields finds no key, and refuses the append instead of skipping the check.
             request.idempotency_key, request.stream_idempotency_key = "", binary_key or text_key.encode()
@@ -69,10 +72,12 @@ class Append(Call):
             position = convert_position(expected_offset)
             request.expected_offset, self._log_epoch = position.offset, position.log_epoch
             tenant_id = _merge_tenant_id(tenant_id, position)
-        if after_position := options.get("after_position"):
+        self.after_position = after_position = options.get("after_position")
+        if after_position is not None:
+            if not isinstance(after_position, Position):
+                raise TypeError(f"after_position is of type {type(after_position).__name__}, expected a Position")
             request.after_log_epoch, request.after_offset = after_position.log_epoch, after_position.offset
             tenant_id = _merge_tenant_id(tenant_id, after_position)
-        self.has_read_position = bool(expected_versions and request.after_offset)  # A writer must not replace it.
 
         retry = options.get("retry") or retry
         if self.is_bulk:
@@ -83,10 +88,17 @@ class Append(Call):
         if tenant_id or self._log_epoch:  # Protobuf checks the ranges here instead of in a shared stream.
             request.tenant_id, request.log_epoch = tenant_id, self._log_epoch
 
+    def _fix_first_sent_time(self) -> datetime:
+        if not self._first_sent_time:
+            self._first_sent_time = datetime.now(UTC)
+            set_timestamp(self.request.first_sent_time, self._first_sent_time, "first_sent_time")
+        return self._first_sent_time
+
     def prepare_request(self, now: float) -> log_pb2.AppendRequest:
         """Set the fields that depend on the attempt."""
         request = self.request
         request.tenant_id = self.tenant_id
+        self._fix_first_sent_time()
         if self._log_epoch:
             request.log_epoch = self.omit_ambiguous_epoch(self._log_epoch)
         # The node stops earlier than the client, so that an append that is still queued ends as a refusal.
@@ -106,7 +118,7 @@ class Append(Call):
             self.tenant_id,
             result.log_epoch,
             self.key,
-            self.first_sent_time,
+            self._fix_first_sent_time(),
         )
         return self.result
 
@@ -114,7 +126,7 @@ class Append(Call):
         if self.request.stream_idempotency_key and last_failure.message.startswith("idempotency_key is empty"):
             last_failure = _STREAMS_UNSUPPORTED
         error = super().create_error(last_failure)
-        error.key, error.first_sent_time = self.key, self.first_sent_time
+        error.key, error.first_sent_time = self.key, self._fix_first_sent_time()
         return error
 
 

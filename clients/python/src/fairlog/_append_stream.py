@@ -7,9 +7,10 @@ from collections import OrderedDict
 import grpc
 
 from fairlog._append import Append
-from fairlog._call import TOKEN_REASONS, AttemptError, find_failure
+from fairlog._call import CANCELED, TOKEN_REASONS, AttemptError, find_failure
 from fairlog._errors import create_refusal
 from fairlog._node import Lane, Node
+from fairlog._tasks import handle_cancellation
 from fairlog._types import AppendResult
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import NOT_STORED, UNKNOWN, Failure, Reason
@@ -93,7 +94,7 @@ class AppendStream:
         self._wakeup = asyncio.Event()
         self._in_flight: dict[int, Send] = {}
         self._last_request_id = 0
-        node.session.start_task(self._run_stream())
+        handle_cancellation(node.session.start_task(self._run_stream()), lambda: self._close_queues(CANCELED))
 
     def submit_append(self, append: Append, predecessor: Send | None = None) -> Send:
         """Queue `append` behind the others of its tenant. It is stored only if `predecessor` stores its own append."""

@@ -1,22 +1,25 @@
 """The client for asyncio."""
 
 import math
-from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from datetime import datetime
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 import grpc
 
 from fairlog._append import Append
 from fairlog._call import Call
-from fairlog._consume import Worker, report_final_error
+from fairlog._consume import Worker
 from fairlog._consumers import ConsumerCalls, ConsumerLag, convert_consumer, create_lag_request
 from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError
+from fairlog._fork import check_fork
 from fairlog._keys import set_timestamp, split_key
 from fairlog._node import Node, Session
 from fairlog._streams import measure_stream_name
-from fairlog._tail import Tail, report_error
+from fairlog._tail import Tail
+from fairlog._tail_iterator import AsyncTailIterator
+from fairlog._tasks import capture_arguments
 from fairlog._types import (
     AppendOptions,
     AppendResult,
@@ -63,6 +66,7 @@ class AsyncClient:
         credentials: grpc.ChannelCredentials | None = None,
         retry: RetryPolicy | None = None,
     ) -> None:
+        check_fork()
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints is {endpoints!r}, expected a list with at least one host:port")
         for endpoint in endpoints:
@@ -86,7 +90,10 @@ class AsyncClient:
         """Fail every unfinished call with its true outcome, and close the connections."""
         await self._dispatcher.close()
 
-    async def append(self, tenant: str, records: Sequence[bytes], **options: Unpack[AppendOptions]) -> AppendResult:
+    @capture_arguments
+    def append(
+        self, tenant: str, records: Sequence[bytes], **options: Unpack[AppendOptions]
+    ) -> Coroutine[Any, Any, AppendResult]:
         """Store 1 to 65,536 `records` of at most 16 MiB atomically. Concurrent appends are batched, and have no order.
 
         If the task is canceled, the outcome is unknown.
@@ -98,7 +105,7 @@ class AsyncClient:
             KeyConflictError: The key is stored with other records.
         """
         append = Append(tenant, records, options, self._retry)
-        return await self._dispatcher.run_call(append, self._dispatcher.send_append)
+        return self._dispatcher.run_call(append, self._dispatcher.send_append)
 
     def create_writer(
         self, tenant: str, *, max_pending_appends: int = DEFAULT_MAX_PENDING_APPENDS, retry: RetryPolicy | None = None
@@ -222,7 +229,7 @@ class AsyncClient:
 
         return await self._dispatcher.run_call(Call(tenant, end.tenant_id, retry or self._retry), send_request)
 
-    async def tail(
+    def tail(
         self,
         positions: Mapping[str, Position | int] | None = None,
         *,
@@ -233,32 +240,26 @@ class AsyncClient:
         """Follow tenants from their `positions`, and those that `options` select, with no gap or repeat.
 
         Once it has reached a leader, it resumes after any node failure, leader change or move, with no time limit.
+        After a canceled wait, as in `asyncio.wait_for`, the iterator continues with the next batch.
 
         Args:
             on_error: Receives an error that ends one `tenant`, such as `OffsetTrimmedError`, while the others go on.
                 Without it, the iterator raises that error. The iterator ends once no tenant is left.
         """
-        tail = self._create_tail(positions or {}, max_bytes, options)
-        try:
-            while event := await tail.receive_event():
-                if isinstance(event, TailBatch):
-                    yield event
-                else:
-                    report_error(event, on_error)
-        finally:
-            tail.stop_followers()
+        return AsyncTailIterator(self._create_tail(positions or {}, max_bytes, options), on_error)
 
     def _create_tail(self, positions: Mapping[str, Position | int], max_bytes: int, options: TailOptions) -> Tail:
         return Tail(self._dispatcher, positions, max_bytes, self._retry, options)
 
-    async def consume(
+    @capture_arguments
+    def consume(
         self,
         consumer: str,
         handler: Callable[[TailBatch], Awaitable[object]],
         *,
         on_error: Callable[[FairlogError], object] | None = None,
         **options: Unpack[ConsumeOptions],
-    ) -> None:
+    ) -> Coroutine[Any, Any, None]:
         """Await `handler` for the records from the consumer's positions on, and commit the position after each batch.
 
         Each record is handled at least once, and a tenant's records in order. The call first takes each tenant over,
@@ -268,18 +269,7 @@ class AsyncClient:
             on_error: Receives an error that ends one `tenant`, such as `GenerationMismatchError`, while the others go
                 on. Without it, the call raises that error, except that of a deleted tenant which `tenants` lacks.
         """
-        worker = self._create_worker(consumer, options)
-        with report_final_error() as final_errors:
-            try:
-                while event := await worker.tail.receive_event():
-                    if isinstance(event, TailBatch):
-                        if event.records:
-                            await handler(event)
-                        worker.record_handled(event)
-                    else:
-                        worker.report_error(event, on_error)
-            finally:
-                final_errors.append(await worker.finish())
+        return self._create_worker(consumer, options).run_handler(handler, on_error)
 
     def _create_worker(self, consumer: str, options: ConsumeOptions) -> Worker:
         return Worker(self._dispatcher, consumer, options, self._retry)
@@ -327,7 +317,8 @@ class AsyncClient:
         response_type = consumer_pb2.DeleteConsumerResponse
         await self._consumers.call_leader("DeleteConsumer", request, response_type, retry or self._retry)
 
-    async def get_consumer_lag(
+    @capture_arguments
+    def get_consumer_lag(
         self,
         name: str,
         *,
@@ -335,11 +326,16 @@ class AsyncClient:
         include_missing: bool = False,
         retry: RetryPolicy | None = None,
         **selection: Unpack[TenantSelection],
-    ) -> ConsumerLag:
+    ) -> Coroutine[Any, Any, ConsumerLag]:
         """Return a consumer in all tenants of the token, in those of `selection`, or in `tenants`.
 
         Args:
             include_missing: Also returns the tenants without it, with generation 0 and their oldest retained record.
         """
         request = create_lag_request(name, include_missing=include_missing, **selection)
-        return (await self._consumers.fetch_lag(request, tenants, retry or self._retry))[0]
+        names = tenants if tenants is None or isinstance(tenants, str) else list(tenants)
+
+        async def fetch_lag() -> ConsumerLag:
+            return (await self._consumers.fetch_lag(request, names, retry or self._retry))[0]
+
+        return fetch_lag()

@@ -9,7 +9,7 @@ from google.protobuf.any_pb2 import Any
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-from fairlog._errors import FairlogError, create_argument_error, create_error
+from fairlog._errors import FairlogError, create_argument_error, create_error, create_refusal
 from fairlog._types import RetryPolicy
 from fairlog.v1.failure_pb2 import NOT_STORED, UNKNOWN, Failure, Reason
 
@@ -27,6 +27,8 @@ ROUTING_REASONS = frozenset({Reason.NOT_LEADER, Reason.UNAVAILABLE, Reason.LEADE
 TRANSIENT_REASONS = ROUTING_REASONS | {Reason.TENANT_MOVING, Reason.THROTTLED, Reason.TIMEOUT, Reason.INTERNAL}
 # Another token may be accepted. A token for a deleted tenant stays valid, and gets TENANT_NOT_FOUND.
 TOKEN_REASONS = frozenset({Reason.UNAUTHENTICATED, Reason.PERMISSION_DENIED, Reason.TENANT_NOT_FOUND})
+
+CANCELED = create_refusal(Reason.UNAVAILABLE, "the program has canceled a task of the client")
 
 _REASONS_BY_CODE = {
     grpc.StatusCode.DEADLINE_EXCEEDED: Reason.TIMEOUT,

@@ -6,17 +6,19 @@ import functools
 import inspect
 import os
 import threading
-from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Generator, Mapping, Sequence
 from datetime import datetime
-from typing import Self, TypeVar, Unpack
+from typing import Any, Self, TypeVar, Unpack
 
 import grpc
 
+from fairlog._append import Append
 from fairlog._async_client import DEFAULT_MAX_PENDING_APPENDS, AsyncClient
 from fairlog._consume import report_final_error
 from fairlog._consumers import ConsumerLag
 from fairlog._errors import FairlogError
-from fairlog._tail import report_error
+from fairlog._tail import Tail, report_error
+from fairlog._tail_iterator import TailIterator
 from fairlog._types import (
     AppendOptions,
     AppendResult,
@@ -54,13 +56,13 @@ class _LoopThread:
         if threading.current_thread() is self._thread:
             raise RuntimeError("a callback has called a blocking method, which would deadlock")
 
-    def wait_for_result(self, awaitable: Awaitable[Result]) -> Result:
-        self.check_caller()
-
-        async def await_result() -> Result:
-            return await awaitable
-
-        future = asyncio.run_coroutine_threadsafe(await_result(), self.loop)
+    def wait_for_result(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        try:
+            self.check_caller()
+        except RuntimeError:
+            coroutine.close()
+            raise
+        future = asyncio.run_coroutine_threadsafe(coroutine, self.loop)
         try:
             return future.result()
         finally:
@@ -89,7 +91,13 @@ class Writer:
     ) -> concurrent.futures.Future[AppendResult]:
         """See `AsyncWriter.submit`. The future's callbacks run on the client's thread, and must not block."""
         self._thread.check_caller()
-        append = self._writer._create_append(records, options)
+        try:
+            return self._submit_append(self._writer._create_append(records, options))
+        except BaseException as error:
+            self._thread.loop.call_soon_threadsafe(self._writer._record_submit_error, error)
+            raise
+
+    def _submit_append(self, append: Append) -> concurrent.futures.Future[AppendResult]:
         outcome: concurrent.futures.Future[AppendResult] = concurrent.futures.Future()
         outcome.set_running_or_notify_cancel()
 
@@ -106,6 +114,7 @@ class Writer:
             try:
                 self._writer._issue_append(append).add_done_callback(copy_outcome)
             except FairlogError as error:
+                self._writer._record_submit_error(error)
                 outcome.set_exception(error)
 
         if append.is_bulk or self._writer._get_refusal():
@@ -198,7 +207,13 @@ class Client:
         **options: Unpack[TailOptions],
     ) -> Generator[TailBatch, None, None]:
         """Follow tenants from their `positions`. See `AsyncClient.tail`. `on_error` runs on the iterating thread."""
-        tail = self._client._create_tail(positions or {}, max_bytes, options)
+        return TailIterator(
+            self._generate_batches(self._client._create_tail(positions or {}, max_bytes, options), on_error)
+        )
+
+    def _generate_batches(
+        self, tail: Tail, on_error: Callable[[FairlogError], object] | None
+    ) -> Generator[TailBatch, None, None]:
         try:
             while event := self._thread.wait_for_result(tail.receive_event()):
                 if isinstance(event, TailBatch):

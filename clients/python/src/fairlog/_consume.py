@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
 from fairlog._consumers import ConsumerCalls, create_lag_request
@@ -30,6 +30,7 @@ class _Claim:
     commit_time: float
     handled: Position
     committer: asyncio.Task[None] | None = None  # It stays set after a failure, so no other commit follows.
+    open_put: tuple[Position, str] | None = None  # With its key. It is repeated if the program cancels the committer.
 
 
 class Worker:
@@ -63,6 +64,21 @@ class Worker:
         self._stopped = asyncio.Event()
         self._commit_errors: list[FairlogError] = []  # Until the caller has received them.
 
+    async def run_handler(
+        self, handler: Callable[[TailBatch], Awaitable[object]], on_error: Callable[[FairlogError], object] | None
+    ) -> None:
+        with report_final_error() as final_errors:
+            try:
+                while event := await self.tail.receive_event():
+                    if isinstance(event, TailBatch):
+                        if event.records:
+                            await handler(event)
+                        self.record_handled(event)
+                    else:
+                        self.report_error(event, on_error)
+            finally:
+                final_errors.append(await self.finish())
+
     def report_error(self, error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> None:
         """Handle the error that has ended one tenant. It can run on any thread."""
         with contextlib.suppress(ValueError):
@@ -72,9 +88,8 @@ class Worker:
         if on_error or error.reason != "TENANT_NOT_FOUND" or self._has_named_tenants:
             report_error(error, on_error)
 
-    async def _put_position(self, current: Consumer, position: Position) -> Consumer:
-        """Repeat a put, with one key, until its outcome is known."""
-        key = secrets.token_hex(16)
+    async def _put_position(self, current: Consumer, position: Position, key: str) -> Consumer:
+        """Repeat a put until its outcome is known."""
         if stored := await self._batcher.try_put(current, position, key):
             return stored
         await self._put_slots.acquire()
@@ -93,7 +108,7 @@ class Worker:
         """Store the consumer's own position, and return the consumer that the put has replaced."""
         while True:
             try:
-                taken = await self._put_position(found, found.position)
+                taken = await self._put_position(found, found.position, secrets.token_hex(16))
             except FairlogError as error:
                 if error.reason != "GENERATION_MISMATCH":
                     raise
@@ -114,9 +129,12 @@ class Worker:
         claim.handled = batch.next_position
         if not claim.committer:
             self._dispatcher.close_callbacks.add(self._stopped.set)
-            claim.committer = self._dispatcher.start_caller(self._commit_positions(claim))
-            self._committers.add(claim.committer)
-            claim.committer.add_done_callback(self._committers.discard)
+            self._start_committer(claim)
+
+    def _start_committer(self, claim: _Claim) -> None:
+        claim.committer = self._dispatcher.start_caller(self._commit_positions(claim))
+        self._committers.add(claim.committer)
+        claim.committer.add_done_callback(self._committers.discard)
 
     async def _commit_positions(self, claim: _Claim) -> None:
         loop, position = asyncio.get_running_loop(), None
@@ -124,14 +142,14 @@ class Worker:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(claim.commit_time + self._interval):
                     await self._stopped.wait()
-            position = claim.handled
+            position, key = claim.open_put = claim.open_put or (claim.handled, secrets.token_hex(16))
             try:
-                claim.committed = await self._put_position(claim.committed, position)
+                claim.committed = await self._put_position(claim.committed, position, key)
             except FairlogError as error:
                 if (self._stopped.is_set() or self.tail.end_tenant(error)) and error.reason != "TENANT_NOT_FOUND":
                     self._commit_errors.append(error)
                 return
-            claim.commit_time = loop.time()
+            claim.commit_time, claim.open_put = loop.time(), None
         claim.committer = None
 
     async def finish(self) -> FairlogError | None:
@@ -139,6 +157,9 @@ class Worker:
         self.tail.stop_followers()
         self._stopped.set()
         self._dispatcher.close_callbacks.discard(self._stopped.set)
+        for claim in self._claims.values():
+            if claim.committer and claim.committer.cancelling():  # By a shutdown handler that cancels every task.
+                self._start_committer(claim)
         if self._committers:
             _, unfinished = await asyncio.wait(self._committers, timeout=FINAL_COMMIT_TIMEOUT)
             for committer in unfinished:

@@ -12,8 +12,10 @@ from fairlog._append import Append
 from fairlog._append_stream import AppendStream
 from fairlog._call import ROUTING_REASONS, TOKEN_REASONS, TRANSIENT_REASONS, AttemptError, Call
 from fairlog._errors import create_refusal
+from fairlog._fork import check_fork
 from fairlog._node import Lane, Node, Response, Result, Session
 from fairlog._router import Router
+from fairlog._tasks import start_task
 from fairlog._types import AppendResult
 from fairlog._upload import upload_append
 from fairlog.v1.failure_pb2 import NOT_STORED, Failure, Reason
@@ -40,10 +42,23 @@ class Dispatcher:
         self._callers: set[asyncio.Task[None]] = set()
         self._arming_timer: asyncio.TimerHandle | None = None
         self._streams: dict[Node, AppendStream] = {}
+        self._loop: asyncio.AbstractEventLoop | None = None
+
+    def bind_loop(self) -> asyncio.AbstractEventLoop:
+        """Return the running event loop, which must be that of the client's first call."""
+        loop = asyncio.get_running_loop()
+        if loop is not self._loop:
+            check_fork()
+            if self._loop:
+                raise RuntimeError(
+                    "the AsyncClient belongs to another event loop: create one for each loop, or use fairlog.Client"
+                )
+            self._loop = loop
+        return loop
 
     async def run_call(self, call: CallType, send: Callable[[CallType, Node], Awaitable[Result]]) -> Result:
         """Await `send` at the tenant's leader until it returns, or raise the `FairlogError` that ends `call`."""
-        loop, router = asyncio.get_running_loop(), self._router
+        loop, router = self.bind_loop(), self._router
         now = loop.time()
         deadline = now + call.timeout
         call.attempt_deadline = min(now + call.attempt_timeout, deadline)
@@ -136,10 +151,7 @@ class Dispatcher:
 
     def start_caller(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run a `coroutine` that makes calls. `close` does not cancel it, but waits until it has seen them fail."""
-        task = asyncio.create_task(coroutine)
-        self._callers.add(task)
-        task.add_done_callback(self._callers.discard)
-        return task
+        return start_task(coroutine, self._callers)
 
     def open_stream(self, node: Node) -> AppendStream:
         """Return the append stream of `node`, which is started if there is none."""

@@ -40,14 +40,13 @@ def split_key(key: Key) -> tuple[str, bytes]:
         return "", encoded
 
 
-def choose_first_sent_time(key: str) -> datetime:
-    """Return the time in a `key` that is a UUIDv7, which an earlier process may have sent, or else the current time."""
-    now = datetime.now(UTC)
+def find_creation_time(key: str) -> datetime | None:
+    """Return the time in a `key` that is a UUIDv7, which an earlier process may have sent."""
     if match := _UUID_V7.fullmatch(key):
         seconds = int(match[1] + match[2], 16) // 1000
-        if _MIN_KEY_SECONDS <= seconds < now.timestamp():
+        if _MIN_KEY_SECONDS <= seconds < time.time():
             return datetime.fromtimestamp(seconds, UTC)
-    return now
+    return None
 
 
 def set_timestamp(timestamp: Timestamp, value: datetime, name: str) -> None:

@@ -14,6 +14,7 @@ from google.protobuf.message import Message
 
 from fairlog._call import AttemptError, Call, find_failure
 from fairlog._errors import create_refusal
+from fairlog._tasks import start_task
 from fairlog.v1.cluster_pb2 import GetRoutesRequest, GetRoutesResponse
 from fairlog.v1.failure_pb2 import Reason
 
@@ -74,10 +75,7 @@ class Session:
 
     def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run `coroutine` until it ends or the client closes."""
-        task = asyncio.create_task(coroutine)
-        self.tasks.add(task)
-        task.add_done_callback(self.tasks.discard)
-        return task
+        return start_task(coroutine, self.tasks)
 
     def fetch_token(self) -> str:
         """Return the current token. An exception of `get_token` refuses the attempt."""
@@ -117,7 +115,7 @@ class Node:
         self.address = address
         self.id = 0  # Of the node that should answer. 0 for an endpoint that is no node's address.
         self.calls: set[Call] = set()  # Those whose current attempt waits for this node.
-        self.is_watched = False
+        self.watcher: asyncio.Task[None] | None = None
         self.response_time = -math.inf
         self._channels: dict[Lane, grpc.aio.Channel] = {}
 
@@ -176,5 +174,5 @@ class Node:
             return error
 
     async def close_channels(self) -> None:
-        for channel in self._channels.values():
-            await channel.close()
+        while self._channels:  # Even a closed channel keeps the thread of grpc.aio running.
+            await self._channels.popitem()[1].close()

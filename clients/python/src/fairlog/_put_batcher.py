@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 
 from fairlog._call import Call
 from fairlog._consumers import convert_consumer
@@ -27,7 +28,8 @@ class PutBatcher:
         """The result is None unless the put has succeeded. It can then still take effect, so a repeat needs `key`."""
         if self._request is None or len(self._results) == MAX_BATCH_PUTS:
             self._request, self._results = PutConsumersRequest(), []
-            self._dispatcher.start_caller(self._send_batch(self._request, self._results))
+            sender = self._dispatcher.start_caller(self._send_batch(self._request, self._results))
+            sender.add_done_callback(functools.partial(self._end_batch, self._request, self._results))
         self._request.puts.add(
             tenant=current.tenant,
             name=current.name,
@@ -52,6 +54,15 @@ class PutBatcher:
             with contextlib.suppress(FairlogError):
                 response = await self._dispatcher.run_call(Call(None, 0, _ONE_ATTEMPT), send_request)
         for index, result in enumerate(results):
-            is_stored = index < len(response.results) and response.results[index].HasField("consumer")
+            if not result.done() and index < len(response.results) and response.results[index].HasField("consumer"):
+                result.set_result(convert_consumer(response.results[index].consumer))
+
+    def _end_batch(
+        self, request: PutConsumersRequest, results: list[asyncio.Future[Consumer | None]], _: object
+    ) -> None:
+        """Report the puts that have not succeeded, even if the batch's task was canceled."""
+        if self._request is request:
+            self._request = None
+        for result in results:
             if not result.done():
-                result.set_result(convert_consumer(response.results[index].consumer) if is_stored else None)
+                result.set_result(None)

@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from fairlog._call import TRANSIENT_REASONS, AttemptError, Call
+from fairlog._call import CANCELED, TRANSIENT_REASONS, AttemptError, Call
 from fairlog._errors import create_refusal
 from fairlog._node import Node, Session
+from fairlog._tasks import handle_cancellation
 from fairlog.v1.cluster_pb2 import GetRoutesResponse
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
@@ -42,6 +43,10 @@ class _Lookup:
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     error: AttemptError | None = None
     routes: dict[str, Route] = field(default_factory=dict)
+
+    def cancel(self) -> None:
+        self.error = AttemptError(CANCELED)
+        self.finished.set()
 
 
 class Router:
@@ -86,9 +91,9 @@ class Router:
 
     async def _look_up_route(self, tenant: str, *, local_only: bool) -> Route | None:
         lookup = self._next_lookups.get(local_only)
-        if not lookup or len(lookup.tenants) == MAX_LOOKUP_TENANTS:
+        if not lookup or lookup.error or len(lookup.tenants) == MAX_LOOKUP_TENANTS:
             lookup = self._next_lookups[local_only] = _Lookup()
-            self._session.start_task(self._run_lookup(lookup, local_only))
+            handle_cancellation(self._session.start_task(self._run_lookup(lookup, local_only)), lookup.cancel)
         lookup.tenants.add(tenant)
         await lookup.finished.wait()
         if lookup.error:
@@ -205,9 +210,8 @@ class Router:
     def watch_call(self, call: Call, node: Node) -> None:
         """Add `call` to `node.calls`, whose attempts end if the node falls silent and is replaced."""
         node.calls.add(call)
-        if not node.is_watched:
-            node.is_watched = True
-            self._session.start_task(self._watch_node(node))
+        if not node.watcher or node.watcher.done():
+            node.watcher = self._session.start_task(self._watch_node(node))
 
     async def _watch_node(self, node: Node) -> None:
         loop = asyncio.get_running_loop()
@@ -218,7 +222,6 @@ class Router:
             if delay <= 0 and node.calls:
                 await self._probe_node(node)
                 delay = PROBE_DELAY
-        node.is_watched = False
 
     async def _probe_node(self, node: Node) -> None:
         """Search for the successors of `node` while it does not answer. Silence alone ends no attempt."""

@@ -1,19 +1,21 @@
 """Follows the logs of many tenants."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field, replace
 
 import grpc
 
-from fairlog._call import TRANSIENT_REASONS, AttemptError, Call, find_failure
+from fairlog._call import CANCELED, TRANSIENT_REASONS, AttemptError, Call, find_failure
 from fairlog._consumers import ConsumerCalls
 from fairlog._discovery import Discovery
 from fairlog._dispatcher import Dispatcher, send_unary
-from fairlog._errors import FairlogError, OffsetTrimmedError, create_argument_error
+from fairlog._errors import FairlogError, OffsetTrimmedError, create_argument_error, create_error
 from fairlog._node import Lane, Node
 from fairlog._streams import MAX_NAME_BYTES
+from fairlog._tasks import handle_cancellation
 from fairlog._types import Consumer, Position, RetryPolicy, TailBatch, TailOptions, convert_position, convert_records
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
@@ -108,7 +110,7 @@ class Tail:
         """Runs before a found tenant is followed, and returns its current consumer."""
         self._retry = retry
         self._dispatcher = dispatcher
-        self._has_started = False
+        self._loop: asyncio.AbstractEventLoop | None = None  # Set once the followers have started.
         self._searcher: asyncio.Task[None] | None = None
         self._is_searching = self._discovery.has_work()  # Until the consumer has taken the searcher's last event.
         self._cursors = {
@@ -128,7 +130,7 @@ class Tail:
 
     async def receive_event(self) -> TailBatch | FairlogError | None:
         """Return the next batch, the error that ends one tenant, or None once no tenant is left."""
-        if not self._has_started:
+        if self._dispatcher.bind_loop() is not self._loop:
             await self._start_followers()
         while self._cursors or self._is_searching:
             event = await self._events.get()
@@ -152,28 +154,40 @@ class Tail:
             if task:
                 task.cancel()
 
+    def stop_from_any_thread(self) -> None:
+        """Stop the followers without waiting, as the garbage collector needs."""
+        if self._loop:
+            with contextlib.suppress(RuntimeError):  # The loop is closed.
+                self._loop.call_soon_threadsafe(self.stop_followers)
+
     def end_tenant(self, error: FairlogError) -> bool:
         """Stop following the tenant of `error`, which becomes its last event. Return False if it has ended already."""
         cursor = self._cursors.get(error.tenant)
         if not (cursor and cursor.follower and cursor.tenant_id == error.tenant_id):
             return False
-        cursor.stream = None
         cursor.follower.cancel()
+        cursor.stream = cursor.follower = None
         self._events.put_nowait(_TenantEnd(cursor, error))
         return True
 
     async def _start_followers(self) -> None:
         if self._cursors:
             await self._check_cluster()
-        self._has_started = True
+        self._loop = asyncio.get_running_loop()
         for cursor in self._cursors.values():
             self._add_cursor(cursor)
         if self._is_searching:
             self._searcher = self._dispatcher.start_caller(self._search_tenants())
+            handle_cancellation(self._searcher, self._report_cancellation)
 
     def _add_cursor(self, cursor: _Cursor) -> None:
         self._cursors[cursor.tenant] = cursor
         cursor.follower = self._dispatcher.start_caller(self._follow_tenant(cursor))
+        handle_cancellation(cursor.follower, lambda: self._report_cancellation() if cursor.follower else None)
+
+    def _report_cancellation(self) -> None:
+        """End the tail for a consumer that outlives the cancellation of its tasks."""
+        self._events.put_nowait(_SearchEnd(create_error(CANCELED)))
 
     def _remove_cursor(self, cursor: _Cursor) -> bool:
         """Report whether `cursor` was still followed."""

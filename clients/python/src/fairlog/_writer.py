@@ -3,17 +3,18 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 from fairlog._append import Append
 from fairlog._append_stream import Send
-from fairlog._call import AttemptError
+from fairlog._call import CANCELED, AttemptError
 from fairlog._dispatcher import CLOSED, Dispatcher
-from fairlog._errors import FairlogError, create_argument_error, create_refusal
+from fairlog._errors import FairlogError, create_argument_error, create_error, create_refusal
 from fairlog._node import Node
-from fairlog._types import AppendOptions, AppendResult, RetryPolicy
+from fairlog._tasks import capture_arguments, handle_cancellation
+from fairlog._types import AppendOptions, AppendResult, Position, RetryPolicy
 from fairlog.v1.failure_pb2 import Failure, Reason
 
 MAX_PENDING_BYTES = 64 << 20
@@ -53,7 +54,11 @@ class AsyncWriter:
         self._chain_end: Send | None = None  # None unless the next append can follow it.
         self._last_result: AppendResult | None = None  # The acknowledged append with the highest offset.
         self._first_error: FairlogError | None = None
+        self._submit_error: Exception | None = None  # Of an append that was not issued. It follows all pending ones.
         self._refusal: Failure | None = None  # Of further appends.
+        # As of _current_epoch, the positions of this epoch up to this offset had survived. Set by POSITION_DISCARDED.
+        self._retained_end = Position()
+        self._current_epoch = 0
         self._submission_lock = asyncio.Lock()
         self._progress = asyncio.Event()
         self._delivered_count = 0
@@ -65,53 +70,77 @@ class AsyncWriter:
         if exception_type is None:
             await self.close()
         elif issubclass(exception_type, Exception):
-            with contextlib.suppress(FairlogError):
+            with contextlib.suppress(Exception):
                 await self.close()
 
-    async def submit(self, records: Sequence[bytes], **options: Unpack[AppendOptions]) -> asyncio.Future[AppendResult]:
+    @capture_arguments
+    def submit(
+        self, records: Sequence[bytes], **options: Unpack[AppendOptions]
+    ) -> Coroutine[Any, Any, asyncio.Future[AppendResult]]:
         """Issue an append, and return the future of its outcome. Futures complete in order, and need not be awaited.
 
-        It waits only while the writer has `max_pending_appends` or 64 MiB pending. If it raises, as it does once an
-        earlier append has failed, the append was not issued. Canceling the future does not cancel the append.
+        It waits only while the writer has `max_pending_appends` or 64 MiB pending. If it raises or is canceled, the
+        append was not issued, and has failed the writer. Canceling the future does not cancel the append.
         """
-        return await self._submit_append(self._create_append(records, options))
+        try:
+            return self._submit_append(self._create_append(records, options))
+        except Exception as error:
+            return self._submit_append(error)
 
     def _create_append(self, records: Sequence[bytes], options: AppendOptions) -> Append:
         if options.get("after_key") is not None:
             raise create_argument_error("append has an after_key, which the writer sets itself")
         return Append(self._tenant, records, options, self._retry)
 
-    async def _submit_append(self, append: Append) -> asyncio.Future[AppendResult]:
-        async with self._submission_lock:
-            while len(self._pending) >= self._max_pending_appends or self._pending_bytes >= MAX_PENDING_BYTES:
-                await self._wait_for_progress()
-            return self._issue_append(append)
+    async def _submit_append(self, append: Append | Exception) -> asyncio.Future[AppendResult]:
+        """Issue `append` behind the earlier submissions, or raise the error that has replaced it."""
+        self._dispatcher.bind_loop()
+        try:
+            async with self._submission_lock:
+                if isinstance(append, Exception):
+                    raise append
+                while len(self._pending) >= self._max_pending_appends or self._pending_bytes >= MAX_PENDING_BYTES:
+                    await self._wait_for_progress()
+                return self._issue_append(append)
+        except BaseException as error:
+            self._record_submit_error(error)
+            raise
+
+    def _record_submit_error(self, error: BaseException) -> None:
+        """Refuse the appends behind one that was not issued."""
+        if not self._refusal:
+            message = f"the writer's earlier append was not issued: {error!r}"
+            self._refusal = create_refusal(Reason.PREDECESSOR_MISSING, message)
+            self._submit_error = error if isinstance(error, Exception) else create_error(self._refusal)
 
     def _get_refusal(self) -> Failure | None:
         return CLOSED if self._dispatcher.is_closed else self._refusal
 
     def _issue_append(self, append: Append) -> asyncio.Future[AppendResult]:
         if refusal := self._get_refusal():
-            raise append.create_error(refusal) from self._first_error
+            raise append.create_error(refusal) from self._first_error or self._submit_error
         entry = _Entry(append, asyncio.get_running_loop().create_future())
         self._pending.append(entry)
         self._pending_bytes += append.cost
         if len(self._pending) == 1:
-            self._dispatcher.start_caller(self._store_appends())
+            handle_cancellation(self._dispatcher.start_caller(self._store_appends()), self._abandon_appends)
         self._extend_chain(entry)
         return entry.outcome
 
     async def flush(self) -> None:
         """Wait for the outcomes of the appends submitted so far, and raise the error of the first that has failed."""
-        submitted_count = self._delivered_count + len(self._pending)
+        self._dispatcher.bind_loop()
+        async with self._submission_lock:
+            submitted_count = self._delivered_count + len(self._pending)
         while self._delivered_count < submitted_count:
             await self._wait_for_progress()
-        if self._first_error:
-            raise self._first_error
+        if error := self._first_error or self._submit_error:
+            raise error
 
     async def close(self) -> None:
         """Refuse further appends, and flush."""
-        self._refusal = self._refusal or _WRITER_CLOSED
+        async with self._submission_lock:
+            self._refusal = self._refusal or _WRITER_CLOSED
         await self.flush()
 
     async def _wait_for_progress(self) -> None:
@@ -128,36 +157,56 @@ class AsyncWriter:
             except FairlogError as error:
                 await self._fail_appends(error)
             else:
-                last = self._last_result
-                if not last or result.first_offset > last.first_offset:  # A duplicate can be older.
-                    self._last_result = result
                 self._deliver_first(result)
         self._chain_end = None
 
     def _bind_append(self, append: Append) -> Append:
-        """Make `append` depend on the writer's acknowledged appends."""
+        """Make `append` depend on the caller's position and on the writer's acknowledged appends."""
+        positions = []
+        if (given := append.after_position) and given.offset:
+            positions.append(self._update_epoch(given.log_epoch, given.offset))
         if last := self._last_result:
             if not append.is_pinned:
                 append.tenant_id, append.is_pinned = last.tenant_id, True
-            end_offset, request = last.first_offset + last.record_count, append.request
-            if append.has_read_position:  # The earlier epoch with the higher offset covers both positions.
-                request.after_log_epoch = min(request.after_log_epoch, last.log_epoch)
-                request.after_offset = max(request.after_offset, end_offset)
-            elif end_offset > request.after_offset:
-                request.after_log_epoch, request.after_offset = last.log_epoch, end_offset
+            positions.append(self._update_epoch(last.log_epoch, last.first_offset + last.record_count))
+        if positions:
+            # A request has one position. The earlier epoch with the higher offset fails whenever either one would.
+            append.request.after_log_epoch = min(positions[0][0], positions[-1][0])
+            append.request.after_offset = max(positions[0][1], positions[-1][1])
         return append
 
+    def _update_epoch(self, log_epoch: int, offset: int) -> tuple[int, int]:
+        """Return a position in the latest epoch that is known to have all records before it."""
+        is_retained = offset <= self._retained_end.offset and log_epoch == self._retained_end.log_epoch
+        return self._current_epoch if is_retained else log_epoch, offset
+
     async def _send_first(self, append: Append, node: Node) -> AppendResult:
-        """Send one attempt of the first pending append, unless it is on its way to `node` as a link of a chain."""
+        """Send one attempt of the first pending append, again if only the merger of two positions was refused."""
+        while True:
+            sent_epoch = append.request.after_log_epoch
+            try:
+                return await self._send_chain(append, node)
+            except AttemptError as error:
+                if error.failure.reason != Reason.POSITION_DISCARDED:
+                    raise
+                self._retained_end = Position(log_epoch=sent_epoch, offset=error.failure.end_offset)
+                self._current_epoch = error.failure.log_epoch
+                if self._bind_append(append).request.after_log_epoch <= sent_epoch:
+                    raise
+
+    async def _send_chain(self, append: Append, node: Node) -> AppendResult:
+        """Send the first pending append, unless it is on its way to `node` as a link of a chain."""
         first = self._pending[0]
         if append.is_bulk:
             return await self._dispatcher.send_append(append, node)
         try:
             if first.send and first.send.stream.node is node:
+                first.send.submit_time = first.send.stream.loop.time()  # Its attempt starts only now.
                 try:
                     return await first.send.wait_for_result()
                 except AttemptError as error:
-                    if error.failure.reason != Reason.PREDECESSOR_MISSING:
+                    # A link has named the positions of its own time, which `_send_first` does not know.
+                    if error.failure.reason not in (Reason.PREDECESSOR_MISSING, Reason.POSITION_DISCARDED):
                         raise
             self._break_chain()
             self._chain_end = send = self._dispatcher.open_stream(node).submit_append(append)
@@ -177,7 +226,9 @@ class AsyncWriter:
             self._chain_end = None  # It is sent once it is the first.
             return
         self._bind_append(append)
-        append.route, append.tenant_id = previous.append.route, append.tenant_id or previous.append.tenant_id
+        append.route = previous.append.route
+        if not append.is_pinned:  # The ID of an earlier chain can be that of a deleted tenant.
+            append.tenant_id = previous.append.tenant_id
         self._chain_end = entry.send = previous.stream.submit_append(append, previous)
 
     def _break_chain(self) -> None:
@@ -187,27 +238,46 @@ class AsyncWriter:
                 entry.send.withdraw()
                 entry.send = None
 
-    async def _fail_appends(self, error: FairlogError) -> None:
+    def _fail_first(self, error: FairlogError) -> Failure:
+        """End the writer at its first pending append, and return the refusal of the later ones."""
         message = f"the writer's earlier append with key {error.key!r} failed: {error}"
         self._first_error, self._refusal = error, create_refusal(Reason.PREDECESSOR_MISSING, message)
         self._break_chain()
-        loop = asyncio.get_running_loop()
+        self._deliver_first(error)
+        return self._refusal
+
+    async def _fail_appends(self, error: FairlogError) -> None:
+        refusal, loop = self._fail_first(error), asyncio.get_running_loop()
         deadline = loop.time() + DRAIN_TIMEOUT
-        outcome: AppendResult | FairlogError = error
-        while self._deliver_first(outcome):
+        while self._pending:
             append = self._pending[0].append
             while append.open_send_count and not append.result:
                 if self._dispatcher.is_closed or loop.time() > deadline:
                     break
                 await asyncio.sleep(DRAIN_TIMEOUT / 100)
-            outcome = append.result or append.create_error(self._refusal)
+            self._deliver_first(append.result or append.create_error(refusal))
 
-    def _deliver_first(self, outcome: AppendResult | FairlogError) -> bool:
-        """Complete the first pending append, and report whether another is pending."""
+    def _abandon_appends(self) -> None:
+        """Give each pending append its true outcome, because the task that stores them was canceled."""
+        self._break_chain()
+        while self._pending:
+            append = self._pending[0].append
+            if append.result:
+                self._deliver_first(append.result)
+            elif self._first_error and self._refusal:
+                self._deliver_first(append.create_error(self._refusal))
+            else:
+                self._fail_first(append.create_error(CANCELED))
+
+    def _deliver_first(self, outcome: AppendResult | FairlogError) -> None:
+        """Complete the first pending append."""
         entry = self._pending.popleft()
         self._pending_bytes -= entry.append.cost
         self._delivered_count += 1
         self._progress.set()
+        last = self._last_result
+        if isinstance(outcome, AppendResult) and (not last or outcome.first_offset > last.first_offset):
+            self._last_result = outcome  # A duplicate can be older.
         if entry.outcome.cancelled():
             pass
         elif isinstance(outcome, AppendResult):
@@ -215,4 +285,3 @@ class AsyncWriter:
         else:
             entry.outcome.set_exception(outcome)
             entry.outcome.exception()  # flush reports the failure, so asyncio need not log it.
-        return bool(self._pending)
