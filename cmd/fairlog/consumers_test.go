@@ -198,11 +198,12 @@ func TestConsumersOfAnIdleTenantAreRestoredAndErased(t *testing.T) {
 
 func TestConsumersAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, metadata.MinFormatVersion, 3)
+	c := startRelease(t, metadata.FormatVersion4, 3)
 	c.checkCommand("tenant create shop", "", 0, "")
 	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
 		if nodeID > 1 {
 			c.checkHTTPResponse(1, c.GetAdminToken(), "PUT /v1/tenants/shop/consumers/projector", "{}", http.StatusConflict, "upgradeeverynode")
+			c.checkCommand(c.addressNode(1, "token create --tenant shop --scopes consume"), "", 1, "upgrade every node")
 		}
 		c.checkCommand("consumer put shop projector 0", "", 1, "upgrade every node")
 		c.applyToNodes(c.Terminate, nodeID)
@@ -215,10 +216,13 @@ func TestConsumersAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 
 func TestRestoreOfConsumersNeedsAnUpgrade(t *testing.T) {
 	t.Parallel()
-	earlier, archiveURL := startRelease(t, metadata.MinFormatVersion, 1), "file://"+t.TempDir()
+	earlier, archiveURL := startRelease(t, metadata.FormatVersion4, 1), "file://"+t.TempDir()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=20ms"}})
 	c.checkCommand("tenant create shop", "", 0, "")
 	c.checkCommand("consumer put shop projector 0", "", 0, "")
 	c.waitForUploads()
-	earlier.checkCommand("restore --archive-url "+archiveURL, "", 1, "consumers need format version 4")
+	earlier.checkCommand("restore --archive-url "+archiveURL, "", 1, "consumers or streams need format version 5")
+	if output, err := earlier.runReleasedCLI(metadata.FormatVersion4, "restore --archive-url "+archiveURL); err == nil || !strings.Contains(output, "has format version 3") {
+		t.Errorf("the restore of 2c5a5ba7: error = %v, output = %q, expected a refusal of the version", err, output)
+	}
 }

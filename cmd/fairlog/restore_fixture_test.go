@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -77,15 +76,6 @@ func TestVersion4ArchiveIsRestored(t *testing.T) {
 		}
 		c.verifyRestoredRecords(tenant)
 		c.verifyRestoredKeys(tenant)
-		consumers, err := c.sdk.ListConsumers(c.newContext(), tenant.Name)
-		c.requireNoError(err)
-		offsets := map[string]uint64{}
-		for _, consumer := range consumers {
-			offsets[consumer.Name] = consumer.Position.Offset
-		}
-		if !maps.EqualFunc(offsets, tenant.Consumers, func(offset uint64, expected fixture.Consumer) bool { return offset == expected.Offset }) {
-			t.Errorf("offsets of the consumers of %s = %v, expected those of %v", tenant.Name, offsets, tenant.Consumers)
-		}
 		_, versions := tenant.ListRecords()
 		_, err = c.sdk.Append(c.newContext(), client.AppendRequest{Tenant: tenant.Name, Records: [][]byte{nil}, ExpectedVersions: versions})
 		c.requireNoError(err)

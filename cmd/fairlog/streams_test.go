@@ -41,6 +41,65 @@ func TestStreamsThroughTheCommandLine(t *testing.T) {
 	c.checkStdout("read-stream ledger other --current-version", "1\n")
 }
 
+func TestKeyOfAnAppendWithOtherStreamsIsAConflict(t *testing.T) {
+	t.Parallel()
+	archiveURL := "file://" + t.TempDir()
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 2, ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=20ms"}})
+	c.checkCommand("tenant create ledger --group 1", "", 0, "")
+	const transfer = "-100\n+100\n"
+	variants := []string{"", "--stream a --stream b", "--stream b --stream a", "--stream a --stream c", "--stream a"}
+	for keyIndex, streams := range variants {
+		c.checkCommand(fmt.Sprintf("append ledger --key k%d %s", keyIndex, streams), transfer, 0, "appended 2 records")
+	}
+	checkRetries := func(c *processCluster) {
+		for keyIndex := range variants {
+			for index, streams := range variants {
+				if commandLine := fmt.Sprintf("append ledger --key k%d %s", keyIndex, streams); index == keyIndex {
+					c.checkCommand(commandLine+" --expected-version other=7", transfer, 0, "duplicate")
+				} else {
+					c.checkCommand(commandLine, transfer, exitFailure, "KEY_CONFLICT")
+				}
+			}
+		}
+	}
+	checkRetries(c)
+	c.checkCommand("trim ledger 4 --yes", "", 0, "")
+	c.checkCommand("tenant move ledger 2", "", 0, "")
+	checkRetries(c)
+	c.waitForUploads()
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --archive-url "+archiveURL, "", 0, "")
+	checkRetries(target)
+}
+
+// Each append is retried at leaders of both releases, and after the upgrade.
+func TestRetryOfAnAppendWithStreamsIsADuplicateThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startRelease(t, metadata.FormatVersion4, 3)
+	c.checkCommand("tenant create ledger --group 1", "", 0, "")
+	keyCount := 0
+	appendAndRetry := func() {
+		keyCount++
+		for index := range keyCount {
+			expectedText := fmt.Sprint("offset ", index)
+			c.checkCommand(fmt.Sprintf("append ledger --key k%d --stream a", index), "record\n", 0, expectedText)
+		}
+	}
+	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+		for _, leaderID := range []uint32{1, 3} {
+			c.transferLeadership(1, leaderID)
+			appendAndRetry()
+		}
+		c.applyToNodes(c.Terminate, nodeID)
+		c.startNodesWithRelease(metadata.MaxFormatVersion, nodeID)
+		c.requireNoError(c.WaitUntilReady(c.newContext()))
+	}
+	c.waitForUpgrade()
+	appendAndRetry()
+	appendAndRetry()
+	c.checkCommand(fmt.Sprintf("append ledger --key k%d --stream b", keyCount-1), "record\n", exitFailure, "KEY_CONFLICT")
+}
+
 // getStream returns the HTTP status of a read of the stream "/".
 func (c *processCluster) getStream(nodeID uint32, token string) int {
 	request, err := http.NewRequestWithContext(c.newContext(), http.MethodGet, "http://"+c.describeNode(nodeID).HTTPAddress+"/v1/tenants/ledger/streams/%2F", nil)
@@ -186,10 +245,10 @@ func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 
 func TestRestoreOfStreamsNeedsAnUpgrade(t *testing.T) {
 	t.Parallel()
-	earlier, archiveURL := startRelease(t, metadata.MinFormatVersion, 1), "file://"+t.TempDir()
+	earlier, archiveURL := startRelease(t, metadata.FormatVersion4, 1), "file://"+t.TempDir()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=20ms"}})
 	c.checkCommand("tenant create ledger", "", 0, "")
 	c.checkCommand("append ledger --stream account", "first\n", 0, "")
 	c.waitForUploads()
-	earlier.checkCommand("restore --archive-url "+archiveURL, "", 1, "streams need format version 4")
+	earlier.checkCommand("restore --archive-url "+archiveURL, "", 1, "streams need format version 5")
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
 
-// runPreviousCLI runs commandLine with the program of format version 3, and returns its output.
-func (c *processCluster) runPreviousCLI(commandLine string) (string, error) {
-	process := exec.CommandContext(c.newContext(), getReleaseBinary(c.t, metadata.FormatVersion3), strings.Fields(commandLine)...)
+// runReleasedCLI runs commandLine with the program of formatVersion, and returns its output.
+func (c *processCluster) runReleasedCLI(formatVersion uint32, commandLine string) (string, error) {
+	process := exec.CommandContext(c.newContext(), getReleaseBinary(c.t, formatVersion), strings.Fields(commandLine)...)
 	process.Dir, process.Env = c.directory, c.environment
 	output, err := process.CombinedOutput()
 	return string(output), err
@@ -28,9 +28,13 @@ func (c *processCluster) transferLeadership(groupID, nodeID uint32) {
 // Node 1 runs this release and leads group 1. Node 2 runs the previous release and leads group 2.
 func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
 	t.Parallel()
+	runForRollingUpgrades(t, testLogCopiesBetweenReleases)
+}
+
+func testLogCopiesBetweenReleases(t *testing.T, previousVersion uint32) {
 	archiveURL := "file://" + t.TempDir()
 	c := startProcessCluster(t, localcluster.Options{
-		Binary: getReleaseBinary(t, metadata.FormatVersion3), NodeCount: 3, GroupCount: 2,
+		Binary: getReleaseBinary(t, previousVersion), NodeCount: 3, GroupCount: 2,
 		ArchiveURL: archiveURL, ExtraArguments: []string{"--archive-interval=100ms"},
 	})
 	expectedRecords := ""
@@ -81,10 +85,10 @@ func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
 		target.checkCommand(restoreCommand, "", 0, "")
 		checkPayments(target)
 	}
-	restoreWithThisCLI(metadata.FormatVersion3)
+	restoreWithThisCLI(previousVersion)
 	target := startRestoreTarget(t)
-	if output, err := target.runPreviousCLI(restoreCommand); err != nil {
-		t.Fatalf("the previous release's restore of format version 3: %v: %s", err, output)
+	if output, err := target.runReleasedCLI(previousVersion, restoreCommand); err != nil {
+		t.Fatalf("the previous release's restore of format version %d: %v: %s", previousVersion, err, output)
 	}
 	checkPayments(target)
 
@@ -92,18 +96,18 @@ func TestUpgradeCopiesLogsBetweenReleases(t *testing.T) {
 	c.startNodesWithRelease(metadata.MaxFormatVersion, 2, 3)
 	c.waitForUpgrade()
 	movePayments(1)
-	appendPayment("format version 4")
-	restoreWithThisCLI(metadata.FormatVersion3)
+	appendPayment("after the upgrade")
+	restoreWithThisCLI(previousVersion)
 	restoreWithThisCLI(metadata.MaxFormatVersion)
 	target = startRestoreTarget(t)
-	if output, err := target.runPreviousCLI(restoreCommand); err == nil || !strings.Contains(output, "has format version 2, expected 1") {
-		t.Errorf("the previous release's restore of format version 4: error = %v, output = %q, expected a refusal of the version", err, output)
+	if output, err := target.runReleasedCLI(metadata.FormatVersion3, restoreCommand); err == nil || !strings.Contains(output, "has format version 2, expected 1") {
+		t.Errorf("c141ecf's restore of this release's archive: error = %v, output = %q, expected a refusal of the version", err, output)
 	}
 }
 
 func TestUpgradeRestoresTheArchiveOfEachRelease(t *testing.T) {
 	t.Parallel()
-	for _, formatVersion := range []uint32{metadata.FormatVersion2, metadata.FormatVersion3} { // The first release has no archive.
+	for _, formatVersion := range []uint32{metadata.FormatVersion2, metadata.FormatVersion3, metadata.FormatVersion4} { // The first release has no archive.
 		t.Run(fmt.Sprint("formatVersion=", formatVersion), func(t *testing.T) {
 			archiveURL := "file://" + t.TempDir()
 			c := startProcessCluster(t, localcluster.Options{

@@ -45,6 +45,16 @@ func runForOlderReleases(t *testing.T, test func(t *testing.T, formatVersion uin
 	}
 }
 
+// runForRollingUpgrades runs test for each earlier release whose nodes run beside this one.
+func runForRollingUpgrades(t *testing.T, test func(t *testing.T, formatVersion uint32)) {
+	for formatVersion := metadata.MinFormatVersion; formatVersion < metadata.MaxFormatVersion; formatVersion++ {
+		t.Run(fmt.Sprint("formatVersion=", formatVersion), func(t *testing.T) {
+			t.Parallel()
+			test(t, formatVersion)
+		})
+	}
+}
+
 // startNodesWithRelease starts nodes that are down.
 func (c *processCluster) startNodesWithRelease(formatVersion uint32, nodeIDs ...uint32) {
 	binary := getReleaseBinary(c.t, formatVersion)
@@ -77,12 +87,20 @@ func (c *processCluster) waitForUpgrade() {
 // The previous release's 'fairlog check' is the load, so its SDK and its HTTP requests meet old, mixed and new nodes.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
+	runForRollingUpgrades(t, testRollingUpgradeUnderLoad)
+}
+
+func testRollingUpgradeUnderLoad(t *testing.T, previousVersion uint32) {
 	const stepTime = 3 * time.Second
-	c := startRelease(t, metadata.MinFormatVersion, 6)
+	options := localcluster.Options{Binary: getReleaseBinary(t, previousVersion), NodeCount: 6, GroupCount: 4}
+	if previousVersion >= metadata.FormatVersion4 {
+		options.ArchiveURL, options.ExtraArguments = "file://"+t.TempDir(), []string{"--shards=2", "--archive-interval=1s"}
+	}
+	c := startProcessCluster(t, options)
 	c.checkCommand("tenant create payments", "", 0, "")
 	stopAppends := c.startAppends("payments")
 	var output bytes.Buffer
-	check := exec.CommandContext(t.Context(), getReleaseBinary(t, metadata.MinFormatVersion), "check", "--duration", "40s",
+	check := exec.CommandContext(t.Context(), getReleaseBinary(t, previousVersion), "check", "--duration", "40s",
 		"--endpoints", strings.Join(c.GetEndpoints(), ","), "--token", c.GetAdminToken())
 	check.Dir, check.Stdout, check.Stderr = c.directory, &output, &output
 	c.requireNoError(check.Start())
@@ -90,7 +108,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	for _, node := range c.GetDescription().Nodes {
 		time.Sleep(stepTime)
 		if node.ID > 1 {
-			c.checkCommand(c.addressNode(1, "status"), "", 0, fmt.Sprintf("format version %d,", metadata.MinFormatVersion))
+			c.checkCommand(c.addressNode(1, "status"), "", 0, fmt.Sprintf("format version %d,", previousVersion))
 		}
 		// Both releases apply these commands, and must get the same metadata.
 		for _, nodeID := range []uint32{1, 6} {
@@ -114,11 +132,11 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	stopAppends()
 
 	c.applyToNodes(c.Terminate, 6)
-	c.startNodesWithRelease(metadata.MinFormatVersion, 6)
-	c.waitForLog(6, "format version is 4")
+	c.startNodesWithRelease(previousVersion, 6)
+	c.waitForLog(6, fmt.Sprint("format version is ", metadata.MaxFormatVersion))
 	// A machine with the previous release replaces the disk of node 6.
 	c.requireNoError(errors.Join(c.Wipe(6), c.Restart(6)))
-	c.waitForOutput("status", "node 6 supports only format version 3")
+	c.waitForOutput("status", fmt.Sprint("node 6 supports only format version ", previousVersion))
 }
 
 // A kill leaves commands in each WAL, which the new program replays by the old rules.

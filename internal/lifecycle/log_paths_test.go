@@ -318,7 +318,7 @@ func getDataFields(source *groupstate.Log) fieldValues {
 		"Phase": groupstate.Active, "Start": source.Start, "EndOffset": source.EndOffset, "EndByte": source.EndByte,
 		"FirstTime": source.FirstTime, "LastTime": source.LastTime, "KeyHorizon": source.KeyHorizon,
 		"KeyHorizonDate": source.KeyHorizonDate, "Timeline": source.Timeline, "ExpiryLimit": source.ExpiryLimit,
-		"Consumers": source.Consumers,
+		"Consumers": source.Consumers, "StreamDigestStart": source.StreamDigestStart,
 	}
 }
 

@@ -38,7 +38,7 @@ func (c *caller) getClientKeyID() clusterkey.ID { return cmp.Or(c.forwardedClien
 
 // getTokenReference names the client's token to another node: its ID, and during a key rotation "/" and the ID of its key.
 func (c *caller) getTokenReference() string {
-	if s := c.server; s.isRotatingKeys() && s.metadata.HasFormatVersion(metadata.FormatVersion4) {
+	if s := c.server; s.isRotatingKeys() && s.metadata.HasFormatVersion(metadata.FormatVersion5) {
 		return c.getClientTokenID() + "/" + c.getClientKeyID().String()
 	}
 	return c.getClientTokenID()

@@ -56,7 +56,7 @@ func (s *Server) changeKey(
 		return nil, newStatusError(newInvalidArgument("%v", err))
 	}
 	change.KeyId = uint64(keyID)
-	failure := cmp.Or(s.awaitCurrentMetadata(ctx), s.metadata.CheckFormatVersion(metadata.FormatVersion4, metadata.KeyRotationFeature))
+	failure := cmp.Or(s.awaitCurrentMetadata(ctx), s.metadata.CheckFormatVersion(metadata.FormatVersion5, metadata.KeyRotationFeature))
 	if failure == nil {
 		failure = check(ctx, keyID, request)
 	}

@@ -99,7 +99,7 @@ func (s *Server) restoreClusterState(ctx context.Context, encoded []byte) *fairl
 	}
 	ownSecret := s.options.Keys.GetRing().GetActiveKey().GetHashSecret()
 	hasSameKey := subtle.ConstantTimeCompare(state.HashSecret, ownSecret[:]) == 1
-	if !hasSameKey || !s.metadata.HasFormatVersion(metadata.FormatVersion4) {
+	if !hasSameKey || !s.metadata.HasFormatVersion(metadata.FormatVersion5) {
 		state.RetiredKeyIds = nil
 	}
 	if state.HashSecret, state.TokenSuspension = nil, nil; hasSameKey { // The archived cluster's tokens are valid here.
@@ -251,7 +251,7 @@ func (r *restoreStream) handleRequest(request *fairlogv1.RestoreLogRequest) *fai
 	if err := log.Consumers.Validate(maxRestoredPosition); err != nil {
 		return newInvalidArgument("the log has malformed consumers: %v", err)
 	}
-	if failure := metadata.CheckConsumerFormat(r.server.metadata.GetFormatVersion()); failure != nil && log.Consumers != nil {
+	if failure := metadata.CheckRestoredLogFormat(r.server.metadata.GetFormatVersion()); failure != nil && log.NeedsFormatVersion5() {
 		return failure
 	}
 	return r.runStep(nodeapi.RestoreStep{Log: log})
@@ -313,6 +313,9 @@ func (r *restoreStream) addAppend(stored *record.Append) *fairlogv1.Failure {
 	failure := checkRestoredPosition("an append", stored.FirstOffset, stored.FirstByte, stored.CommitTime)
 	if stored.HasStreams() {
 		failure = cmp.Or(failure, metadata.CheckStreamFormat(r.server.metadata.GetFormatVersion()), checkRestoredStreams(stored))
+	}
+	if stored.HasDigestedStreams() {
+		failure = cmp.Or(failure, metadata.CheckRestoredLogFormat(r.server.metadata.GetFormatVersion()))
 	}
 	if failure == nil && len(r.batch) > 0 && stored.FirstOffset > r.batch[len(r.batch)-1].GetEndOffset() {
 		failure = r.startBatch()

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/clusterkey"
@@ -23,6 +24,9 @@ func (s clusterService) CreateToken(ctx context.Context, request *fairlogv1.Crea
 	}
 	// The caller's token may be revoked, and the name may have passed to a new tenant.
 	if failure := s.awaitCurrentMetadata(ctx); failure != nil {
+		return nil, newStatusError(failure)
+	}
+	if failure := s.metadata.CheckFormatVersion(metadata.FormatVersion5, "the scope consume"); failure != nil && scopes&auth.ScopeConsume != 0 {
 		return nil, newStatusError(failure)
 	}
 	grant := auth.Grant{Subject: request.Subject, Scopes: scopes, Lifetime: request.Lifetime.AsDuration(), IssueTime: s.options.GetClusterTime()}

@@ -18,7 +18,7 @@ const consumerReadScopes = auth.ScopeRead | auth.ScopeConsume
 
 // checkConsumerFormat refuses consumers while a leader can be of a release without them.
 func (s *Server) checkConsumerFormat(ctx context.Context) *fairlogv1.Failure {
-	if s.metadata.HasFormatVersion(metadata.FormatVersion4) {
+	if s.metadata.HasFormatVersion(metadata.FormatVersion5) {
 		return nil
 	}
 	return cmp.Or(s.syncMetadata(ctx), metadata.CheckConsumerFormat(s.metadata.GetFormatVersion()))

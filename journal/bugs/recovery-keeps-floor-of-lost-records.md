@@ -29,7 +29,7 @@ A reset floor has version 0, from which a repeated recovery sees that the second
 | No checkpoint between the steps | The scan sees only flushed entries, so it restored the discarded backups |
 | `FilterPage` unchanged | It took a floor with a digest for a replaced fence, and a restore gave version 0 |
 
-**Cost.** An idle stream has two entries instead of one, in the index and in the bucket. The replicated command is unchanged.
+**Cost.** An idle stream has two entries instead of one, in the index and in the bucket. The leader puts the backups into the page of its command, so applying it is an import, as in 2c5a5ba7.
 A recovery that resets a floor takes a checkpoint, and one disk lookup for each backup of that log. That time was not measured.
 
 **Still open.** A copy that has skipped appends can lack their expired entries, and has only its floors for their versions. Those floors are kept, because a skipped version is better than a repeated one.

@@ -114,7 +114,7 @@ type ClusterServiceClient interface {
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 	ListClusterKeys(ctx context.Context, in *ListClusterKeysRequest, opts ...grpc.CallOption) (*ListClusterKeysResponse, error)
-	// ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+	// ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 5.
 	ActivateClusterKey(ctx context.Context, in *ChangeClusterKeyRequest, opts ...grpc.CallOption) (*ChangeClusterKeyResponse, error)
 	// RetireClusterKey ends the tokens and peer connections of a key that is not active.
 	RetireClusterKey(ctx context.Context, in *ChangeClusterKeyRequest, opts ...grpc.CallOption) (*ChangeClusterKeyResponse, error)
@@ -542,7 +542,7 @@ type ClusterServiceServer interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	ListClusterKeys(context.Context, *ListClusterKeysRequest) (*ListClusterKeysResponse, error)
-	// ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+	// ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 5.
 	ActivateClusterKey(context.Context, *ChangeClusterKeyRequest) (*ChangeClusterKeyResponse, error)
 	// RetireClusterKey ends the tokens and peer connections of a key that is not active.
 	RetireClusterKey(context.Context, *ChangeClusterKeyRequest) (*ChangeClusterKeyResponse, error)

@@ -87,7 +87,7 @@ const (
 	Reason_UNAVAILABLE    Reason = 3
 	Reason_DISK_FULL      Reason = 4
 	Reason_QUOTA_EXCEEDED Reason = 5
-	// The key is stored with different records. first_offset and record_count describe the original.
+	// The key is stored with different records or streams. first_offset and record_count describe the original.
 	Reason_KEY_CONFLICT Reason = 6
 	// ResolveKey fenced the key, and the attempt lacks the newest fence token.
 	Reason_KEY_FENCED Reason = 7

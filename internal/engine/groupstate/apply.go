@@ -216,7 +216,7 @@ func (x *Indexes) PutKeys(logID uint64, log *Log, envelope *record.Append) {
 
 func (x *Indexes) putKey(logID uint64, key keyindex.Key, envelope *record.Append) {
 	x.Keys.Put(logID, key, keyindex.Value{
-		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.Digest, RecordCount: envelope.RecordCount,
+		CommitTime: envelope.CommitTime, FirstOffset: envelope.FirstOffset, Digest: envelope.ComputeKeyDigest(), RecordCount: envelope.RecordCount,
 	})
 }
 

@@ -69,11 +69,14 @@ func decodeDescriptor(data []byte, elapsed int64) (*Log, error) {
 	return convertDescriptor(&d, elapsed)
 }
 
-// needsDescriptor reports whether a node that knows formatVersion passes the log on as a descriptor. Its consumers prove
+// needsDescriptor reports whether a node that knows formatVersion passes the log on as a descriptor. A later field proves
 // that the cluster has DescriptorFormatVersion, even if the node's metadata is stale, as at the target of a move.
 func (l *Log) needsDescriptor(formatVersion uint32) bool {
-	return formatVersion >= DescriptorFormatVersion || l.Consumers != nil
+	return formatVersion >= DescriptorFormatVersion || l.NeedsFormatVersion5()
 }
+
+// NeedsFormatVersion5 reports whether a program of format version 4 would misread the log.
+func (l *Log) NeedsFormatVersion5() bool { return l.Consumers != nil || l.StreamDigestStart != 0 }
 
 // mayUseFormat3 reports whether none of logs needs a descriptor.
 func mayUseFormat3[T interface{ needsDescriptor(uint32) bool }](logs map[uint64]T, formatVersion uint32) bool {

@@ -71,6 +71,8 @@ var logFields = []logField{
 		func(l *Log, d *descriptor) (*int64, *int64) { return &l.StreamRenewalTime, &d.StreamRenewalTime }),
 	bindInteger("ExpiryLimit", rules{Kept, Kept, Derived},
 		func(l *Log, d *descriptor) (*int64, *int64) { return &l.ExpiryLimit, &d.ExpiryLimit }),
+	bindInteger("StreamDigestStart", rules{Kept, Kept, Derived},
+		func(l *Log, d *descriptor) (*uint64, *uint64) { return &l.StreamDigestStart, &d.StreamDigestStart }),
 	bindField("Consumers", rules{Kept, Kept, Derived}, encodeConsumers, addNilError(decodeConsumers),
 		func(l *Log, d *descriptor) (**Consumers, **groupstatepb.Consumers) { return &l.Consumers, &d.Consumers }),
 }

@@ -56,7 +56,9 @@ type Log struct {
 	// ExpiryLimit bounds GetExpiryHorizon. It is 0 until the log has streams, and then rises to a StreamHorizon whose
 	// floors the archive has.
 	ExpiryLimit int64
-	Consumers   *Consumers
+	// StreamDigestStart is 1 plus the offset from which every key digest covers its append's streams. It is 0 before the first that does.
+	StreamDigestStart uint64
+	Consumers         *Consumers
 }
 
 func readBoundary(reader *codec.Reader) logstore.Boundary {

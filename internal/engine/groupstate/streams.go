@@ -27,6 +27,7 @@ func (x *Indexes) collectStreamVersions(logID uint64, log *Log, envelope *record
 	if len(ranges) == 0 {
 		return
 	}
+	log.updateStreamDigestStart(envelope, isCached)
 	log.InitializeExpiryLimit()
 	var cacheOwner uint64
 	if isCached {
@@ -68,6 +69,24 @@ func (x *Indexes) putStreamVersions() {
 	x.streamVersions = x.streamVersions[:0]
 }
 
+// updateStreamDigestStart precedes InitializeExpiryLimit for an append with streams. hasAppliedAll is false if l can have skipped appends.
+func (l *Log) updateStreamDigestStart(envelope *record.Append, hasAppliedAll bool) {
+	switch isDigested := envelope.HasDigestedStreams(); {
+	case !isDigested && l.StreamDigestStart != 0:
+		l.StreamDigestStart = max(l.StreamDigestStart, 1+envelope.GetEndOffset())
+	case !isDigested || l.StreamDigestStart != 0:
+	case l.ExpiryLimit == 0 && hasAppliedAll:
+		l.StreamDigestStart = 1
+	default:
+		l.StreamDigestStart = 1 + envelope.FirstOffset
+	}
+}
+
+// MayHaveUndigestedStreams reports whether the append at offset can have streams that its key digest omits.
+func (l *Log) MayHaveUndigestedStreams(offset uint64) bool {
+	return l.ExpiryLimit != 0 && (l.StreamDigestStart == 0 || 1+offset < l.StreamDigestStart)
+}
+
 // InitializeExpiryLimit records that the log has streams, none of whose entries precedes its key horizon.
 func (l *Log) InitializeExpiryLimit() {
 	if l.ExpiryLimit == 0 {
@@ -101,15 +120,15 @@ func (x *Indexes) SetHorizons(logID uint64, log *Log) {
 	x.Keys.SetStreamHorizon(logID, log.GetStreamExpiry())
 }
 
-// RenewStreams stores floors with commitTime, and then raises Log.StreamHorizon to horizon, unless that is 0.
-func (b Batch) RenewStreams(logID uint64, commitTime int64, floors []keyindex.StreamFloor, horizon int64) Batch {
-	return codec.AppendBytes(b.addFields(commandRenewStreams, logID, uint64(commitTime), uint64(horizon)), keyindex.EncodeStreamFloors(floors, commitTime))
+// RenewStreams stores page, which has floors with commitTime, and then raises Log.StreamHorizon to horizon, unless that is 0.
+func (b Batch) RenewStreams(logID uint64, commitTime int64, page []byte, horizon int64) Batch {
+	return codec.AppendBytes(b.addFields(commandRenewStreams, logID, uint64(commitTime), uint64(horizon)), page)
 }
 
 // applyRenewStreams counts the floors as fences, which copies and uploads select by their commit times.
 func (s *State) applyRenewStreams(indexes *Indexes, logID uint64, log *Log, reader *codec.Reader) {
 	commitTime, horizon := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
-	if err := indexes.Keys.PutStreamFloors(logID, reader.ReadBytes(), log.Start.Offset); err != nil {
+	if err := indexes.Keys.Import(logID, reader.ReadBytes()); err != nil {
 		panic(fmt.Sprintf("log %d: committed page of floors: %v", logID, err))
 	}
 	s.AdvanceTime(log, commitTime)

@@ -132,12 +132,12 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 		return
 	}
 	switch isStored := found && value.RecordCount > 0; {
-	case isStored && value.Digest == request.Digest && value.RecordCount == request.RecordCount:
+	case isStored && op.isRetryOf(value):
 		op.endIfLeading(func() {
 			op.reportResult(nodeapi.AppendResult{FirstOffset: value.FirstOffset, RecordCount: value.RecordCount, Duplicate: true})
 		})
 	case isStored:
-		failure := fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "the key is stored at offset %d with different records", value.FirstOffset)
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_KEY_CONFLICT, "the key is stored at offset %d with different records or streams", value.FirstOffset)
 		failure.FirstOffset, failure.RecordCount = value.FirstOffset, value.RecordCount
 		op.refuseIfLeading(failure)
 	case request.Refusal != nil:
@@ -151,6 +151,20 @@ func (op *operation) checkKey(value keyindex.Value, found bool) {
 		op.replacesFence = found && value.IsFence()
 		op.acceptWithinLimits()
 	}
+}
+
+// isRetryOf reports whether the stored append that value describes has op's records and streams.
+func (op *operation) isRetryOf(value keyindex.Value) bool {
+	request := op.request
+	switch {
+	case value.RecordCount != request.RecordCount:
+		return false
+	case !request.Streams.HasRecords():
+		return value.Digest == request.Digest
+	case value.Digest == request.Digest:
+		return op.tenant.getApplied().MayHaveUndigestedStreams(value.FirstOffset)
+	}
+	return value.Digest == record.DigestStreams(request.Digest, op.listStreamRanges(nil), request.Streams.Indexes)
 }
 
 func (op *operation) acceptWithinLimits() {

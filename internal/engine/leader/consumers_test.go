@@ -166,13 +166,13 @@ func TestQueuedConsumerChangeEndsWithItsLeadership(t *testing.T) {
 	queued.expectOutcome(t, "NOT_LEADER")
 }
 
-func TestConsumersNeedFormatVersion4(t *testing.T) {
+func TestConsumersNeedFormatVersion5(t *testing.T) {
 	f := leadertest.New(t, "a")
 	cluster := f.Metadata.Snapshot().CloneVT()
-	cluster.FormatVersion = metadata.FormatVersion3
+	cluster.FormatVersion = metadata.FormatVersion4
 	f.Metadata.Restore(cluster)
 	commitChange(f, nodeapi.ConsumerChange{}).expectOutcome(t, "FAILED_PRECONDITION")
-	cluster.FormatVersion = metadata.FormatVersion4
+	cluster.FormatVersion = metadata.FormatVersion5
 	f.Metadata.Restore(cluster)
 	commitChange(f, nodeapi.ConsumerChange{}).expectOutcome(t, "generation 1")
 	if actual, expected := f.State.MetadataVersion, f.Metadata.GetVersion(); actual != expected {

@@ -67,7 +67,7 @@ type Leadership struct {
 	isHeld                   bool
 	spaceLevel               storage.SpaceLevel
 	hasMemberWithLittleSpace bool
-	hasRequiredFormat        bool // See requireFormatVersion.
+	requiredFormatVersion    uint32 // See requireFormatVersion.
 	pointRate                admission.Rate
 
 	inactiveTargets map[uint64]uint64 // By log ID, the SurvivingVersion at which a target was not active; see awaitsTarget.

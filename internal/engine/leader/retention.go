@@ -142,11 +142,15 @@ func (leadership *Leadership) CommitMetadata(done func(*fairlogv1.Failure)) {
 	leadership.AddCommands(batch.RequireMetadata(state.GetVersion()), done)
 }
 
-// requireFormatVersion precedes the first use of streams or consumers, so that no later leader encodes a log for version 3.
+// requireFormatVersion precedes the first use of streams or consumers, so that no later leader encodes a log for an earlier version.
 func (leadership *Leadership) requireFormatVersion() {
-	if !leadership.hasRequiredFormat {
-		leadership.hasRequiredFormat = true
-		leadership.CommitMetadata(func(failure *fairlogv1.Failure) { leadership.hasRequiredFormat = failure == nil })
+	if version := leadership.set.metadata.GetFormatVersion(); leadership.requiredFormatVersion < version {
+		leadership.requiredFormatVersion = version
+		leadership.CommitMetadata(func(failure *fairlogv1.Failure) {
+			if failure != nil {
+				leadership.requiredFormatVersion = 0
+			}
+		})
 	}
 }
 

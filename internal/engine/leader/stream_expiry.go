@@ -58,7 +58,9 @@ func (t *tenant) renewStreams(horizon int64, cursor []byte) {
 			}
 			commitTime := t.assignCommitTime()
 			leadership.clock.isCurrent = false // As after a fence.
-			leadership.AddCommands(groupstate.Batch{}.RenewStreams(t.logID, commitTime, floors, reachedHorizon), resume)
+			log := t.getApplied()
+			page := keyindex.EncodeStreamFloors(floors, commitTime, log.Start.Offset, log.NeedsFormatVersion5())
+			leadership.AddCommands(groupstate.Batch{}.RenewStreams(t.logID, commitTime, page, reachedHorizon), resume)
 		}
 	})
 }

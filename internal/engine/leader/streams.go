@@ -179,14 +179,20 @@ func (op *operation) checkVersions() *fairlogv1.Failure {
 	return failure
 }
 
-// encodeHeaders returns the append's headers with the versions that its records would get now, or 1 before its pins.
+// encodeHeaders returns the append's headers with its streams.
 func (op *operation) encodeHeaders() []byte {
 	streams := op.request.Streams
-	if streams == nil || len(streams.Indexes) == 0 {
+	if !streams.HasRecords() {
 		return op.request.Headers
 	}
-	ranges := make([]record.StreamRange, 0, 4)
-	for index, appended := range streams.Streams {
+	var buffer [4]record.StreamRange
+	isDigested := op.set.metadata.HasFormatVersion(metadata.FormatVersion5)
+	return record.AppendStreams(slices.Clip(op.request.Headers), op.listStreamRanges(buffer[:0]), streams.Indexes, isDigested)
+}
+
+// listStreamRanges fills the empty ranges with the versions that the append's records would get now, or 1 before its pins.
+func (op *operation) listStreamRanges(ranges []record.StreamRange) []record.StreamRange {
+	for index, appended := range op.request.Streams.Streams {
 		if appended.RecordCount == 0 {
 			break
 		}
@@ -194,7 +200,7 @@ func (op *operation) encodeHeaders() []byte {
 			ranges[index].FirstVersion += op.streams[index].version
 		}
 	}
-	return record.AppendStreams(slices.Clip(op.request.Headers), ranges, streams.Indexes)
+	return ranges
 }
 
 // advanceVersions follows the assignment of op's offsets.

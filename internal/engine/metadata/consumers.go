@@ -4,7 +4,7 @@ import fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 
 // CheckConsumerFormat returns the refusal of consumers in a cluster with formatVersion, or nil.
 func CheckConsumerFormat(formatVersion uint32) *fairlogv1.Failure {
-	return checkLogFormat("consumers", formatVersion)
+	return checkLogFormat("consumers", FormatVersion5, formatVersion)
 }
 
 // RefuseAsMissingConsumer returns the refusal of a request for a consumer that does not exist.

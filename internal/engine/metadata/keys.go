@@ -43,7 +43,7 @@ func (s *State) retireKey(keyID, version uint64) *fairlogv1.Failure {
 
 // setKeyStates counts as a revocation, so each node saves it at once.
 func (s *State) setKeyStates(states *metadatapb.KeyStates, version uint64) *fairlogv1.Failure {
-	failure := s.CheckFormatVersion(FormatVersion4, KeyRotationFeature)
+	failure := s.CheckFormatVersion(FormatVersion5, KeyRotationFeature)
 	if failure == nil {
 		s.revocationVersion.Store(version)
 		s.keyStates.Store(states)

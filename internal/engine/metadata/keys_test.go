@@ -10,7 +10,7 @@ import (
 
 func TestActiveKeyIsNeverRetired(t *testing.T) {
 	state := NewState()
-	state.Restore(&metadatapb.Cluster{Version: 1, FormatVersion: FormatVersion3})
+	state.Restore(&metadatapb.Cluster{Version: 1, FormatVersion: FormatVersion4})
 	applyChange := func(isRetirement bool, keyID uint64, expectedMessage string) {
 		t.Helper()
 		change := &metadatapb.ChangeKey{KeyId: keyID}
@@ -23,9 +23,9 @@ func TestActiveKeyIsNeverRetired(t *testing.T) {
 			t.Errorf("Apply(%v) = %v, expected %q", command, failure, expectedMessage)
 		}
 	}
-	applyChange(false, 2, "needs format version 4")
-	applyChange(true, 1, "needs format version 4")
-	state.Restore(&metadatapb.Cluster{Version: 3, FormatVersion: FormatVersion4})
+	applyChange(false, 2, "needs format version 5")
+	applyChange(true, 1, "needs format version 5")
+	state.Restore(&metadatapb.Cluster{Version: 3, FormatVersion: FormatVersion5})
 	applyChange(false, 2, "")
 	applyChange(true, 2, "is active")
 	applyChange(true, 1, "")

@@ -112,7 +112,10 @@ func (h *harness) verifyTokens(keyPath string, content *fixture.Content) {
 	file, err := clusterkey.LoadFile(keyPath)
 	requireNoError(h.t, err)
 	states := h.metadata.GetKeyStates()
-	if states.GetActiveId() != content.ActiveKeyID || !slices.Equal(states.GetRetiredIds(), []uint64{content.RetiredKeyID}) ||
+	scope := auth.ScopeConsume
+	if content.RetiredKeyID == 0 { // Format version 4 has neither rotations nor consumers.
+		scope = auth.ScopeRead
+	} else if states.GetActiveId() != content.ActiveKeyID || !slices.Equal(states.GetRetiredIds(), []uint64{content.RetiredKeyID}) ||
 		!file.HasRetired(clusterkey.ID(content.RetiredKeyID)) {
 		h.t.Errorf("key states = {%v}, expected key %d to be active, and key %d to be retired in the file too", states, content.ActiveKeyID, content.RetiredKeyID)
 	}
@@ -128,7 +131,7 @@ func (h *harness) verifyTokens(keyPath string, content *fixture.Content) {
 			h.t.Errorf("listed tokens = %v, expected one like %+v", listed, token)
 		}
 		claims, err := verifier.Verify(token.Text)
-		isValid := err == nil && claims.Subject == token.Subject && claims.TenantID == token.TenantID && claims.HasScope(auth.ScopeConsume)
+		isValid := err == nil && claims.Subject == token.Subject && claims.TenantID == token.TenantID && claims.HasScope(scope)
 		if expected := token.KeyID == content.ActiveKeyID; isValid != expected || !expected && err == nil {
 			h.t.Errorf("token %q has claims %+v and error %v, expected validity %t", token.Subject, claims, err, expected)
 		}
@@ -204,9 +207,8 @@ func verifyShardedFixture(t *testing.T, source string) {
 	}
 }
 
-// Every release must open this fixture, and restore its archive. Never replace it. It was made with:
-//
-//	go test ./internal/engine/node -run TestNewShardedDirectoryOpens -fixture-output testdata/version-4
+// Every release must open this fixture, and restore its archive. Never replace it. The engine of 2c5a5ba7 wrote it,
+// with writeShardedFixture less its consumers and its key rotation.
 func TestVersion4DirectoryOpens(t *testing.T) {
 	t.Parallel()
 	verifyShardedFixture(t, "testdata/version-4")

@@ -162,7 +162,7 @@ func (h *harness) finishStage(stage string, tenants []*fixture.Tenant) {
 	h.writeCheckpoint()
 }
 
-// writeShardedFixture writes what format version 4 has added, into each kind of file of each shard.
+// writeShardedFixture writes what format versions 4 and 5 have added, into each kind of file of each shard.
 func writeShardedFixture(t *testing.T, directory string) {
 	initializeFixture(t, directory, fixtureShardCount)
 	requireNoError(t, os.Mkdir(filepath.Join(directory, archiveDirectoryName), 0o755))

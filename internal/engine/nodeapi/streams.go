@@ -57,6 +57,9 @@ func NewAppendStreams(recordCount int, streams []string, expectedVersions map[st
 	return converted, nil
 }
 
+// HasRecords reports whether the records of the append have streams. s may be nil.
+func (s *AppendStreams) HasRecords() bool { return s != nil && len(s.Indexes) > 0 }
+
 // GetCostBytes returns what the streams add to the payload of their append. s may be nil.
 func (s *AppendStreams) GetCostBytes() int {
 	if s == nil {

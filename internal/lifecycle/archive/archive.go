@@ -32,9 +32,10 @@ import (
 )
 
 const (
-	// An object has descriptorVersion if a part has a LogDescriptor, which earlier releases would misread.
+	// An object has the lowest version whose readers understand all its parts.
 	baseVersion       = 1
-	descriptorVersion = 2
+	descriptorVersion = 2 // A part has a LogDescriptor.
+	latestVersion     = 3 // A part's log needs the cluster's format version 5.
 
 	magic       = "FLAR"
 	footerBytes = 12
@@ -109,8 +110,8 @@ func (a *Archive) ReadManifest(name string) (*archivepb.Manifest, error) {
 		return nil, newCorruptError(name, "does not end with %q", magic)
 	}
 	footer := suffix[len(suffix)-footerBytes:]
-	if version := binary.LittleEndian.Uint32(footer[4:]); version != baseVersion && version != descriptorVersion {
-		return nil, fmt.Errorf("object %s has format version %d, expected %d or %d", name, version, baseVersion, descriptorVersion)
+	if version := binary.LittleEndian.Uint32(footer[4:]); version < baseVersion || version > latestVersion {
+		return nil, fmt.Errorf("object %s has format version %d, expected %d to %d", name, version, baseVersion, latestVersion)
 	}
 	neededBytes := int(binary.LittleEndian.Uint32(footer)) + footerBytes
 	if neededBytes > len(suffix) && neededBytes <= maxFrameBytes {

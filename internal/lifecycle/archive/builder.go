@@ -100,10 +100,20 @@ func (b *Builder) endObject(manifest *archivepb.Manifest) ([]byte, error) {
 	manifestBytes := b.addBlock(encoded).SizeBytes
 	data := binary.LittleEndian.AppendUint32(b.data, manifestBytes)
 	version := uint32(baseVersion)
-	if slices.ContainsFunc(manifest.Parts, func(part *archivepb.Part) bool { return groupstate.HasMessagePrefix(part.Log) }) {
-		version = descriptorVersion
+	for _, part := range manifest.Parts {
+		version = max(version, findPartVersion(part))
 	}
 	return append(binary.LittleEndian.AppendUint32(data, version), magic...), nil
+}
+
+func findPartVersion(part *archivepb.Part) uint32 {
+	if !groupstate.HasMessagePrefix(part.Log) {
+		return baseVersion
+	}
+	if log, err := groupstate.DecodeLog(part.Log, nil); err == nil && log.NeedsFormatVersion5() {
+		return latestVersion
+	}
+	return descriptorVersion
 }
 
 // PutObject ends b with manifest, and stores and verifies it as a new object. It returns the object's size.

@@ -112,6 +112,7 @@ func (h *History) includePart(part Part, appliesTrim bool) {
 	h.Log.Start, h.Log.EndOffset = groupstate.SelectLater(previous.Start, log.Start), max(previous.EndOffset, log.EndOffset)
 	h.Log.FirstTime, h.Log.LastTime = cmp.Or(log.FirstTime, previous.FirstTime), max(previous.LastTime, log.LastTime)
 	h.Log.KeyHorizon, h.Log.ExpiryLimit = max(previous.KeyHorizon, log.KeyHorizon), groupstate.MergeExpiryLimits(&previous, log)
+	h.Log.StreamDigestStart = max(previous.StreamDigestStart, log.StreamDigestStart)
 	h.Log.Consumers = groupstate.SelectLaterConsumers(previous.Consumers, log.Consumers)
 }
 

@@ -69,7 +69,8 @@ func (g *Group) serveLog(callerID uint32, request *peerpb.Request, respond Respo
 			respond(nil, readFailure)
 		default:
 			isLastPageOfSnapshot := request.Method == peerpb.Request_FETCH_KEYS && len(response.Cursor) == 0 && request.TenantId == 0 && !request.IsRecovery
-			if isLastPageOfSnapshot && log.GetStreamExpiry() > request.MaxStreamExpiry {
+			hasMaxStreamExpiry := g.Metadata.HasFormatVersion(metadata.FormatVersion5) // A caller of 2c5a5ba7 omits the field.
+			if isLastPageOfSnapshot && hasMaxStreamExpiry && log.GetStreamExpiry() > request.MaxStreamExpiry {
 				g.replaceOfferedSnapshot(callerID)
 			}
 			response.Log = log.EncodeWithoutAges(g.Metadata.GetFormatVersion())

@@ -310,6 +310,7 @@ func (l *logSalvage) mergeTimes(archived *groupstate.Log) {
 		l.State.AdoptAges(log, archived)
 	}
 	log.ExpiryLimit = groupstate.MergeExpiryLimits(log, archived)
+	log.StreamDigestStart = max(log.StreamDigestStart, archived.StreamDigestStart)
 	log.Consumers = groupstate.SelectLaterConsumers(log.Consumers, archived.Consumers)
 	if archived.KeyHorizon > log.KeyHorizon {
 		log.KeyHorizon, log.KeyHorizonDate = archived.KeyHorizon, archived.KeyHorizonDate

@@ -297,7 +297,7 @@ func (t *tenantRestore) checkRedaction(redaction archive.Redaction) error {
 }
 
 func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, history *archive.History, formatVersion uint32) error {
-	if failure := metadata.CheckConsumerFormat(formatVersion); failure != nil && history.Log.Consumers != nil {
+	if failure := metadata.CheckRestoredLogFormat(formatVersion); failure != nil && history.Log.NeedsFormatVersion5() {
 		return unrestorableError{errors.New(failure.Message)}
 	}
 	offset := t.result.EndOffset

@@ -17,7 +17,7 @@ const (
 	ScopeAdmin                      // The other scopes and, in a token for all tenants, cluster management.
 	ScopeConsume                    // PutConsumer and DeleteConsumer.
 
-	// AllScopes permits everything. It omits ScopeConsume, which ScopeAdmin includes, because c141ecf refuses a token with that name.
+	// AllScopes permits everything. It omits ScopeConsume, which ScopeAdmin includes, because 2c5a5ba7 refuses a token with that name.
 	AllScopes = ScopeAppend | ScopeRead | ScopeTrim | ScopeAdmin
 )
 

@@ -3,11 +3,13 @@ package keyindex
 import "math"
 
 // A copy brings floors before it skips the records that they count, and each replaces the stream's earlier floor. So
-// every floor has a backup under a hash of its commit time, from which a recovery restores the surviving one.
-// The Digest of both is the log's start offset at the renewal, shifted by floorDigestShift.
+// a floor has a backup under a hash of its commit time, from which a recovery restores the surviving one.
+// The Digest of both is the log's start offset at the renewal, shifted by floorDigestShift, plus their bits.
+// A floor of format version 4 has the Digest 0 and no backup. So do its successors, which a recovery therefore keeps.
 const (
-	floorDigestShift = 2
+	floorDigestShift = 3
 	backupDigestBit  = 2 // It keeps the digest distinct from discardedDigest.
+	hasBackupBit     = 4
 )
 
 func isFloorBackup(value Value) bool { return value.IsFence() && value.Digest&backupDigestBit != 0 }
@@ -15,18 +17,22 @@ func isFloorBackup(value Value) bool { return value.IsFence() && value.Digest&ba
 // computeBackupVersion returns the version in the hash of a backup, which no record can have.
 func computeBackupVersion(commitTime int64) uint64 { return uint64(commitTime) | 1<<63 }
 
-func (x *Index) putFloor(namespace uint64, floor StreamFloor, commitTime int64, startOffset uint64) {
-	value := Value{CommitTime: commitTime, FirstOffset: floor.Version, Digest: startOffset << floorDigestShift}
-	x.Put(namespace, floor.Stream.makeEntryKey(0), value)
-	value.Digest |= backupDigestBit
-	x.Put(namespace, floor.Stream.makeEntryKey(computeBackupVersion(commitTime)), value)
+// makeEntries returns the entries of f and of its backup.
+func (f StreamFloor) makeEntries(commitTime int64, startOffset uint64) []entry {
+	floor := entry{f.Stream.makeEntryKey(0).Hash, Value{CommitTime: commitTime, FirstOffset: f.Version}}
+	if f.lacksBackup {
+		return []entry{floor}
+	}
+	floor.value.Digest = startOffset<<floorDigestShift | hasBackupBit
+	backup := entry{f.Stream.makeEntryKey(computeBackupVersion(commitTime)).Hash, floor.value}
+	backup.value.Digest |= backupDigestBit
+	return []entry{floor, backup}
 }
 
-// PutStreamFloors stores a page from EncodeStreamFloors, whose versions are all below startOffset. After an error it has put none.
-func (x *Index) PutStreamFloors(logID uint64, page []byte, startOffset uint64) error {
-	return visitPage(page, func(current *entry, _ *bounds) {
-		x.putFloor(logID|streamsBit, StreamFloor{extractStreamKey(current.hash, 0), current.value.FirstOffset}, current.value.CommitTime, startOffset)
-	})
+func (x *Index) putFloor(namespace uint64, floor StreamFloor, commitTime int64) {
+	for _, e := range floor.makeEntries(commitTime, 0) {
+		x.Put(namespace, Key{Hash: e.hash}, e.value)
+	}
 }
 
 // SurvivingLog describes what a recovery keeps of a log.
@@ -58,7 +64,7 @@ func (x *Index) ResetLaterFloors(logID uint64, page []byte, log SurvivingLog) (l
 				floor.Version = value.FirstOffset
 			}
 			lastTime, needsRestore = max(lastTime, value.CommitTime+1), needsRestore || floor.Version == 0
-			x.putFloor(logID|streamsBit, floor, value.CommitTime+1, 0)
+			x.putFloor(logID|streamsBit, floor, value.CommitTime+1)
 		}
 	})
 	return lastTime, needsRestore, err
@@ -103,7 +109,7 @@ func (r *floorRestore) raiseFloors(backups []entry, nextCursor []byte, err error
 		r.index.Load(r.logID, stream.makeEntryKey(0), func(floor Value, _ bool, err error) {
 			if err == nil && floor.FirstOffset < backup.FirstOffset {
 				commitTime := max(floor.CommitTime, backup.CommitTime) + 1
-				r.index.putFloor(r.logID, StreamFloor{stream, backup.FirstOffset}, commitTime, 0)
+				r.index.putFloor(r.logID, StreamFloor{Stream: stream, Version: backup.FirstOffset}, commitTime)
 				r.lastTime = max(r.lastTime, commitTime)
 			}
 			r.raiseFloors(backups[1:], nextCursor, err)

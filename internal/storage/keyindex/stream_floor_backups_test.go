@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -36,9 +37,9 @@ func (f *streamFixture) recoverFloors(log SurvivingLog) (lastTime int64) {
 func (f *streamFixture) copyLaterFloors(commitTime int64) {
 	var floors []StreamFloor
 	for number, offsets := range f.offsets {
-		floors = append(floors, StreamFloor{makeTestStream(number), uint64(len(offsets))})
+		floors = append(floors, StreamFloor{Stream: makeTestStream(number), Version: uint64(len(offsets))})
 	}
-	if err := f.PutStreamFloors(streamLogID, EncodeStreamFloors(floors, commitTime), f.endOffset+1); err != nil {
+	if err := f.Import(streamLogID, EncodeStreamFloors(floors, commitTime, f.endOffset+1, true)); err != nil {
 		f.t.Fatal(err)
 	}
 	f.checkpointAndMerge()
@@ -81,4 +82,23 @@ func TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords(t *testing.T) {
 	f.manual.RunUntilIdle()
 	expected, _ := slices.BinarySearch(f.offsets[0], 3000)
 	knownissue.ExpectFailure(t, "recovery-keeps-floor-of-lost-records", actual > uint64(expected), "version = %d, expected %d", actual, expected)
+}
+
+// The surviving floor has no backup, so a reset of its successor would repeat the stream's versions.
+func TestRecoveryKeepsTheSuccessorOfAFloorOfFormatVersion4(t *testing.T) {
+	f := newStreamFixture(t, Options{})
+	f.hasFormatVersion4 = true
+	f.expireEntries(5001, 10_000)
+	page, _, err := f.exportPage(streamLogID, 0, nil, 1<<20)
+	if err = cmp.Or(err, visitPage(page, func(current *entry, _ *bounds) {
+		if current.value.IsFence() && current.value.Digest != 0 {
+			t.Fatalf("floor of format version 4 = %+v, expected the digest 0", current.value)
+		}
+	})); err != nil {
+		t.Fatal(err)
+	}
+	f.hasFormatVersion4, f.endOffset = false, f.endOffset+1
+	f.expireEntries(10_001, 20_000)
+	f.recoverFloors(SurvivingLog{EndOffset: 5000, LastTime: 10_000})
+	f.checkVersions(streamLogID, 5000, 0)
 }

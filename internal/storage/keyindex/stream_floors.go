@@ -12,6 +12,8 @@ const floorScanBytes = 32 << 10
 type StreamFloor struct {
 	Stream  StreamKey
 	Version uint64
+
+	lacksBackup bool
 }
 
 // ListStreamFloors returns a page of the floors that must replace the log's flushed stream entries below horizon, whose
@@ -40,9 +42,9 @@ func (s *floorScan) addCandidate(current *entry, _ *bounds) {
 	switch value := current.value; {
 	case value.CommitTime >= s.horizon:
 	case value.RecordCount > 0:
-		s.candidates = append(s.candidates, StreamFloor{extractStreamKey(current.hash, value.Digest), value.Digest})
+		s.candidates = append(s.candidates, StreamFloor{Stream: extractStreamKey(current.hash, value.Digest), Version: value.Digest})
 	case value.IsFence() && !isFloorBackup(value) && value.FirstOffset > 0:
-		s.candidates = append(s.candidates, StreamFloor{extractStreamKey(current.hash, 0), value.FirstOffset})
+		s.candidates = append(s.candidates, StreamFloor{Stream: extractStreamKey(current.hash, 0), Version: value.FirstOffset})
 	}
 }
 
@@ -62,6 +64,7 @@ func (s *floorScan) checkCandidate() {
 		// A copy omits the entries that have expired at its source, so a replica can have older ones below a gap.
 		s.loadEntry(candidate.Stream, 0, func(floor Value) {
 			if candidate.Version > floor.FirstOffset || candidate.Version == floor.FirstOffset && floor.CommitTime < s.horizon {
+				candidate.lacksBackup = floor.FirstOffset > 0 && floor.Digest&hasBackupBit == 0
 				s.floors = append(s.floors, candidate)
 			}
 			s.checkCandidate()
@@ -79,11 +82,13 @@ func (s *floorScan) loadEntry(stream StreamKey, version uint64, resume func(Valu
 	})
 }
 
-// EncodeStreamFloors returns a page for PutStreamFloors. commitTime must exceed that of the log's earlier floors.
-func EncodeStreamFloors(floors []StreamFloor, commitTime int64) []byte {
-	entries := make([]entry, len(floors))
-	for index, floor := range floors {
-		entries[index] = entry{floor.Stream.makeEntryKey(0).Hash, Value{CommitTime: commitTime, FirstOffset: floor.Version}}
+// EncodeStreamFloors returns a page for Import. commitTime must exceed that of the log's earlier floors, and the
+// records of floors must be below startOffset. Programs of format version 4 misread a page that allowsBackups.
+func EncodeStreamFloors(floors []StreamFloor, commitTime int64, startOffset uint64, allowsBackups bool) []byte {
+	var entries []entry
+	for _, floor := range floors {
+		floor.lacksBackup = floor.lacksBackup || !allowsBackups
+		entries = append(entries, floor.makeEntries(commitTime, startOffset)...)
 	}
 	return encodePage(streamsPageVersion, entries, prefixRange{})
 }

@@ -18,6 +18,8 @@ type streamFixture struct {
 	t         *testing.T
 	offsets   map[int][]uint64 // Of each version, by stream number.
 	endOffset uint64
+	// hasFormatVersion4 makes expireEntries store no backups.
+	hasFormatVersion4 bool
 }
 
 func newStreamFixture(t *testing.T, options Options) *streamFixture {
@@ -94,7 +96,7 @@ func TestStartedSearchDoesNotQueueAgain(t *testing.T) {
 func (f *streamFixture) expireEntries(horizon, commitTime int64) {
 	for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
 		f.ListStreamFloors(streamLogID, horizon, cursor, func(floors []StreamFloor, nextCursor []byte, err error) {
-			if cursor = nextCursor; err != nil || f.PutStreamFloors(streamLogID, EncodeStreamFloors(floors, commitTime), f.endOffset) != nil {
+			if cursor = nextCursor; err != nil || f.Import(streamLogID, EncodeStreamFloors(floors, commitTime, f.endOffset, !f.hasFormatVersion4)) != nil {
 				f.t.Fatalf("list or import floors: %v", err)
 			}
 		})

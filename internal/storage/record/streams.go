@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 )
 
@@ -15,7 +17,9 @@ import (
 //	stream count  uvarint
 //	streams       for each: uvarint size, name, uvarint version of its first record in the append
 //	indexes       for each record: 1 byte, the index of its stream
-const streamsName = "\xff\x01"
+//
+// With digestedStreamsName instead, as from format version 5, the append's key digest covers its streams.
+const streamsName, digestedStreamsName = "\xff\x01", "\xff\x02"
 
 // StreamRange is the records that one append adds to one stream.
 type StreamRange struct {
@@ -31,14 +35,18 @@ type StreamPosition struct {
 }
 
 // AppendStreams appends the streams of an append to headers, a result of EncodeHeaders. indexes has each record's index in ranges.
-func AppendStreams(headers []byte, ranges []StreamRange, indexes []byte) []byte {
+func AppendStreams(headers []byte, ranges []StreamRange, indexes []byte, isDigested bool) []byte {
+	name := streamsName
+	if isDigested {
+		name = digestedStreamsName
+	}
 	var buffer [256]byte
 	value := binary.AppendUvarint(buffer[:0], uint64(len(ranges)))
 	for _, r := range ranges {
 		value = binary.AppendUvarint(codec.AppendBytes(value, r.Name), r.FirstVersion)
 	}
-	headers = slices.Grow(headers, 1+len(streamsName)+binary.MaxVarintLen32+len(value)+len(indexes))
-	headers = binary.AppendUvarint(codec.AppendBytes(headers, []byte(streamsName)), uint64(len(value)+len(indexes)))
+	headers = slices.Grow(headers, 1+len(name)+binary.MaxVarintLen32+len(value)+len(indexes))
+	headers = binary.AppendUvarint(codec.AppendBytes(headers, []byte(name)), uint64(len(value)+len(indexes)))
 	return append(append(headers, value...), indexes...)
 }
 
@@ -46,7 +54,7 @@ func AppendStreams(headers []byte, ranges []StreamRange, indexes []byte) []byte 
 func SplitHeaders(encoded []byte) (headers, streams []byte) {
 	for reader := codec.NewReader(encoded); reader.Len() > 0; {
 		start := len(encoded) - reader.Len()
-		if name, value := reader.ReadBytes(), reader.ReadBytes(); string(name) == streamsName {
+		if name, value := reader.ReadBytes(), reader.ReadBytes(); string(name) == streamsName || string(name) == digestedStreamsName {
 			return encoded[:start], value
 		}
 	}
@@ -57,6 +65,32 @@ func SplitHeaders(encoded []byte) (headers, streams []byte) {
 func (a *Append) HasStreams() bool {
 	_, streams := SplitHeaders(a.Headers)
 	return streams != nil
+}
+
+// HasDigestedStreams reports whether the key digest of a covers streams.
+func (a *Append) HasDigestedStreams() bool {
+	headers, streams := SplitHeaders(a.Headers)
+	return streams != nil && string(a.Headers[len(headers)+1:][:len(digestedStreamsName)]) == digestedStreamsName
+}
+
+// ComputeKeyDigest returns the digest that is stored with the key of a, whose streams must be valid.
+func (a *Append) ComputeKeyDigest() uint64 {
+	if len(a.Headers) == 0 || !a.HasDigestedStreams() {
+		return a.Digest
+	}
+	var buffer [4]StreamRange
+	ranges, indexes, _ := a.DecodeStreams(buffer[:0])
+	return DigestStreams(a.Digest, ranges, indexes)
+}
+
+// DigestStreams combines bodyDigest with the stream name of each record. ranges must be in the order of their first records.
+func DigestStreams(bodyDigest uint64, ranges []StreamRange, indexes []byte) uint64 {
+	var buffer [256]byte
+	encoded := binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer[:0], bodyDigest), uint64(len(ranges)))
+	for _, r := range ranges {
+		encoded = codec.AppendBytes(encoded, r.Name)
+	}
+	return xxhash.Sum64(append(encoded, indexes...))
 }
 
 // DecodeStreams appends the streams of a to the empty buffer, and returns the index of each record's stream. Both alias a.Headers.

@@ -9,7 +9,7 @@ import (
 func TestStreamsAndHeadersSurviveARoundTrip(t *testing.T) {
 	for _, headers := range []map[string]string{nil, {"": "", "type": "\xff\x01"}} {
 		ranges := []StreamRange{{Name: []byte("a"), FirstVersion: 7}, {Name: []byte("b"), FirstVersion: 1}}
-		stored := Append{RecordCount: 3, Headers: AppendStreams(EncodeHeaders(headers), ranges, []byte{0, 1, 0})}
+		stored := Append{RecordCount: 3, Headers: AppendStreams(EncodeHeaders(headers), ranges, []byte{0, 1, 0}, true)}
 		if actual, expected := stored.ListStreamPositions(), []StreamPosition{{"a", 7}, {"b", 1}, {"a", 8}}; !slices.Equal(actual, expected) {
 			t.Errorf("positions = %v, expected %v", actual, expected)
 		}
@@ -23,8 +23,8 @@ func TestStreamsAndHeadersSurviveARoundTrip(t *testing.T) {
 }
 
 func FuzzDecodeStreams(f *testing.F) {
-	f.Add(AppendStreams(nil, []StreamRange{{Name: []byte("a"), FirstVersion: 1}}, []byte{0, 0}), uint32(2))
-	f.Add(AppendStreams(nil, []StreamRange{{Name: []byte("a")}}, []byte{1}), uint32(1))
+	f.Add(AppendStreams(nil, []StreamRange{{Name: []byte("a"), FirstVersion: 1}}, []byte{0, 0}, false), uint32(2))
+	f.Add(AppendStreams(nil, []StreamRange{{Name: []byte("a")}}, []byte{1}, true), uint32(1))
 	f.Fuzz(func(t *testing.T, headers []byte, recordCount uint32) {
 		stored := Append{RecordCount: recordCount, Headers: headers}
 		ranges, _, err := stored.DecodeStreams(nil)

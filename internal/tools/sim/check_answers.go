@@ -27,7 +27,7 @@ func (s *simulation) checkAppendResult(a *attempt, floor logBounds, result nodea
 		s.fail(checkDurability, "key %s was acknowledged at offset %d, but is not committed", w.key.name, result.FirstOffset)
 	case stored.FirstOffset != result.FirstOffset || stored.RecordCount != result.RecordCount:
 		s.fail(checkOrder, "key %s was acknowledged as %+v, but is at offset %d", w.key.name, result, stored.FirstOffset)
-	case stored.Digest != w.digest || result.Duplicate != (stored.attempt != a):
+	case !stored.attempt.write.hasSameContent(w) || result.Duplicate != (stored.attempt != a):
 		s.fail(checkIdempotency, "attempt %d of key %s was acknowledged as %+v, but the log holds attempt %d", a.id, w.key.name, result, stored.attempt.id)
 	}
 }
@@ -45,7 +45,7 @@ func (s *simulation) checkAppendRefusal(a *attempt, floor logBounds, failure *fa
 	case fairlogv1.Reason_THROTTLED:
 		isTrue = failure.RetryAfter.AsDuration() > 0
 	case fairlogv1.Reason_KEY_CONFLICT:
-		check, isTrue = checkIdempotency, stored != nil && stored.Digest != w.digest && stored.FirstOffset == failure.FirstOffset
+		check, isTrue = checkIdempotency, stored != nil && !stored.attempt.write.hasSameContent(w) && stored.FirstOffset == failure.FirstOffset
 	case fairlogv1.Reason_KEY_EXPIRED:
 		check, isTrue = checkIdempotency, s.mayBeExpired(t, w.key)
 	case fairlogv1.Reason_KEY_FENCED:

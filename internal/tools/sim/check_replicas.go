@@ -117,7 +117,7 @@ func (r *replicaScan) scanRecords(offset, endOffset uint64) {
 }
 
 func (a *storedAppend) getKeyValue() keyindex.Value {
-	return keyindex.Value{CommitTime: a.CommitTime, FirstOffset: a.FirstOffset, Digest: a.Digest, RecordCount: a.RecordCount}
+	return keyindex.Value{CommitTime: a.CommitTime, FirstOffset: a.FirstOffset, Digest: a.ComputeKeyDigest(), RecordCount: a.RecordCount}
 }
 
 func (r *replicaScan) scanKeys(bounds logBounds) {

@@ -62,6 +62,19 @@ func (s *simulation) addStreams(w *write) {
 	}
 }
 
+// cloneWithOtherStreams reverses the streams of w. If that changes nothing, it removes them, or adds one.
+func (w *write) cloneWithOtherStreams() *write {
+	clone := *w
+	clone.streams, clone.expectedVersions = slices.Clone(w.streams), nil
+	switch slices.Reverse(clone.streams); {
+	case len(w.streams) == 0:
+		clone.streams = slices.Repeat([]string{formatStreamName(0)}, len(w.records))
+	case slices.Equal(clone.streams, w.streams):
+		clone.streams = nil
+	}
+	return &clone
+}
+
 // runVersionedAppend expects the versions of some of its own streams and of others. Concurrent writes make many stale.
 func (s *simulation) runVersionedAppend(t *tenant, done func()) {
 	w := s.drawPointWrite(t)

@@ -137,7 +137,7 @@ func (s *simulation) runConditionalAppend(t *tenant, done func()) {
 	s.storeWrite(w, done)
 }
 
-// runRepeatedAppend sends an earlier write again, or other records with its key.
+// runRepeatedAppend sends an earlier write again, or other records or streams with its key.
 func (s *simulation) runRepeatedAppend(t *tenant, done func()) {
 	if len(t.appends) == 0 {
 		done()
@@ -147,6 +147,9 @@ func (s *simulation) runRepeatedAppend(t *tenant, done func()) {
 	w := s.newWriteOfKey(t, k, 1, 20)
 	if k.stored != nil && s.drawChance(0.8) {
 		w = k.stored.attempt.write
+		if s.settings.hasStreams && len(w.records) <= fairlogv1.MaxStreamRecordCount && len(s.model.attempts)%4 == 0 {
+			w = w.cloneWithOtherStreams()
+		}
 	}
 	r := s.drawRoute(t)
 	s.sendAttempt(r, w, s.drawAttemptOptions(w), func(*fairlogv1.Failure) { done() })

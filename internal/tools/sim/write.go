@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,10 @@ func (s *simulation) newWriteOfKey(t *tenant, k *key, recordCount, recordBytes i
 	w.isBulk = fairlogv1.ComputeCost(w.bodyBytes, recordCount) > fairlogv1.MaxPointCost
 	s.addStreams(w)
 	return w
+}
+
+func (w *write) hasSameContent(other *write) bool {
+	return w.digest == other.digest && slices.Equal(w.streams, other.streams)
 }
 
 // attemptOptions are the variations of one attempt.

@@ -42,7 +42,9 @@ type LogDescriptor struct {
 	StreamHorizon     int64      `protobuf:"fixed64,15,opt,name=stream_horizon,json=streamHorizon,proto3" json:"stream_horizon,omitempty"`
 	StreamRenewalTime int64      `protobuf:"fixed64,16,opt,name=stream_renewal_time,json=streamRenewalTime,proto3" json:"stream_renewal_time,omitempty"`
 	ExpiryLimit       int64      `protobuf:"fixed64,17,opt,name=expiry_limit,json=expiryLimit,proto3" json:"expiry_limit,omitempty"`
+	// The next two need format version 5.
 	Consumers         *Consumers `protobuf:"bytes,18,opt,name=consumers,proto3" json:"consumers,omitempty"`
+	StreamDigestStart uint64     `protobuf:"varint,19,opt,name=stream_digest_start,json=streamDigestStart,proto3" json:"stream_digest_start,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *LogDescriptor) GetConsumers() *Consumers {
 		return x.Consumers
 	}
 	return nil
+}
+
+func (x *LogDescriptor) GetStreamDigestStart() uint64 {
+	if x != nil {
+		return x.StreamDigestStart
+	}
+	return 0
 }
 
 type Consumers struct {
@@ -1185,7 +1194,7 @@ var File_internal_engine_groupstate_groupstatepb_groupstate_proto protoreflect.F
 
 const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = "" +
 	"\n" +
-	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\xe0\x05\n" +
+	"8internal/engine/groupstate/groupstatepb/groupstate.proto\x12\x12fairlog.groupstate\"\x90\x06\n" +
 	"\rLogDescriptor\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12<\n" +
@@ -1209,7 +1218,8 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\x0estream_horizon\x18\x0f \x01(\x10R\rstreamHorizon\x12.\n" +
 	"\x13stream_renewal_time\x18\x10 \x01(\x10R\x11streamRenewalTime\x12!\n" +
 	"\fexpiry_limit\x18\x11 \x01(\x10R\vexpiryLimit\x12;\n" +
-	"\tconsumers\x18\x12 \x01(\v2\x1d.fairlog.groupstate.ConsumersR\tconsumers\"\x8d\x01\n" +
+	"\tconsumers\x18\x12 \x01(\v2\x1d.fairlog.groupstate.ConsumersR\tconsumers\x12.\n" +
+	"\x13stream_digest_start\x18\x13 \x01(\x04R\x11streamDigestStart\"\x8d\x01\n" +
 	"\tConsumers\x120\n" +
 	"\x04list\x18\x01 \x03(\v2\x1c.fairlog.groupstate.ConsumerR\x04list\x12-\n" +
 	"\x12deleted_generation\x18\x02 \x01(\x04R\x11deletedGeneration\x12\x1f\n" +

@@ -44,6 +44,7 @@ func (m *LogDescriptor) CloneVT() *LogDescriptor {
 	r.StreamRenewalTime = m.StreamRenewalTime
 	r.ExpiryLimit = m.ExpiryLimit
 	r.Consumers = m.Consumers.CloneVT()
+	r.StreamDigestStart = m.StreamDigestStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -423,6 +424,13 @@ func (m *LogDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StreamDigestStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamDigestStart))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Consumers != nil {
 		size, err := m.Consumers.MarshalToSizedBufferVT(dAtA[:i])
@@ -1476,6 +1484,9 @@ func (m *LogDescriptor) SizeVT() (n int) {
 		l = m.Consumers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StreamDigestStart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StreamDigestStart))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2211,6 +2222,25 @@ func (m *LogDescriptor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamDigestStart", wireType)
+			}
+			m.StreamDigestStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamDigestStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4516,6 +4546,25 @@ func (m *LogDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamDigestStart", wireType)
+			}
+			m.StreamDigestStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamDigestStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2365,7 +2365,7 @@ type Command_RecordToken struct {
 }
 
 type Command_ActivateKey struct {
-	// Both need format version 4.
+	// Both need format version 5.
 	ActivateKey *ChangeKey `protobuf:"bytes,150,opt,name=activate_key,json=activateKey,proto3,oneof"`
 }
 
@@ -3916,7 +3916,7 @@ type RestoreClusterState struct {
 	HashSecret      []byte           `protobuf:"bytes,5,opt,name=hash_secret,json=hashSecret,proto3" json:"hash_secret,omitempty"`
 	TokenSuspension *TokenSuspension `protobuf:"bytes,6,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	// Of that catalog. The node that receives them refuses the restore if it accepts one.
-	// It clears them unless the key is the same and the format version is at least 4.
+	// It clears them unless the key is the same and the format version is at least 5.
 	RetiredKeyIds []uint64 `protobuf:"fixed64,7,rep,packed,name=retired_key_ids,json=retiredKeyIds,proto3" json:"retired_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -415,7 +415,7 @@ class ClusterServiceServicer(object):
         raise NotImplementedError('Method not implemented!')
 
     def ActivateClusterKey(self, request, context):
-        """ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+        """ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 5.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -1730,7 +1730,7 @@ export const ClusterService: GenService<{
     output: typeof ListClusterKeysResponseSchema;
   },
   /**
-   * ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 4.
+   * ActivateClusterKey makes a key that every node has sign new tokens. It needs a token of that key, and format version 5.
    *
    * @generated from rpc fairlog.v1.ClusterService.ActivateClusterKey
    */

@@ -178,7 +178,7 @@ export enum Reason {
   QUOTA_EXCEEDED = 5,
 
   /**
-   * The key is stored with different records. first_offset and record_count describe the original.
+   * The key is stored with different records or streams. first_offset and record_count describe the original.
    *
    * @generated from enum value: KEY_CONFLICT = 6;
    */
