@@ -12,6 +12,7 @@ so a cluster with its nodes would have used them at once. A model compared every
 | A floor of version 4 has no backup | Nothing, but a recovery by this release would reset its successor to 0, and repeat versions | Its successors have no backup either, and are kept. Such a stream can skip versions, as in 2c5a5ba7 |
 | A source replaces its snapshot if the caller's `max_stream_expiry` is too low | Send 0, and so get a new snapshot at the last key page of each log with expired streams | Only from version 5 |
 | Archived descriptors with consumers | Restore the log without them, and exit with 0 | Such an object has version 3 |
+| The data directory, whose `boots` file still had version 4. The comparison missed it, and the upgrade test found it | Open it, and drop the consumers at its next checkpoint | That file has version 5 |
 | `move_targets`, a token's `key_id`, flush times in acknowledgments, new usage events | Ignore them. None is in the metadata's checksum, or applied by another node | Unchanged |
 
 The fixture `version-4` had been written by the unreleased code, with consumers. The engine of 2c5a5ba7 has now written it. Version 5 gets its fixture when it is released.

@@ -27,7 +27,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func getFormatVersion(magic string) uint32 {
 	if magic == bootsMagic {
 		// Every start writes this file, so its version keeps earlier programs from replaying commands that they do not know.
-		return 4
+		return 5
 	}
 	return 1
 }
