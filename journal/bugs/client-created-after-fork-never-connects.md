@@ -6,9 +6,11 @@
 
 **Cause.** grpc.aio has one polling thread for as long as any channel or call object exists, even a closed one. The SDK kept its closed channels, so the child inherited the poller's descriptors without its thread.
 
-**Fix.** `close` drops the channels. If the poller still runs at a fork, the SDK collects garbage, because finished calls can be in reference cycles. If it runs even then, creating or using a client in the child raises a `RuntimeError` with the remedy, before it touches the parent's descriptors. gRPC offers no way to restart the poller.
+**Fix.** `close` drops the channels. gRPC then stops in the background, so a fork within 5 s waits until its threads have ended, and collects garbage, because finished calls can be in reference cycles. If the poller still runs, creating or using a client in the child raises a `RuntimeError` with the remedy, before it touches the parent's descriptors. gRPC offers no way to restart the poller.
 An `AsyncClient` that is used on a second event loop raises likewise.
+
+**Wrong guess.** Dropping the channels passed on an idle machine. Beside six busy loops, 4 of 6 runs forked during gRPC's shutdown, and the child hung or failed an assertion. With the wait, 88 of 88 passed.
 
 **Test.** `test_client_after_a_fork_works_or_names_the_remedy`, on three versions of grpcio, and `test_async_client_refuses_a_second_event_loop`.
 
-**Cost.** One garbage collection in each fork of a process with an open channel. The poller is recognized by the name of its thread, which the test pins.
+**Cost.** A fork just after `close` waits for some 30 ms, or up to 5 s if other code keeps gRPC running. The threads are recognized by their names, and the native ones only on Linux.

@@ -13,7 +13,7 @@ from fairlog._consume import Worker
 from fairlog._consumers import ConsumerCalls, ConsumerLag, convert_consumer, create_lag_request
 from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError
-from fairlog._fork import check_fork
+from fairlog._fork import fork_guard
 from fairlog._keys import set_timestamp, split_key
 from fairlog._node import Node, Session
 from fairlog._streams import measure_stream_name
@@ -66,7 +66,7 @@ class AsyncClient:
         credentials: grpc.ChannelCredentials | None = None,
         retry: RetryPolicy | None = None,
     ) -> None:
-        check_fork()
+        fork_guard.check_process()
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints is {endpoints!r}, expected a list with at least one host:port")
         for endpoint in endpoints:

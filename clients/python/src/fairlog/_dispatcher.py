@@ -12,7 +12,7 @@ from fairlog._append import Append
 from fairlog._append_stream import AppendStream
 from fairlog._call import ROUTING_REASONS, TOKEN_REASONS, TRANSIENT_REASONS, AttemptError, Call
 from fairlog._errors import create_refusal
-from fairlog._fork import check_fork
+from fairlog._fork import fork_guard
 from fairlog._node import Lane, Node, Response, Result, Session
 from fairlog._router import Router
 from fairlog._tasks import start_task
@@ -48,7 +48,7 @@ class Dispatcher:
         """Return the running event loop, which must be that of the client's first call."""
         loop = asyncio.get_running_loop()
         if loop is not self._loop:
-            check_fork()
+            fork_guard.check_process()
             if self._loop:
                 raise RuntimeError(
                     "the AsyncClient belongs to another event loop: create one for each loop, or use fairlog.Client"

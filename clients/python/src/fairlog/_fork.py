@@ -1,37 +1,70 @@
-"""Detects a process in which grpc.aio cannot work, because it was forked while the poller of grpc.aio ran."""
+"""Lets gRPC stop before a fork if no client is open, and otherwise refuses to use it in the child."""
 
+import contextlib
 import gc
+import math
 import os
 import threading
+import time
+import weakref
+from pathlib import Path
 
-_has_inherited_poller = False
-_is_poller_running_at_fork = False
+import grpc
+
+# gRPC stops its threads in the background, once its last channel and call are freed.
+SHUTDOWN_TIMEOUT = 5.0
+SHUTDOWN_POLL_INTERVAL = 0.005
+_NATIVE_THREAD_PREFIXES = ("event_engine", "lifeguard", "grpc_", "default-executo", "resolver-execut")
 
 
 def _is_poller_running() -> bool:
     return any(thread.name.endswith("(_poll_wrapper)") for thread in threading.enumerate())
 
 
-def _prepare_fork() -> None:
-    global _is_poller_running_at_fork
-    if _is_poller_running():
-        gc.collect()  # The poller ends with its last call, and the finished ones can be in reference cycles.
-    _is_poller_running_at_fork = _is_poller_running()
+def _has_native_threads() -> bool:
+    with contextlib.suppress(OSError):  # A thread has just ended.
+        paths = Path("/proc/self/task").glob("*/comm")
+        return any(path.read_text().startswith(_NATIVE_THREAD_PREFIXES) for path in paths)
+    return True
 
 
-def _record_fork() -> None:
-    global _has_inherited_poller
-    _has_inherited_poller |= _is_poller_running_at_fork
+class _ForkGuard:
+    def __init__(self) -> None:
+        self._open_channels: weakref.WeakSet[grpc.aio.Channel] = weakref.WeakSet()
+        self._shutdown_deadline = -math.inf
+        self._was_running_at_fork = False
+        self._has_inherited_poller = False
+
+    def record_open(self, channel: grpc.aio.Channel) -> None:
+        self._open_channels.add(channel)
+
+    def record_close(self, channel: grpc.aio.Channel) -> None:
+        self._open_channels.discard(channel)
+        self._shutdown_deadline = time.monotonic() + SHUTDOWN_TIMEOUT
+
+    def prepare_fork(self) -> None:
+        if not self._open_channels:
+            if _is_poller_running():
+                gc.collect()  # Finished calls can be in reference cycles.
+                if not _is_poller_running():
+                    self._shutdown_deadline = time.monotonic() + SHUTDOWN_TIMEOUT
+            while time.monotonic() < self._shutdown_deadline and (_is_poller_running() or _has_native_threads()):
+                gc.collect()
+                time.sleep(SHUTDOWN_POLL_INTERVAL)
+        self._was_running_at_fork = _is_poller_running()
+
+    def record_fork(self) -> None:
+        self._has_inherited_poller |= self._was_running_at_fork
+
+    def check_process(self) -> None:
+        """Raise instead of using the parent's descriptors, which would hang this process and disturb the parent."""
+        if self._has_inherited_poller:
+            raise RuntimeError(
+                "gRPC cannot work in this process, because its parent had an open fairlog client or grpc.aio channel "
+                "at the fork: close them before the fork, or use multiprocessing's start method 'spawn' or 'forkserver'"
+            )
 
 
-def check_fork() -> None:
-    """Raise instead of using the parent's descriptors, which would hang this process and disturb the parent."""
-    if _has_inherited_poller:
-        raise RuntimeError(
-            "gRPC cannot work in this process, because its parent had an open fairlog client or grpc.aio channel at "
-            "the fork: close them before the fork, or use the start method 'spawn' or 'forkserver' of multiprocessing"
-        )
-
-
+fork_guard = _ForkGuard()
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_prepare_fork, after_in_child=_record_fork)
+    os.register_at_fork(before=fork_guard.prepare_fork, after_in_child=fork_guard.record_fork)

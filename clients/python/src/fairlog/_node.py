@@ -14,6 +14,7 @@ from google.protobuf.message import Message
 
 from fairlog._call import AttemptError, Call, find_failure
 from fairlog._errors import create_refusal
+from fairlog._fork import fork_guard
 from fairlog._tasks import start_task
 from fairlog.v1.cluster_pb2 import GetRoutesRequest, GetRoutesResponse
 from fairlog.v1.failure_pb2 import Reason
@@ -148,6 +149,7 @@ class Node:
                 self._channels[lane] = grpc.aio.secure_channel(self.address, credentials, _CHANNEL_OPTIONS)
             else:
                 self._channels[lane] = grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
+            fork_guard.record_open(self._channels[lane])
         return self._channels[lane]
 
     async def invoke_method(
@@ -175,4 +177,6 @@ class Node:
 
     async def close_channels(self) -> None:
         while self._channels:  # Even a closed channel keeps the thread of grpc.aio running.
-            await self._channels.popitem()[1].close()
+            _, channel = self._channels.popitem()
+            await channel.close()
+            fork_guard.record_close(channel)
