@@ -23,6 +23,10 @@ type callHeader struct {
 	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
 	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
 
+	forbidsForwarding, watchOnly bool // It has sdk.NoForwardHeader, and watchOnlyHeader.
+	// headerWork is the processor time of its headers, beyond tenantlimit.CallWork.
+	headerWork time.Duration
+
 	forwardedClient clientIdentity
 }
 
@@ -30,6 +34,12 @@ type callHeader struct {
 // The caller of admitCall calls that, or leaves it to a trackedStream.
 func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Context, *fairlogv1.Failure) {
 	c, failure := s.authenticateCall(header)
+	return s.admitCaller(ctx, header, c, failure)
+}
+
+// admitCaller is admitCall for the results of authenticateCall.
+func (s *Server) admitCaller(ctx context.Context, header callHeader, c *caller, failure *fairlogv1.Failure) (context.Context, *fairlogv1.Failure) {
+	work := tenantlimit.CallWork + header.headerWork
 	if failure != nil {
 		s.counters.authenticationFailures.Inc()
 		if header.isMultiplexed {
@@ -37,9 +47,9 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 			header.source.freeFrameCount = min(header.source.freeFrameCount+handshakeFrameCount, handshakeFrameCount)
 		}
 		if !header.isMultiplexed || header.source.payer.Load() != s.limiter.GetAccount(0) {
-			s.limiter.GetAnonymousAccount().AwaitWork(s.selectWaitEnd(header.source), tenantlimit.CallWork)
+			s.payAnonymously(header.source, work)
 		} else {
-			header.source.unattributed.addWork(tenantlimit.CallWork)
+			header.source.unattributed.addWork(work)
 		}
 		return nil, failure
 	}
@@ -49,7 +59,7 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	if !c.account.IsShared() { // The shared account has paid for the headers of an HTTP request.
 		c.addAllowance(callAllowance, 0)
 	}
-	s.payForCall(c, header.isMultiplexed)
+	s.payForCall(c, work, header.isMultiplexed)
 	if c.NodeID != 0 {
 		c.connection.markPeer()
 	}
@@ -78,6 +88,12 @@ func (s *Server) admitCall(ctx context.Context, header callHeader) (context.Cont
 	return &c.context, nil
 }
 
+// payAnonymously stops source until the work of a request without a valid token is paid. That covers the reads of a small one.
+func (s *Server) payAnonymously(source *connection, work time.Duration) {
+	s.limiter.GetAnonymousAccount().AwaitWork(s.selectWaitEnd(source), work)
+	source.unpaidReadWork.Store(max(source.unpaidReadWork.Load()-int64(work), 0))
+}
+
 // finish releases what admitCall has reserved for the call.
 func (c *caller) finish() {
 	c.abort()
@@ -90,8 +106,8 @@ func (c *caller) finish() {
 
 // payForCall makes the caller's account the payer of its connection, and stops that connection while the account is
 // in debt. If the connection multiplexes the calls of several accounts, the call waits instead, in awaitUnpaidWork.
-func (s *Server) payForCall(c *caller, isMultiplexed bool) {
-	work, previousPayer := tenantlimit.CallWork, c.connection.payer.Swap(c.account)
+func (s *Server) payForCall(c *caller, work time.Duration, isMultiplexed bool) {
+	previousPayer := c.connection.payer.Swap(c.account)
 	if previousPayer == nil {
 		work += handshakeWork
 	} else if isMultiplexed && previousPayer != c.account {

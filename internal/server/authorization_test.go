@@ -161,7 +161,7 @@ func TestOneTenantCannotTakeEveryCall(t *testing.T) {
 func TestConnectionWithoutTokenHasByteLimit(t *testing.T) {
 	for _, isAuthenticated := range []bool{false, true} {
 		local, remote := net.Pipe()
-		limited := (&connectionTable{maxCount: 1}).addConnection(local, nil)
+		limited := (&connectionTable{maxCount: 1, anonymous: new(tenantlimit.Account)}).addConnection(local, nil)
 		if isAuthenticated {
 			limited.payer.Store(new(tenantlimit.Account))
 		}

@@ -102,7 +102,8 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "%v", err)
 	}
 	c := &caller{
-		Claims: claims, server: s, connection: header.source, account: s.limiter.GetAccount(claims.TenantID), mayForward: claims.NodeID == 0,
+		Claims: claims, server: s, connection: header.source, account: s.limiter.GetAccount(claims.TenantID),
+		mayForward: claims.NodeID == 0 && !header.forbidsForwarding, watchOnly: claims.NodeID != 0 && header.watchOnly,
 		isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
 	}
 	if claims.NodeID != 0 {

@@ -29,7 +29,8 @@ var errUnauthenticatedBytes = errors.New("connection sent too many bytes without
 // limit a new one replaces it: the oldest that was refused, or else the oldest from the same address
 // that waits for its handshake, or else the oldest of all.
 type connectionTable struct {
-	maxCount int
+	maxCount  int
+	anonymous *tenantlimit.Account // Pays for the reads of a connection without a payer.
 	// retainsPages keeps each pageReader from dropping its page. Only tests set it.
 	retainsPages atomic.Bool
 	// shortenedPageCount counts the pages that a lack of tenantlimit.ResponseBytes has limited to less than defaultReadBytes.
@@ -94,8 +95,9 @@ type connection struct {
 	table                *connectionTable
 	closed               chan struct{}
 	unauthenticatedBytes atomic.Int64
-	isKept               atomic.Bool // The table will not replace it.
-	isMisdirected        atomic.Bool // checkRecipient has scheduled its end.
+	unpaidReadWork       atomic.Int64 // A time.Duration. See payForAnonymousRead.
+	isKept               atomic.Bool  // The table will not replace it.
+	isMisdirected        atomic.Bool  // checkRecipient has scheduled its end.
 	// payer is charged for each read, and delays it while it is in debt. It is the account of the last valid token.
 	payer            atomic.Pointer[tenantlimit.Account]
 	hasSeveralPayers atomic.Bool // It has multiplexed the calls of several accounts.
@@ -149,12 +151,26 @@ func (c *connection) Read(buffer []byte) (byteCount int, err error) {
 		if c.unauthenticatedBytes.Add(int64(byteCount)) > maxUnauthenticatedBytes {
 			return 0, errUnauthenticatedBytes
 		}
+		if polled == nil || !polled.IsNonblocking {
+			c.payForAnonymousRead(byteCount)
+		}
 	case polled != nil && polled.IsNonblocking: // The caller has checked mustWait.
 		c.chargeWork(payer, work)
 	default:
 		c.awaitWork(payer, c.closed, work)
 	}
 	return byteCount, err
+}
+
+// payForAnonymousRead waits only after handshakeWork, so that a flood without a token does not delay a client's first token.
+// A byte costs more than a tenant's, because it can be part of a tiny chunk or TLS record.
+func (c *connection) payForAnonymousRead(byteCount int) {
+	work := tenantlimit.SocketReadWork + time.Duration(byteCount)*tenantlimit.RefusalByteWork
+	if c.unpaidReadWork.Load() < int64(handshakeWork) {
+		c.unpaidReadWork.Add(int64(work))
+	} else {
+		c.table.anonymous.AwaitWork(c.closed, work)
+	}
 }
 
 func (c *connection) Write(data []byte) (int, error) {
@@ -300,6 +316,7 @@ func (c *connection) releaseEndedTokens(isValid func(*auth.Claims) bool) {
 	}
 	c.payerClaims = claims
 	c.unauthenticatedBytes.Store(0)
+	c.unpaidReadWork.Store(0)
 	c.payer.Store(account)
 	if c.owner != nil && c.owner != account {
 		c.releaseReservation()

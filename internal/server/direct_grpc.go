@@ -1,11 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/sdk"
@@ -17,7 +20,13 @@ import (
 // holdTimeout is how long a direct path waits for the rest of a request, before the library gets it.
 const holdTimeout = 5 * time.Millisecond
 
-var errUnsentRefusals = newStatusError(newThrottled("the connection has too many unsent refusals, which wait for the client's WINDOW_UPDATE"))
+// usualHeaderBytes is the directgrpc.Call.HeaderBytes that tenantlimit.CallWork covers.
+const usualHeaderBytes = 2 << 10
+
+var (
+	errUnsentRefusals = newStatusError(newThrottled("the connection has too many unsent refusals, which wait for the client's WINDOW_UPDATE"))
+	errUnknownMethod  = status.Error(codes.Unimplemented, "unknown method")
+)
 
 // listDirectHandlers returns the handlers of the unary methods of LogService by their paths.
 func (s *Server) listDirectHandlers() map[string]grpc.StreamHandler {
@@ -39,9 +48,12 @@ func (s *Server) newGRPCSocket(socket net.Conn) net.Conn {
 	table := newStreamTable(meter.source)
 	config := directgrpc.Config{
 		ReadBufferBytes: readBufferBytes, MaxHeaderBytes: maxHeaderBytes, HoldTimeout: holdTimeout, SendTimeout: sendTimeout,
-		Refusal:           errUnsentRefusals,
-		IsDirect:          s.isDirectCall,
-		StartCall:         func(call *directgrpc.Call, header directgrpc.Header) { s.startDirectCall(meter.source, call, header) },
+		Refusal:   errUnsentRefusals,
+		IsDirect:  s.isDirectCall,
+		StartCall: func(call *directgrpc.Call, header directgrpc.Header) { s.startDirectCall(meter.source, call, header) },
+		CheckCall: func(call *directgrpc.Call, header directgrpc.Header, refusal error) error {
+			return s.checkLibraryCall(meter.source, call, header, refusal)
+		},
 		ReportHeaderBlock: table.recordHeaderBlock,
 		ReserveBytes:      meter.source.reserveUnreadBytes,
 		Go:                s.workers.Go,
@@ -67,11 +79,33 @@ func (s *Server) isDirectCall(header directgrpc.Header) bool {
 	return s.directHandlers[header.GetValue(":path")] != nil && header.GetValue(sdk.ImportIDHeader) == "" && header.GetValue(forwardedSubjectHeader) == ""
 }
 
+func estimateExcessHeaderWork(call *directgrpc.Call) time.Duration {
+	return time.Duration(max(call.HeaderBytes-usualHeaderBytes, 0)) * tenantlimit.TextByteWork
+}
+
+// checkLibraryCall is directgrpc.Config.CheckCall. It charges a call that it refuses, and leaves the others to admitGRPCCall.
+func (s *Server) checkLibraryCall(source *connection, call *directgrpc.Call, header directgrpc.Header, refusal error) error {
+	path := header.GetValue(":path")
+	described := describeGRPCCall(source, path, header.GetValue)
+	described.headerWork = estimateExcessHeaderWork(call)
+	c, failure := s.authenticateCall(described)
+	if failure == nil && refusal == nil && s.grpcMethods[path] {
+		source.chargeWork(c.account, described.headerWork)
+		return nil
+	}
+	if _, failure = s.admitCaller(context.Background(), described, c, failure); failure == nil {
+		c.finish()
+	}
+	return cmp.Or(refusal, newStatusError(failure), errUnknownMethod)
+}
+
 // startDirectCall runs on the goroutine that reads the connection, as admitGRPCCall does.
 func (s *Server) startDirectCall(source *connection, call *directgrpc.Call, header directgrpc.Header) {
 	s.counters.directGRPCCalls.Inc()
 	path := header.GetValue(":path")
-	ctx, failure := s.admitMultiplexedCall(context.Background(), source, path, call.Deadline, header.GetValue)
+	described := describeGRPCCall(source, path, header.GetValue)
+	described.getDeadline, described.headerWork = func() time.Time { return call.Deadline }, estimateExcessHeaderWork(call)
+	ctx, failure := s.admitCall(context.Background(), described)
 	if failure != nil {
 		call.End(newStatusError(failure), func() {})
 		return

@@ -88,7 +88,7 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 	}
 	remote, _ := peer.FromContext(ctx)
 	source := remote.LocalAddr.(connectionAddress).connection
-	admitted, failure := s.admitMultiplexedCall(ctx, source, call.FullMethodName, time.Time{}, getHeader)
+	admitted, failure := s.admitCall(ctx, describeGRPCCall(source, call.FullMethodName, getHeader))
 	if failure != nil {
 		return ctx, newStatusError(failure)
 	}
@@ -96,30 +96,33 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 	return admitted, nil
 }
 
-// admitMultiplexedCall is admitCall for a gRPC call of the method path.
-func (s *Server) admitMultiplexedCall(
-	ctx context.Context, source *connection, path string, deadline time.Time, getHeader func(name string) string,
-) (context.Context, *fairlogv1.Failure) {
-	admitted, failure := s.admitCall(ctx, callHeader{
-		authorization: getHeader("authorization"),
-		clusterID:     getHeader(sdk.ClusterIDHeader),
-		nodeID:        getHeader(sdk.NodeIDHeader),
-		source:        source,
-		getDeadline:   func() time.Time { return deadline },
-		isLogCall:     strings.Contains(path, fairlogv1.LogService_ServiceDesc.ServiceName),
-		isMultiplexed: true,
-		isUnbounded:   strings.HasPrefix(path, "/grpc.") && path != grpc_health_v1.Health_Check_FullMethodName,
-		isReportCall:  slices.Contains(reportMethods, path),
+// describeGRPCCall returns the callHeader of a gRPC call of the method path.
+func describeGRPCCall(source *connection, path string, getHeader func(name string) string) callHeader {
+	return callHeader{
+		authorization:     getHeader("authorization"),
+		clusterID:         getHeader(sdk.ClusterIDHeader),
+		nodeID:            getHeader(sdk.NodeIDHeader),
+		source:            source,
+		isLogCall:         strings.Contains(path, fairlogv1.LogService_ServiceDesc.ServiceName),
+		isMultiplexed:     true,
+		isUnbounded:       strings.HasPrefix(path, "/grpc.") && path != grpc_health_v1.Health_Check_FullMethodName,
+		isReportCall:      slices.Contains(reportMethods, path),
+		forbidsForwarding: getHeader(sdk.NoForwardHeader) == "1",
+		watchOnly:         getHeader(watchOnlyHeader) == "1",
 
 		forwardedClient: decodeClientIdentity(getHeader),
-	})
-	if failure != nil {
-		return nil, failure
 	}
-	c := getCaller(admitted)
-	c.mayForward = c.mayForward && getHeader(sdk.NoForwardHeader) != "1"
-	c.watchOnly = c.NodeID != 0 && getHeader(watchOnlyHeader) == "1"
-	return admitted, nil
+}
+
+// listGRPCMethods returns the paths of the methods of server.
+func listGRPCMethods(server *grpc.Server) map[string]bool {
+	paths := map[string]bool{}
+	for name, service := range server.GetServiceInfo() {
+		for _, method := range service.Methods {
+			paths["/"+name+"/"+method.Name] = true
+		}
+	}
+	return paths
 }
 
 // describeLogService registers every method with a stream handler, which is the same on the wire,

@@ -14,6 +14,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/rollback"
 )
 
 const (
@@ -103,6 +104,20 @@ func explainReadiness(report *fairlogv1.NodeReport, isStopping bool) string {
 	default:
 		return "The node has not joined or caught up in all of its groups."
 	}
+}
+
+// formatPublicProblems returns a line for each problem, for a caller without a token. It has the message only of those that keep
+// the node from voting, which name nodes and groups. The others can quote a bucket's error, or name a tenant.
+func formatPublicProblems(report *fairlogv1.NodeReport) (text string) {
+	for _, problem := range report.GetProblems() {
+		switch problem.Kind {
+		case rollback.KindUnconfirmed, rollback.KindRolledBack, rollback.KindDiverged, rollback.KindOldFormat:
+			text += "\n" + problem.Message
+		default:
+			text += "\n" + problem.Kind
+		}
+	}
+	return text
 }
 
 // healthService is grpc.health.v1.Health. It reports the same as /readyz.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -43,8 +44,33 @@ var noForwardHeaderKey = http.CanonicalHeaderKey(sdk.NoForwardHeader)
 type httpHandler func(http.ResponseWriter, *http.Request) *fairlogv1.Failure
 
 func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
-	cluster, mux := clusterService{Server: s}, http.NewServeMux()
-	for pattern, handler := range map[string]httpHandler{
+	mux := http.NewServeMux()
+	for pattern, handler := range s.listHTTPRoutes() {
+		mux.Handle(pattern, s.authenticateRequests(handler))
+	}
+	mux.Handle("GET /healthz", s.meterAnonymously(handleLiveness))
+	mux.Handle("GET /readyz", s.meterAnonymously(s.handleReadiness))
+	mux.Handle("/", s.meterAnonymously(cmp.Or(s.options.StatusPage, http.NotFoundHandler()).ServeHTTP))
+	errorLog := slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug)
+	direct := directhttp.NewServer(directhttp.Config{
+		Handler: s.refuseUncleanPaths(mux), IsDirect: func(request *http.Request) bool { return isLogPath(request.URL.Path) && request.URL.Path != tailPath },
+		HoldTimeout: holdTimeout, IdleTimeout: idleTimeout, SendTimeout: sendTimeout, ErrorLog: errorLog,
+	})
+	return &http.Server{
+		Handler:        direct,
+		ReadTimeout:    handshakeTimeout, // For the headers, and for a body without a valid token.
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes - 4096, // net/http adds the size of its buffer.
+		ErrorLog:       errorLog,
+
+		DisableGeneralOptionsHandler: true,
+	}, direct
+}
+
+// listHTTPRoutes returns the handlers of the routes that need a token, by their patterns.
+func (s *Server) listHTTPRoutes() map[string]httpHandler {
+	cluster := clusterService{Server: s}
+	return map[string]httpHandler{
 		"POST /v1/tenants/{tenant}/records":      s.handleAppend,
 		"GET /v1/tenants/{tenant}/records":       s.handleRead,
 		"POST /v1/tenants/{tenant}/records:trim": adaptLogMethod(s.trimRecords),
@@ -52,6 +78,7 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 		"POST /v1/tenants/{tenant}/keys:lookup":  adaptLogMethod(s.lookUpKey),
 
 		"GET /v1/tenants/{tenant}/streams/{stream...}": s.handleReadStream, // {stream} would not match the name "/".
+		"GET /v1/tenants/{tenant}/streams":             s.handleReadStream, // It refuses the empty name.
 
 		"PUT /v1/tenants/{tenant}/consumers/{name}":    adaptLogMethod(s.putConsumer),
 		"GET /v1/tenants/{tenant}/consumers/{name}":    adaptLogMethod(s.getConsumer),
@@ -92,33 +119,37 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 		"POST /v1/groups":                            adaptMethod(cluster.AddGroups),
 		"POST /v1/groups/{group_id}/transfer-leader": adaptMethod(cluster.TransferLeader),
 		"PUT /v1/faults":                             adaptMethod(cluster.SetFaults),
+		"/v1":                                        handleUnknownRoute,
 		"/v1/":                                       handleUnknownRoute,
 
 		"GET /metrics":         guardHandler(requireMonitor, s.newMetricsHandler().ServeHTTP),
+		"/debug/pprof":         guardHandler(requireProfiler, http.RedirectHandler("/debug/pprof/", http.StatusTemporaryRedirect).ServeHTTP),
 		"/debug/pprof/":        guardHandler(requireProfiler, pprof.Index),
 		"/debug/pprof/profile": guardHandler(requireProfiler, pprof.Profile),
 		"/debug/pprof/symbol":  guardHandler(requireProfiler, pprof.Symbol),
 		"/debug/pprof/trace":   guardHandler(requireProfiler, pprof.Trace),
-	} {
-		mux.Handle(pattern, s.authenticateRequests(handler))
 	}
-	mux.Handle("GET /healthz", s.meterAnonymously(handleLiveness))
-	mux.Handle("GET /readyz", s.meterAnonymously(s.handleReadiness))
-	if s.options.StatusPage != nil {
-		mux.Handle("/", s.meterAnonymously(s.options.StatusPage.ServeHTTP))
-	}
-	errorLog := slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug)
-	direct := directhttp.NewServer(directhttp.Config{
-		Handler: mux, IsDirect: func(request *http.Request) bool { return isLogPath(request.URL.Path) && request.URL.Path != tailPath },
-		HoldTimeout: holdTimeout, IdleTimeout: idleTimeout, SendTimeout: sendTimeout, ErrorLog: errorLog,
+}
+
+// refuseUncleanPaths keeps mux from answering a request itself, which nobody would pay for. It would redirect a path with an empty
+// or dot segment to another stream or route. newHTTPServer has a pattern for each other request that it would redirect or refuse.
+func (s *Server) refuseUncleanPaths(mux *http.ServeMux) http.HandlerFunc {
+	refuse := s.meterAnonymously(func(writer http.ResponseWriter, _ *http.Request) {
+		writeFailure(writer, newInvalidArgument(`the path must start with "/" and have no empty, "." or ".." segment: percent-encode those in a name`))
 	})
-	return &http.Server{
-		Handler:        direct,
-		ReadTimeout:    handshakeTimeout, // For the headers, and for a body without a valid token.
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes - 4096, // net/http adds the size of its buffer.
-		ErrorLog:       errorLog,
-	}, direct
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if isCleanPath(request.URL.EscapedPath()) {
+			mux.ServeHTTP(writer, request)
+		} else {
+			refuse(writer, request)
+		}
+	}
+}
+
+// isCleanPath permits a final slash, as http.ServeMux does.
+func isCleanPath(text string) bool {
+	cleaned := path.Clean(text)
+	return cleaned[0] == '/' && (text == cleaned || cleaned != "/" && strings.TrimSuffix(text, "/") == cleaned)
 }
 
 // isLogPath reports whether a path or a pattern belongs to a route of LogService.
@@ -144,6 +175,9 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
 			isLogCall:     isLogPath(request.Pattern),
+			headerWork:    estimateHeaderWork(request),
+
+			forbidsForwarding: request.Header.Get(noForwardHeaderKey) == "1",
 		})
 		if source.payer.Load() != nil {
 			defer source.payer.Store(s.limiter.GetAccount(0)) // Behind a proxy, the next request can be another tenant's.
@@ -157,8 +191,6 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 		if directhttp.SetCancel(writer, c.abort) {
 			s.counters.directHTTPCalls.Inc()
 		}
-		awaitWork(ctx, estimateHeaderWork(request))
-		c.mayForward = c.mayForward && request.Header.Get(noForwardHeaderKey) != "1"
 		if timeoutFailure != nil {
 			writeFailure(writer, timeoutFailure)
 			return
@@ -219,8 +251,7 @@ func estimateHeaderWork(request *http.Request) time.Duration {
 // meterAnonymously limits the processor time of a route that needs no token.
 func (s *Server) meterAnonymously(handler http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		waitEnd := s.selectWaitEnd(getHTTPConnection(request))
-		s.limiter.GetAnonymousAccount().AwaitWork(waitEnd, tenantlimit.CallWork+estimateHeaderWork(request))
+		s.payAnonymously(getHTTPConnection(request), tenantlimit.CallWork+estimateHeaderWork(request))
 		handler(writer, request)
 	}
 }
@@ -232,10 +263,7 @@ func handleLiveness(writer http.ResponseWriter, _ *http.Request) {
 func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
 	if !s.isReady() {
 		report := s.getRecentReport()
-		text := "not ready\n" + explainReadiness(report, s.draining.Load())
-		for _, problem := range report.GetProblems() {
-			text += "\n" + problem.Message
-		}
+		text := "not ready\n" + explainReadiness(report, s.draining.Load()) + formatPublicProblems(report)
 		http.Error(writer, text, http.StatusServiceUnavailable)
 		return
 	}
@@ -286,8 +314,15 @@ func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](me
 		ctx, cancel := withDefaultTimeout(request.Context(), defaultTimeout)
 		defer cancel()
 		response, failure := method(ctx, message)
+		if failure != nil {
+			return failure
+		}
+		encoded := encodeJSON(response)
+		release, failure := c.reserveResponse(response, len(encoded))
 		if failure == nil {
-			writeMessage(writer, http.StatusOK, response)
+			defer release()
+			c.account.ChargeWork(time.Duration(len(encoded)) * tenantlimit.ResponseByteWork)
+			writeJSON(writer, http.StatusOK, encoded)
 		}
 		return failure
 	}

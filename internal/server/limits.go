@@ -56,6 +56,7 @@ func (s *Server) createLimits() error {
 		CallCount:       min(cmp.Or(options.MaxCalls, DefaultMaxCalls), options.Memory.GetMaxCallBytes()/callBytes),
 		RequestBytes:    options.Memory.RequestBytes,
 	})
+	s.connections.anonymous = s.limiter.GetFrameAccount()
 	return nil
 }
 

@@ -2,9 +2,11 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
@@ -21,6 +23,32 @@ func estimateAppendsMemory(appends []record.Append) (memoryBytes int) {
 		}
 	}
 	return memoryBytes
+}
+
+func sumStoredBytes(appends []record.Append) (storedBytes int) {
+	for index := range appends {
+		storedBytes += len(appends[index].Key) + len(appends[index].Headers) + len(appends[index].Body)
+	}
+	return storedBytes
+}
+
+// detachAppends copies the appends of result if they can keep far more memory reachable than their own. They are
+// a prefix of readBytes in one buffer, or lie in blocks of the archive or of a prefetch.
+func detachAppends(result *nodeapi.ReadResult, readBytes int) {
+	const blockBytes = 1 << 20
+	keptBytes := sumStoredBytes(result.Appends)
+	if keptBytes >= max(blockBytes/2, readBytes-readBytes/8) {
+		return
+	}
+	buffer := make([]byte, 0, keptBytes)
+	result.Appends = slices.Clone(result.Appends) // The engine's are read-only.
+	for index := range result.Appends {
+		stored := &result.Appends[index]
+		for _, field := range [...]*[]byte{&stored.Key, &stored.Headers, &stored.Body} {
+			buffer = append(buffer, *field...)
+			*field = slices.Clip(buffer[len(buffer)-len(*field):])
+		}
+	}
 }
 
 // estimateRecordsMemory returns the memory of a page with records, after compactRecords.

@@ -214,6 +214,8 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	}
 	if stream := request.Stream; stream != nil {
 		query.Offset, query.Stream = 0, &nodeapi.StreamRead{Name: []byte(stream.Stream), FromVersion: stream.FromVersion, IsBackward: stream.Backward}
+		// The engine collects the page from many reads of storage, whose reservations do not cover it.
+		query.MaxBytes = min(query.MaxBytes, max(smallResponseBytes, target.reservedBytes))
 	}
 	if failure := startRead(ctx, target.account, tenantlimit.Reads); failure != nil {
 		return 0, failure
@@ -222,15 +224,20 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	if failure != nil {
 		return 0, failure
 	}
-	paidBytes := sumBodyBytes(result.Appends)
-	sizeBytes := limitResponse(&result, query.MaxBytes)
+	paidBytes, readBytes := sumBodyBytes(result.Appends), sumStoredBytes(result.Appends)
+	sizeBytes := limitResponse(&result, int(request.MaxBytes))
 	target.account.ChargeWork(time.Duration(max(min(sizeBytes, maxResponseBytes)-paidBytes, 0)) * tenantlimit.ByteWork)
+	if query.MaxBytes < int(request.MaxBytes) && paidBytes == sumBodyBytes(result.Appends) && hasFurtherVersions(query.Stream, result) {
+		return int(request.MaxBytes), nil
+	}
 	if requiredBytes := estimateForwardedMemory(result.Appends); target.omitsRepeats && requiredBytes > int(request.ReservedBytes) {
 		target.release()
 		target.ReadResponse = &fairlogv1.ReadResponse{RequiredBytes: new(uint32(requiredBytes))}
 		return 0, nil
 	}
 	if sizeBytes = min(sizeBytes, estimateAppendsMemory(result.Appends)); target.tryReserve(sizeBytes) {
+		detachAppends(&result, readBytes)
+		target.shrinkReservation(sizeBytes)
 		target.ReadResponse = buildReadResponse(result, max(query.Offset, result.Offset))
 		target.TenantId, target.LogEpoch, target.isArchived = query.TenantID, result.LogEpoch, result.IsArchived
 		if query.Stream != nil {

@@ -8,10 +8,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/wire/framed"
 	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
@@ -20,6 +23,8 @@ const (
 	// field can decode to decodedFieldBytes.
 	maxFieldCount     = 2 * max(maxRouteCount, maxPositionsPerTail)
 	decodedFieldBytes = 128
+	// queuedMessageBytes is the memory of a message in gRPC's queue, beyond its encoding.
+	queuedMessageBytes = 256
 )
 
 // streamRegistrar registers every unary method with a stream handler, which is the same on the wire,
@@ -59,27 +64,91 @@ func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 			defer c.stream.endHandler()
 		}
 		c.awaitUnpaidWork(stream.Context())
-		wrapped := &requestStream{ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams}
+		wrapped := &requestStream{ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams, isServerStream: method.ServerStreams}
 		defer wrapped.finishCall()
 		return method.Handler(implementation, wrapped)
 	}
 }
 
-// requestStream charges the requests that a handler takes with RecvMsg to the token's account.
+// requestStream charges the requests that a handler takes with RecvMsg to the token's account, and bounds its unwritten responses.
 // The handlers of appends use a messageReader themselves.
 type requestStream struct {
 	grpc.ServerStream
-	caller         *caller
-	account        *tenantlimit.Account
-	isClientStream bool
-	releaseWindow  func()         // Of the requests that arrive while the handler works. It may be nil.
-	memory         *requestMemory // Of the last request, whose decoded fields alias all of it.
+	caller                         *caller
+	account                        *tenantlimit.Account
+	isClientStream, isServerStream bool
+	releaseWindow                  func()         // Of the requests that arrive while the handler works. It may be nil.
+	memory                         *requestMemory // Of the last request, whose decoded fields alias all of it.
+	unwrittenBytes                 int            // At least the memory of the responses that gRPC has queued without a reservation.
 }
 
 func (s *requestStream) finishCall() {
 	if s.memory.release(); s.releaseWindow != nil {
 		s.releaseWindow()
 	}
+}
+
+// SendMsg implements grpc.ServerStream. It lets gRPC queue up to smallResponseBytes, and otherwise returns once message is written.
+func (s *requestStream) SendMsg(message any) error {
+	sizeBytes := 0
+	switch message := message.(type) {
+	case *trackedMessage: // Its sender pays for it, and waits until it is written.
+		s.unwrittenBytes = 0
+		return s.ServerStream.SendMsg(message)
+	case framed.Buffer: // Its sender pays for it, and gRPC queues at most 64 KiB of them.
+	case grpccodec.Encoded: // Its sender pays for it.
+		sizeBytes = mem.BufferSlice(message).Len()
+	case sizedMessage:
+		sizeBytes = s.chargeResponse(message.SizeVT())
+	case proto.Message:
+		sizeBytes = s.chargeResponse(proto.Size(message))
+	}
+	if s.unwrittenBytes += sizeBytes + queuedMessageBytes; s.unwrittenBytes <= smallResponseBytes || s.caller.NodeID != 0 {
+		return s.ServerStream.SendMsg(message)
+	}
+	s.unwrittenBytes = 0
+	return s.sendReserved(message, sizeBytes)
+}
+
+// chargeResponse returns sizeBytes.
+func (s *requestStream) chargeResponse(sizeBytes int) int {
+	work := time.Duration(sizeBytes) * tenantlimit.ResponseByteWork
+	if s.isServerStream {
+		work += tenantlimit.MessageWork
+	}
+	s.caller.account.ChargeWork(work)
+	return sizeBytes
+}
+
+// sendReserved returns once gRPC has written message, or once the messages up to it have a reservation.
+func (s *requestStream) sendReserved(message any, sizeBytes int) error {
+	release, failure := s.caller.reserveResponse(message, sizeBytes)
+	if failure != nil {
+		return newStatusError(failure)
+	}
+	defer release()
+	encoded, err := grpccodec.Codec{}.Marshal(message)
+	if err != nil {
+		return newStatusError(fairlogv1.NewUnknown(fairlogv1.Reason_INTERNAL, "encode the response: %v", err))
+	}
+	tracked := &trackedMessage{data: make([]byte, encoded.Len(), max(encoded.Len(), minTrackedBytes)), written: make(chan struct{}, 1)}
+	encoded.CopyTo(tracked.data)
+	encoded.Free()
+	if !s.isServerStream { // It is the last response.
+		defer time.AfterFunc(sendTimeout, s.caller.resetCall).Stop()
+	}
+	if err := s.ServerStream.SendMsg(tracked); err != nil {
+		return err
+	}
+	// A client may send many appends before it reads their results.
+	if _, isResult := message.(framed.Buffer); isResult && s.account.GetHolder(tenantlimit.UnreadBytes).TryAcquire(smallResponseBytes) {
+		go func() {
+			_ = tracked.awaitWritten(s.Context())
+			s.account.Release(tenantlimit.UnreadBytes, smallResponseBytes)
+		}()
+		return nil
+	}
+	return tracked.awaitWritten(s.Context())
 }
 
 // RecvMsg implements grpc.ServerStream.
@@ -94,6 +163,10 @@ func (s *requestStream) RecvMsg(request any) error {
 	}
 	s.memory.release()
 	s.memory = nil
+	if s.isClientStream && s.caller.NodeID == 0 && !s.caller.isOperator() { // Each request of such a stream is like a call.
+		s.account.AwaitWork(s.Context().Done(), 0)
+		s.caller.connection.chargeWork(s.account, tenantlimit.CallWork)
+	}
 	messages, receiver := newMessageReader(s.Context()), (*requestReceiver)(nil)
 	if !s.isClientStream { // A client stream may be idle between its requests.
 		receiver = s.caller.startGRPCReceive()

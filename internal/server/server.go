@@ -124,6 +124,7 @@ type Server struct {
 
 	workers        *workerpool.Pool
 	directHandlers map[string]grpc.StreamHandler // By path.
+	grpcMethods    map[string]bool               // The paths of all methods.
 }
 
 // New returns a Server that is not yet listening.
@@ -157,6 +158,7 @@ func New(options Options) (*Server, error) {
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.workers, s.directHandlers = workerpool.New(idleWorkerCount), s.listDirectHandlers()
 	s.grpcServer = s.newGRPCServer()
+	s.grpcMethods = listGRPCMethods(s.grpcServer)
 	s.httpServer, s.directHTTP = s.newHTTPServer()
 	go func() { _ = s.httpServer.Serve(s.directHTTP) }() // It ends with Shutdown.
 	go s.runSweeps()

@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // A read of a stream is a ReadRequest with the field stream, so it shares the memory limits and the forwarding of reads.
@@ -68,4 +69,16 @@ func selectStreamRecords(response *fairlogv1.ReadResponse, selection *nodeapi.St
 		}
 	}
 	response.Records, response.StreamVersion, response.NextStreamVersion = records, &result.StreamVersion, &nextVersion
+}
+
+// hasFurtherVersions reports whether the stream continues after the last append of result, in the direction of selection.
+func hasFurtherVersions(selection *nodeapi.StreamRead, result nodeapi.ReadResult) bool {
+	if len(result.Appends) == 0 {
+		return false
+	}
+	lastVersion := result.StreamVersion
+	if selection.IsBackward {
+		lastVersion = 1
+	}
+	return !slices.Contains(result.Appends[len(result.Appends)-1].ListStreamPositions(), record.StreamPosition{Name: string(selection.Name), Version: lastVersion})
 }

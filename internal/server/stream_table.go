@@ -117,6 +117,10 @@ func (t *streamTable) startFrame() error {
 		t.lastHeadersID = header.GetStreamID()
 	case http2.FrameRSTStream:
 		t.closeStream(header.GetStreamID())
+	case http2.FrameSettings:
+		if payer := t.source.payer.Load(); payer != nil && dataBytes > 0 { // gRPC visits every stream for a new window size.
+			t.source.awaitWork(payer, t.source.closed, time.Duration(t.countStreams())*tenantlimit.FieldWork)
+		}
 	case http2.FrameData:
 		if header.HasFlag(http2.FlagDataPadded) && dataBytes > 0 {
 			if peeked, err = t.reader.Peek(http2frame.HeaderBytes + 1); err != nil {
@@ -203,6 +207,12 @@ func (t *streamTable) addStream(c *caller) {
 			t.streams[t.lastHeadersID] = s
 		}
 	})
+}
+
+func (t *streamTable) countStreams() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.streams)
 }
 
 func (t *streamTable) closeStream(streamID uint32) {

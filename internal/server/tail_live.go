@@ -98,7 +98,7 @@ func (t *tailStream) sendBatch() error {
 	buffer, messages, reservedBytes := t.encodeBatch()
 	if reservedBytes > 0 {
 		defer t.caller.account.Release(tenantlimit.DeliveryBytes, reservedBytes)
-		defer t.watchForEviction(len(buffer.Data))()
+		defer t.caller.watchForEviction(tenantlimit.DeliveryBytes, len(buffer.Data))()
 	}
 	// The batch can have records that were appended after the token had ended.
 	if failure := t.server.checkStream(t.caller); failure != nil || len(messages) == 0 {
@@ -118,13 +118,6 @@ func (t *tailStream) sendBatch() error {
 		buffer.Release()
 	}
 	return err
-}
-
-// watchForEviction closes the connection of a client that receives a batch of sizeBytes at under 1 MB/s while
-// tenantlimit.DeliveryBytes is scarce. gRPC has no other way to discard a queued message.
-func (t *tailStream) watchForEviction(sizeBytes int) (stop func()) {
-	isScarce := t.caller.account.GetHolder(tenantlimit.DeliveryBytes).Pool.IsScarce
-	return watchCondition(evictionDelay+time.Duration(sizeBytes)*time.Microsecond, isScarce, func() { _ = t.caller.connection.Close() })
 }
 
 // encodeBatch takes the next batch, and returns its messages in buffer, for which it has reservedBytes of tenantlimit.DeliveryBytes.

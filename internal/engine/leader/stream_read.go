@@ -32,7 +32,7 @@ type streamRead struct {
 
 	result      nodeapi.ReadResult
 	nextVersion uint64
-	bodyBytes   int // Of the appends that have been read or requested.
+	bodyBytes   int // Of the appends that have been read or requested, with the keys and headers of the former.
 	isFull      bool
 	endTime     time.Duration
 }
@@ -219,6 +219,7 @@ func (r *streamRead) addAppends(steps []streamReadStep) {
 			lastVersion += ranges[found].RecordCount - 1
 		}
 		r.result.Appends, r.nextVersion = append(r.result.Appends, step.stored), r.skipVersion(lastVersion)
+		r.bodyBytes += len(step.stored.Key) + len(step.stored.Headers)
 	}
 	r.tenant.set.loop.Post(r.locateNext) // A page from memory would otherwise be one long event.
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"math"
+	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -23,23 +25,12 @@ import (
 // messagePrefixBytes is the size of the compression flag and the length that precede a message.
 const messagePrefixBytes = 5
 
-// Header has the header fields of a call.
-type Header []hpack.HeaderField
-
-// GetValue returns the first value of the field name, or "". It does not decode a binary value.
-func (h Header) GetValue(name string) string {
-	for index := range h {
-		if h[index].Name == name {
-			return h[index].Value
-		}
-	}
-	return ""
-}
-
 // Call is a direct call. Its methods may have one caller at a time.
 type Call struct {
 	Request  []byte    // All DATA of the call, unchecked.
 	Deadline time.Time // Zero without grpc-timeout.
+	// HeaderBytes is the larger of the header's encoded size and its size by RFC 7541, which adds 32 bytes for each field.
+	HeaderBytes int
 
 	connection *Connection
 	streamID   uint32
@@ -54,33 +45,18 @@ type Call struct {
 	unsentBytes       int // Of a message that has started.
 }
 
-// parseHeader sets c.Deadline. It returns false for an unusual call, which the library then serves or refuses.
+// parseHeader sets c.Deadline. It returns false for an unusual call, which is refused or passed to the library.
 func (c *Call) parseHeader() bool {
 	contentType, encoding := c.header.GetValue("content-type"), c.header.GetValue("grpc-encoding")
 	if text := c.header.GetValue("grpc-timeout"); text != "" {
-		timeout := parseTimeout(text)
-		if timeout == 0 {
+		timeout, _ := parseTimeout(text)
+		if timeout == 0 || timeout == math.MaxInt64 {
 			return false
 		}
 		c.Deadline = time.Now().Add(timeout)
 	}
 	return c.header.GetValue(":method") == "POST" && c.header.GetValue(":authority") != "" &&
 		(contentType == "application/grpc" || contentType == "application/grpc+proto") && (encoding == "" || encoding == "identity")
-}
-
-// parseTimeout returns 0 unless text, which is not empty, is a grpc-timeout that fits in a time.Duration.
-func parseTimeout(text string) time.Duration {
-	const maxDigitCount = 8
-	digits, unitIndex := text[:len(text)-1], strings.IndexByte("numSMH", text[len(text)-1])
-	count, err := strconv.ParseUint(digits, 10, 32)
-	if err != nil || unitIndex < 0 || len(digits) > maxDigitCount {
-		return 0
-	}
-	unit := [...]time.Duration{time.Nanosecond, time.Microsecond, time.Millisecond, time.Second, time.Minute, time.Hour}[unitIndex]
-	if timeout := time.Duration(count) * unit; timeout/unit == time.Duration(count) {
-		return timeout
-	}
-	return 0
 }
 
 // SetCancel registers what a reset of the stream or the end of the connection calls, even if that has happened already.
@@ -110,8 +86,12 @@ func encodeFields(fields ...hpack.HeaderField) []byte {
 	return block.Bytes()
 }
 
+func encodeResponseHeaders(httpStatus int) []byte {
+	return encodeFields(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(httpStatus)}, hpack.HeaderField{Name: "content-type", Value: "application/grpc"})
+}
+
 var (
-	responseHeaders = encodeFields(hpack.HeaderField{Name: ":status", Value: "200"}, hpack.HeaderField{Name: "content-type", Value: "application/grpc"})
+	responseHeaders = encodeResponseHeaders(http.StatusOK)
 	successTrailers = encodeFields(hpack.HeaderField{Name: "grpc-status", Value: "0"})
 )
 
@@ -162,17 +142,22 @@ func (c *Call) sendData(ctx context.Context, prefix []byte, reader *mem.Reader, 
 // End queues the status of err, which is nil after a response. Unless the client has stopped reading, release runs
 // before the client can see the status. End can block on the socket afterwards.
 func (c *Call) End(err error, release func()) {
-	trailers := successTrailers
+	headers, trailers := responseHeaders, successTrailers
 	if err != nil {
 		trailers = encodeStatus(err)
+		if invalid, ok := errors.AsType[*headerError](err); ok {
+			headers = encodeResponseHeaders(invalid.httpStatus)
+		}
 	}
 	connection := c.connection
+	hasRoom := func() bool { return c.isReset || connection.hasRoom(len(trailers)) }
 	connection.mutex.Lock()
-	_ = connection.await(context.Background(), connection.config.SendTimeout, func() bool { return c.isReset || connection.hasRoom(0) })
+	_ = connection.await(context.Background(), connection.config.SendTimeout, hasRoom)
 	connection.unlock()
 	release()
 
 	connection.mutex.Lock()
+	_ = connection.await(context.Background(), connection.config.SendTimeout, hasRoom) // Other calls can have taken the room.
 	switch {
 	case c.isReset:
 	case c.unsentBytes > 0:
@@ -180,7 +165,10 @@ func (c *Call) End(err error, release func()) {
 	case c.hasSentHeaders:
 		connection.queueHeaderBlock(c.streamID, trailers, true)
 	default:
-		connection.queueHeaderBlock(c.streamID, slices.Concat(responseHeaders, trailers), true)
+		connection.queueHeaderBlock(c.streamID, slices.Concat(headers, trailers), true)
+	}
+	if !c.hasEnded { // It asks the client to stop sending the request.
+		_ = ensureBuffer(&connection.output).framer.WriteRSTStream(c.streamID, http2.ErrCodeNo)
 	}
 	delete(connection.calls, c.streamID)
 	connection.unlock()

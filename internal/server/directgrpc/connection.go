@@ -5,6 +5,7 @@
 //
 //   - HPACK. Connection decodes each header block of the client, and encodes those that it passes on again.
 //     Its own responses use no dynamic table, and only repeat the size of one that the client has reduced.
+//   - Refusals. The library gets only valid headers, because it would quote the others in a queue that nothing bounds in bytes.
 //   - Stream IDs. The library requires ascending ones, so a call is held only until its request is complete or
 //     another frame goes to the library. A GOAWAY of the library is raised to the last direct call.
 //   - The receive window. Each side returns the bytes that it has received.
@@ -50,6 +51,9 @@ type Config struct {
 	IsDirect func(Header) bool
 	// StartCall takes a call whose request is complete. It must lead to one call of Call.End, and must not retain the Header.
 	StartCall func(*Call, Header)
+	// CheckCall gets every other call, and must not retain the Header. It returns the call's refusal, or nil to pass it to the library.
+	// If refusal is not nil, CheckCall must return it.
+	CheckCall func(call *Call, header Header, refusal error) error
 	// ReportHeaderBlock is called with true before a header block is read, and with false afterwards.
 	ReportHeaderBlock func(isUnfinished bool)
 	// ReserveBytes returns nil if the connection's client may not have byteCount more bytes of memory. Neither function may block,

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/hollowmere/fairlog/internal/server/http2frame"
@@ -30,6 +32,7 @@ import (
 
 const (
 	directPath, libraryPath = "/test/Direct", "/test/Library"
+	refusedField            = "refused" // The library's tap handler refuses a call with it.
 	testMaxHeaderBytes      = 4 << 10
 	// A request starts with the size of its response, or with blockedSize to wait for fixture.unblock.
 	blockedSize = 1 << 30
@@ -104,6 +107,7 @@ func newTestConfig(start func(*Call, Header)) Config {
 	return Config{
 		ReadBufferBytes: 2 << 10, MaxHeaderBytes: testMaxHeaderBytes, HoldTimeout: time.Millisecond, SendTimeout: time.Minute,
 		IsDirect: func(header Header) bool { return header.GetValue(":path") == directPath }, StartCall: start,
+		CheckCall:         func(_ *Call, _ Header, refusal error) error { return refusal },
 		ReportHeaderBlock: func(bool) {}, Go: func(task func()) { go task() },
 		ReserveBytes: func(int) func() { return nil }, Refusal: status.Error(codes.ResourceExhausted, "full"),
 	}
@@ -148,6 +152,12 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		f.server = grpc.NewServer(grpc.ForceServerCodecV2(rawCodec{}), grpc.ReadBufferSize(0), grpc.WriteBufferSize(5000),
 			grpc.MaxHeaderListSize(testMaxHeaderBytes), grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<24),
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+			grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+				if call.Header[refusedField] != nil {
+					return ctx, status.Error(codes.PermissionDenied, "refused")
+				}
+				return ctx, nil
+			}),
 			grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 				var request []byte
 				if err := stream.RecvMsg(&request); err != nil {
@@ -357,11 +367,11 @@ func TestDirectRequestsAreReturnedToTheReceiveWindow(t *testing.T) {
 	})
 }
 
-func TestUnusualCallsGoToTheLibrary(t *testing.T) {
+func TestUnusualCallsAreNotDirect(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		expectEqual(f, "status with compression", f.call(directPath, 1, "grpc-encoding", "unknown").status, "12")
 		expectEqual(f, "status with a malformed timeout", f.call(directPath, 1, "grpc-timeout", "1x").status, "13")
-		expectEqual(f, "status with large headers", f.call(directPath, 1, "x", strings.Repeat("v", testMaxHeaderBytes)).status, "FRAME_SIZE_ERROR")
+		expectEqual(f, "status with large headers", f.call(directPath, 1, "x", strings.Repeat("v", testMaxHeaderBytes)).status, "13")
 		f.expectResponse(f.call(directPath, 1, "grpc-timeout", "99999999H"), 1)
 		late := f.sendHeaders(directPath)
 		time.Sleep(time.Second)
@@ -510,9 +520,9 @@ func FuzzEachCallKeepsItsHeadersAndData(f *testing.F) {
 
 func TestParseTimeout(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
-		"7n": 7, "7u": 7e3, "7m": 7e6, "99999999S": 99999999e9, "2M": 120e9, "1H": time.Hour, "S": 0, "+1S": 0, "1s": 0, "100000000n": 0, "99999999H": 0,
+		"7n": 7, "7u": 7e3, "7m": 7e6, "99999999S": 99999999e9, "2M": 120e9, "1H": time.Hour, "S": 0, "+1S": 0, "1s": 0, "100000000n": 0, "99999999H": math.MaxInt64,
 	} {
-		if actual := parseTimeout(text); actual != expected {
+		if actual, isValid := parseTimeout(text); actual != expected || isValid != (expected > 0) {
 			t.Errorf("parseTimeout(%q) = %v, expected %v", text, actual, expected)
 		}
 	}

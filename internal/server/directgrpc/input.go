@@ -39,7 +39,7 @@ type input struct {
 	passedBytes int
 	// unmarkedCount is the frames and header blocks that the library has got since the last marker, other than DATA.
 	unmarkedCount int
-	isLibraryFull bool // See refuseIfLibraryFull.
+	isLibraryFull bool // See checkLibraryFull.
 
 	hasSettings  bool // The client has sent a SETTINGS frame, which ends the library's handshake.
 	lastStreamID uint32
@@ -145,7 +145,7 @@ func (c *Connection) isForLibrary(header *http2frame.Header, heldIndex int) bool
 	}
 }
 
-// addField keeps the first field above Config.MaxHeaderBytes, so that the library refuses the call.
+// addField keeps the first field above Config.MaxHeaderBytes, so that the call is refused.
 func (c *Connection) addField(field hpack.HeaderField) {
 	c.fields, c.fieldBytes = append(c.fields, field), c.fieldBytes+int(field.Size())
 	c.decoder.SetEmitEnabled(c.fieldBytes <= c.config.MaxHeaderBytes)
@@ -156,7 +156,7 @@ func (c *Connection) readHeaderBlock() error {
 		c.fields, c.heldBytes = c.fields[:0], 0
 	}
 	firstIndex := len(c.fields)
-	first, err := c.decodeFields()
+	first, blockBytes, err := c.decodeFields()
 	if err != nil {
 		return err
 	}
@@ -164,46 +164,57 @@ func (c *Connection) readHeaderBlock() error {
 		return fmt.Errorf("HEADERS has the stream ID %d, expected an odd one above %d", first.StreamID, c.lastStreamID)
 	}
 	call := &Call{connection: c, streamID: first.StreamID, header: c.fields[firstIndex:], hasEnded: first.Flags.Has(http2.FlagHeadersEndStream)}
-	if c.lastStreamID = call.streamID; c.refuseIfLibraryFull(call) {
+	c.lastStreamID, call.HeaderBytes = call.streamID, max(c.fieldBytes, blockBytes)
+	var refusal error
+	if c.fieldBytes > c.config.MaxHeaderBytes {
+		refusal = errLargeHeader
+	} else if c.checkLibraryFull() {
+		refusal = c.config.Refusal
+	}
+	if refusal != nil {
+		call.End(c.config.CheckCall(call, call.header, refusal), func() {})
 		c.fields = c.fields[:firstIndex]
 		return nil
 	}
 	c.held, c.heldBytes = append(c.held, call), c.heldBytes+c.fieldBytes
-	if call.hasEnded || c.fieldBytes > c.config.MaxHeaderBytes || c.heldBytes > maxHeldBytes || !call.parseHeader() || !c.config.IsDirect(call.header) {
+	if call.hasEnded || c.heldBytes > maxHeldBytes || !call.parseHeader() || !c.config.IsDirect(call.header) {
 		c.passHeldCalls()
 	}
 	return nil
 }
 
 // decodeFields adds the fields of a HEADERS frame and of its CONTINUATION frames to c.fields.
-func (c *Connection) decodeFields() (first http2.FrameHeader, err error) {
+func (c *Connection) decodeFields() (first http2.FrameHeader, blockBytes int, err error) {
 	c.config.ReportHeaderBlock(true)
 	defer c.config.ReportHeaderBlock(false)
 	c.fieldBytes = 0
 	c.decoder.SetEmitEnabled(true)
-	for blockBytes := 0; blockBytes <= 2*c.config.MaxHeaderBytes; {
+	for blockBytes <= 2*c.config.MaxHeaderBytes {
 		frame, err := c.framer.ReadFrame() // It checks the order of the frames.
 		if err != nil {
-			return first, err
+			return first, 0, err
 		}
 		if blockBytes == 0 {
 			first = frame.Header()
 		}
 		fragment := frame.(interface{ HeaderBlockFragment() []byte }).HeaderBlockFragment()
 		if _, err := c.decoder.Write(fragment); err != nil {
-			return first, err
+			return first, 0, err
 		}
-		if frame.Header().Flags.Has(http2.FlagHeadersEndHeaders) {
-			return first, c.decoder.Close()
+		if blockBytes += http2frame.HeaderBytes + len(fragment); frame.Header().Flags.Has(http2.FlagHeadersEndHeaders) {
+			return first, blockBytes, c.decoder.Close()
 		}
-		blockBytes += http2frame.HeaderBytes + len(fragment)
 	}
-	return first, fmt.Errorf("the header block of stream %d has more than %d bytes", first.StreamID, 2*c.config.MaxHeaderBytes)
+	return first, 0, fmt.Errorf("the header block of stream %d has more than %d bytes", first.StreamID, 2*c.config.MaxHeaderBytes)
 }
 
-// passHeldCalls queues what has arrived of each held call for the library.
+// passHeldCalls queues what has arrived of each held call for the library, unless the call is refused.
 func (c *Connection) passHeldCalls() {
 	for _, call := range c.held {
+		if refusal := c.config.CheckCall(call, call.header, call.header.validate()); refusal != nil {
+			call.End(refusal, func() {})
+			continue
+		}
 		for _, field := range call.header {
 			_ = c.encoder.WriteField(field)
 		}
@@ -277,27 +288,38 @@ func (c *Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame, heldInde
 
 func (c *Connection) handleReset(frame *http2.RSTStreamFrame) {
 	c.mutex.Lock()
-	defer c.unlock()
-	if call := c.calls[frame.StreamID]; call != nil {
+	call := c.calls[frame.StreamID]
+	if call != nil {
 		call.reset()
-		return
 	}
-	c.passHeldCalls()
-	_ = c.addPassedFrame().framer.WriteRSTStream(frame.StreamID, frame.ErrCode)
+	if c.unlock(); call == nil {
+		c.passHeldCalls()
+		_ = c.addPassedFrame().framer.WriteRSTStream(frame.StreamID, frame.ErrCode)
+	}
 }
 
+// handleSettings passes on only the last SETTINGS_INITIAL_WINDOW_SIZE, because the library visits every stream for each.
 func (c *Connection) handleSettings(frame *http2.SettingsFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	settings, next := make([]http2.Setting, frame.NumSettings()), c.getLatestSettings()
-	for index := range settings {
-		switch settings[index] = frame.Setting(index); settings[index].ID {
+	var settings []http2.Setting
+	previous := c.getLatestSettings()
+	next := previous
+	for index := range frame.NumSettings() {
+		switch setting := frame.Setting(index); setting.ID {
 		case http2.SettingInitialWindowSize:
-			next.streamWindowBytes = int(settings[index].Val)
+			next.streamWindowBytes = int(setting.Val)
 		case http2.SettingHeaderTableSize:
-			next.tableBytes = min(next.tableBytes, settings[index].Val)
+			next.tableBytes = min(next.tableBytes, setting.Val)
 		default:
+			settings = append(settings, setting)
 		}
+	}
+	if next.streamWindowBytes != previous.streamWindowBytes {
+		settings = append(settings, http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(next.streamWindowBytes)})
+	}
+	if next.tableBytes != previous.tableBytes {
+		settings = append(settings, http2.Setting{ID: http2.SettingHeaderTableSize, Val: next.tableBytes})
 	}
 	c.pendingSettings = append(c.pendingSettings, next)
 	_ = c.addPassedFrame().framer.WriteSettings(settings...)

@@ -63,18 +63,15 @@ func (c *Connection) awaitLibrary() error {
 // It runs on the goroutine that reads.
 func (c *Connection) RecordAdmittedCall() { c.unmarkedCount = max(c.unmarkedCount-1, 0) }
 
-// refuseIfLibraryFull ends call with Config.Refusal while the library can queue no further refusal. A refusal needs no
+// checkLibraryFull reports whether the library can queue no further refusal, so that a call must get Config.Refusal. A refusal needs no
 // send window, so only a client that does not read its socket stops the reads. The library discards the call's DATA.
-func (c *Connection) refuseIfLibraryFull(call *Call) (isRefused bool) {
+func (c *Connection) checkLibraryFull() bool {
 	c.mutex.Lock()
+	defer c.unlock()
 	if c.isLibraryFull {
 		c.isLibraryFull = c.awaitLibrary() != nil || c.markerCount >= maxMarkerCount
 	}
 	c.restartMarkerTimer() // Direct, admitted and refused calls add no marker.
-	c.unlock()
-	if c.isLibraryFull {
-		call.End(c.config.Refusal, func() {})
-	}
 	return c.isLibraryFull
 }
 

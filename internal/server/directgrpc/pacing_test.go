@@ -96,7 +96,6 @@ func TestFramesBeforeAWindowUpdateUseReservedMemory(t *testing.T) {
 	}
 }
 
-// The library refuses a call with an invalid binary header, as it does one that its tap handler refuses.
 // A stock client sends the headers of a burst before its data, so the calls exceed maxHeldBytes.
 func TestManyRefusalsBeforeAWindowUpdateKeepTheConnection(t *testing.T) {
 	for freeBytes, callCount := range map[int64]int{32 << 20: 12000, 0: 2000} {
@@ -107,7 +106,7 @@ func TestManyRefusalsBeforeAWindowUpdateKeepTheConnection(t *testing.T) {
 			blocked := f.call(libraryPath, 20000)
 			refused := make([]*clientStream, callCount)
 			for index := range refused {
-				refused[index] = f.sendHeaders(directPath, "invalid-bin", "!")
+				refused[index] = f.sendHeaders(directPath, refusedField, "1")
 			}
 			for _, s := range refused {
 				must(0, f.framer.WriteData(s.id, true, nil))

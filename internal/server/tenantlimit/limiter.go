@@ -144,7 +144,7 @@ func (l *Limiter) GetAccount(tenantID uint64) *Account {
 // GetAnonymousAccount returns the account that pays for calls without a valid token.
 func (l *Limiter) GetAnonymousAccount() *Account { return l.anonymous }
 
-// GetFrameAccount returns the account that pays for HTTP/2 frames before a valid token. A connection can send
+// GetFrameAccount returns the account that pays for socket reads and HTTP/2 frames before a valid token. A connection can send
 // thousands at a time, so calls without a token, such as health checks, must not wait in the same queue.
 func (l *Limiter) GetFrameAccount() *Account { return l.frames }
 

@@ -23,6 +23,8 @@ const (
 	TextByteWork   = 40 * time.Nanosecond  // A byte of a query, or of JSON other than plain records.
 	ByteWork       = 2 * time.Nanosecond
 
+	ResponseByteWork = 10 * time.Nanosecond // A byte of a response other than a page, which has many small fields.
+
 	// Admission charges only for what it stores. UnstoredWork is the price of an append that the engine refuses or finds
 	// to be a duplicate, perhaps after a disk read. RefusalWork is that of one which does not reach the engine,
 	// and RefusalByteWork that of each byte of its message.
