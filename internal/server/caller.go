@@ -203,6 +203,9 @@ func (s *Server) lookUpTenant(c *caller, name string, tenantID uint64) (*metadat
 	if name == "" {
 		return nil, newInvalidArgument("tenant is empty")
 	}
+	if failure := s.metadata.CheckDivergence(); failure != nil {
+		return nil, failure
+	}
 	var tenant *metadatapb.Tenant
 	if c.TenantID == 0 {
 		tenant = s.metadata.GetTenantByName(name)

@@ -35,3 +35,10 @@ func (v *clusterView) findMetadataProblems() (problems problemList) {
 	}
 	return problems
 }
+
+func (s *Server) listDivergenceProblems() (problems problemList) {
+	if s.metadata.CheckDivergence() != nil {
+		problems.add("metadata_diverged", severityCritical, "The metadata of node %d is from a history that the cluster has lost. Refill that node.", s.options.NodeID)
+	}
+	return problems
+}

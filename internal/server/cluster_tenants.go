@@ -105,7 +105,9 @@ func (s clusterService) GetRoutes(ctx context.Context, request *fairlogv1.GetRou
 			isSynced = true
 			tenant, failure = s.lookUpTenant(getCaller(ctx), name, 0)
 		}
-		if failure != nil {
+		if failure.GetReason() == fairlogv1.Reason_UNAVAILABLE {
+			return nil, newStatusError(failure)
+		} else if failure != nil {
 			continue
 		}
 		groupID := metadata.GetServingGroupID(tenant)

@@ -62,6 +62,7 @@ func (s *Server) getReportWithLastRanking(ctx context.Context) (*fairlogv1.NodeR
 	s.addPools(report)
 	s.addKeys(report)
 	report.Problems = append(report.Problems, s.listSuspensionProblems()...)
+	report.Problems = append(report.Problems, s.listDivergenceProblems()...)
 	if s.options.GetProcessReport != nil {
 		report.Process = s.options.GetProcessReport()
 	}

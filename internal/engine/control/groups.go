@@ -161,7 +161,7 @@ func (n *Node) GetLeader(groupID uint32) uint32 { return n.findShard(groupID).Ge
 // Its IDs and versions then mean something else to the other nodes.
 func (n *Node) hasDivergedMetadata() bool {
 	g := n.groupsByID[metadata.GroupID]
-	return g != nil && g.Replica.GetDivergence() != nil
+	return g != nil && g.Replica.GetDivergence() != nil || n.metadataCache.HasDiverged()
 }
 
 // removeGroup removes a replica, and frees those of its logs that keptState does not have.

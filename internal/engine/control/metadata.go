@@ -21,6 +21,7 @@ type metadataLeadership struct {
 	*shard.Leadership
 	node     *Node
 	balancer *move.Balancer
+	raftTerm uint64
 	// proposedTenantCounts has, by node ID, the most tenants that the unapplied commands add.
 	proposedTenantCounts map[uint32]int
 }
@@ -33,10 +34,13 @@ func (n *Node) findMetadataLeadership() *metadataLeadership {
 		n.metadataLeadership = nil
 	case n.metadataLeadership == nil || n.metadataLeadership.Leadership != l:
 		balancer := &move.Balancer{Loop: n.loop, Metadata: n.metadata, Caller: n.peers, Host: s, Logger: n.logger}
-		n.metadataLeadership = &metadataLeadership{Leadership: l, node: n, balancer: balancer}
+		n.metadataLeadership = &metadataLeadership{Leadership: l, node: n, balancer: balancer, raftTerm: n.groupsByID[metadata.GroupID].Replica.GetTerm()}
 	}
 	return n.metadataLeadership
 }
+
+// GetRaftTerm implements metasync.Leader.
+func (l *metadataLeadership) GetRaftTerm() uint64 { return l.raftTerm }
 
 // FindCatalogTime implements metasync.Leader.
 func (l *metadataLeadership) FindCatalogTime() int64 {

@@ -35,7 +35,8 @@ func (n *Node) GetPeers(shardIndex int) shard.Peers { return n.peerSets[shardInd
 func (n *Node) GetClock() *clock.Clock { return n.clock }
 
 func (n *Node) publishDivergence() {
-	if hasDiverged := n.hasDivergedMetadata(); hasDiverged != n.published.hasDivergedMetadata {
+	hasDiverged := n.hasDivergedMetadata()
+	if n.metadata.SetDiverged(hasDiverged); hasDiverged != n.published.hasDivergedMetadata {
 		n.loop.PauseSiblings()
 		n.published.hasDivergedMetadata = hasDiverged
 	}

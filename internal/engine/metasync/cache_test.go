@@ -1,6 +1,7 @@
 package metasync
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ type mockCaller struct {
 	isSilent  bool
 	// lostNodeID is a node whose requests time out.
 	lostNodeID uint32
+	leaderTerm uint64
 }
 
 func (m *mockCaller) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response)) {
@@ -37,7 +39,7 @@ func (m *mockCaller) Call(nodeID uint32, request *peerpb.Request, timeout time.D
 }
 
 func (m *mockCaller) CallLeader(_ *peerpb.Request, _ time.Duration, done func(uint32, *peerpb.Response)) {
-	done(m.source.nodeID, &peerpb.Response{Version: m.source.state.GetVersion()})
+	done(m.source.nodeID, &peerpb.Response{Version: m.source.state.GetVersion(), VersionTerm: m.source.state.GetTerm(), LeaderTerm: m.leaderTerm})
 }
 
 func newCaches(t *testing.T) (*eventloop.Manual, *Cache, *mockCaller) {
@@ -95,6 +97,37 @@ func TestSyncFailsUnlessTheLeadersVersionArrives(t *testing.T) {
 		cache.Tick(loop.Now())
 		if !slices.Equal(reasons, []fairlogv1.Reason{expected}) {
 			t.Errorf("isSilent=%t: reasons = %v, expected %v", isSilent, reasons, expected)
+		}
+	}
+}
+
+// The node has applied two commands of term 2. The leader has term 9.
+func TestSyncRefusesMetadataOfALostHistory(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaderCommandTerms []uint64
+		leaderTerm         uint64
+		hasDiverged        bool
+	}{
+		"higher version":           {nil, 9, true},
+		"equal version":            {[]uint64{2, 9}, 9, true},
+		"same history":             {[]uint64{2, 2}, 9, false},
+		"applied after the answer": {[]uint64{2}, 2, false},
+	} {
+		_, cache, caller := newCaches(t)
+		cache.state.Restore(caller.source.state.Snapshot())
+		createTenant(cache, "a")
+		createTenant(cache, "b")
+		caller.leaderTerm = test.leaderTerm
+		for index, term := range test.leaderCommandTerms {
+			createTenant(caller.source, fmt.Sprint("leader-", index))
+			caller.source.state.SetTerm(term)
+		}
+		var refusals []bool
+		cache.SyncMetadata(func(failure *fairlogv1.Failure) {
+			refusals = append(refusals, failure.GetReason() == fairlogv1.Reason_UNAVAILABLE)
+		})
+		if !slices.Equal(refusals, []bool{test.hasDiverged}) || cache.HasDiverged() != test.hasDiverged {
+			t.Errorf("%s: refusals = %v, HasDiverged = %t, expected %t", name, refusals, cache.HasDiverged(), test.hasDiverged)
 		}
 	}
 }

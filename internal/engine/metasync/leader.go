@@ -18,6 +18,7 @@ const busyRetryDelay = 50 * time.Millisecond
 
 // Leader is this node's term as the leader of the metadata group.
 type Leader interface {
+	GetRaftTerm() uint64
 	ConfirmReads(done func(*fairlogv1.Failure))
 	CheckCommitting() *fairlogv1.Failure
 	AddCommands(commands groupstate.Batch, done func(*fairlogv1.Failure))
@@ -41,7 +42,7 @@ type Leader interface {
 // ServeVersion answers GET_METADATA_VERSION.
 func (c *Cache) ServeVersion(l Leader, respond func(*peerpb.Response, *fairlogv1.Failure)) {
 	l.ConfirmReads(func(failure *fairlogv1.Failure) {
-		respond(&peerpb.Response{Version: c.state.GetVersion()}, failure)
+		respond(&peerpb.Response{Version: c.state.GetVersion(), VersionTerm: c.state.GetTerm(), LeaderTerm: l.GetRaftTerm()}, failure)
 	})
 }
 

@@ -1062,6 +1062,9 @@ type Response struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Failure *v1.Failure            `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// GET_METADATA_VERSION: the Raft term of version, and the leader's own, which no later version is below. 0 up to 2c5a5ba7.
+	VersionTerm uint64 `protobuf:"varint,10,opt,name=version_term,json=versionTerm,proto3" json:"version_term,omitempty"`
+	LeaderTerm  uint64 `protobuf:"varint,11,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The whole metadata, stored appends, staged chunks, or a page of keys.
 	Data    []byte            `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	Changes []*MetadataChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -1135,6 +1138,20 @@ func (x *Response) GetFailure() *v1.Failure {
 func (x *Response) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Response) GetVersionTerm() uint64 {
+	if x != nil {
+		return x.VersionTerm
+	}
+	return 0
+}
+
+func (x *Response) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
 	}
 	return 0
 }
@@ -1647,11 +1664,15 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\x10PREPARE_REPLICAS\x10\x18\x12\x18\n" +
 	"\x14FETCH_SNAPSHOT_STATE\x10\x19\x12\x12\n" +
 	"\x0eFIND_CHALLENGE\x10(\x12\x10\n" +
-	"\fCORRECT_AGES\x10\x1e\"\xf8\x03\n" +
+	"\fCORRECT_AGES\x10\x1e\"\xbc\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.fairlog.v1.FailureR\afailure\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
+	"\fversion_term\x18\n" +
+	" \x01(\x04R\vversionTerm\x12\x1f\n" +
+	"\vleader_term\x18\v \x01(\x04R\n" +
+	"leaderTerm\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x126\n" +
 	"\achanges\x18\x05 \x03(\v2\x1c.fairlog.peer.MetadataChangeR\achanges\x12\x10\n" +
 	"\x03log\x18\x06 \x01(\fR\x03log\x12\x1d\n" +

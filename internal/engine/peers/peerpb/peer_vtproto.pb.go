@@ -252,6 +252,8 @@ func (m *Response) CloneVT() *Response {
 	r := new(Response)
 	r.Id = m.Id
 	r.Version = m.Version
+	r.VersionTerm = m.VersionTerm
+	r.LeaderTerm = m.LeaderTerm
 	r.ReplicaId = m.ReplicaId
 	r.BootId = m.BootId
 	r.LogId = m.LogId
@@ -1374,6 +1376,16 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.LeaderTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTerm))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.VersionTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionTerm))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.BootId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootId))
 		i--
@@ -2079,6 +2091,12 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.BootId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootId))
+	}
+	if m.VersionTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionTerm))
+	}
+	if m.LeaderTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderTerm))
 	}
 	l = len(m.Timeline)
 	if l > 0 {
@@ -4792,6 +4810,44 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionTerm", wireType)
+			}
+			m.VersionTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTerm", wireType)
+			}
+			m.LeaderTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8124,6 +8180,44 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionTerm", wireType)
+			}
+			m.VersionTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTerm", wireType)
+			}
+			m.LeaderTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
