@@ -34,12 +34,7 @@ func TestCheckPassesUnderFaults(t *testing.T) {
 
 // startLocalCluster starts three nodes that run this test's executable.
 func startLocalCluster(t *testing.T) *localcluster.Cluster {
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Directory: t.TempDir(), Temporary: true, GroupCount: 2, EnableFaultInjection: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = cluster.Stop() })
-	return cluster
+	return newCommandRunner(t).startNodes(localcluster.Options{Directory: t.TempDir(), Temporary: true, GroupCount: 2, EnableFaultInjection: true})
 }
 
 func TestCheckUsesRunningCluster(t *testing.T) {

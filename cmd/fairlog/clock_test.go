@@ -45,7 +45,7 @@ func TestWrongClocksExpireNothingEarlyOrLateUnderLoad(t *testing.T) {
 			}
 			c.setClockOffset(3650*dayDuration, 2, 3)
 			checkExpiry()
-			c.checkCommand("status", "", 0, "The clock of node 3 is")
+			c.waitForOutput("status", "The clock of node 3 is")
 			c.setClockOffset(3650*dayDuration, 1)
 			checkExpiry()
 			c.setClockOffset(0, 1, 2, 3)

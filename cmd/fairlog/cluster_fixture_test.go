@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -21,15 +22,22 @@ type processCluster struct {
 
 func startProcessCluster(t *testing.T, options localcluster.Options) *processCluster {
 	c := &processCluster{commandRunner: newCommandRunner(t)}
-	var err error
-	c.Cluster, err = localcluster.Start(c.newContext(), options)
-	c.requireNoError(err)
-	t.Cleanup(func() { c.requireNoError(c.Stop()) })
-	t.Cleanup(c.printLogsAfterFailure)
-	t.Cleanup(c.checkLogsForDataRaces)
+	c.Cluster = c.startNodes(options)
 	c.environment = append(c.environment, "FAIRLOG_CLUSTER_FILE="+c.GetDirectory())
 	c.connectSDK()
 	return c
+}
+
+// startNodes starts a cluster that ends with the test, which then gets its logs if it has failed.
+func (r *commandRunner) startNodes(options localcluster.Options) *localcluster.Cluster {
+	cluster, err := localcluster.Start(r.newContext(), options)
+	r.requireNoError(err)
+	r.t.Cleanup(func() {
+		checkLogsForDataRaces(r.t, cluster)
+		printLogsAfterFailure(r.t, cluster)
+		r.requireNoError(cluster.Stop())
+	})
+	return cluster
 }
 
 func (c *processCluster) connectSDK() {
@@ -57,30 +65,78 @@ func (c *processCluster) readNodeLog(nodeID uint32) string {
 }
 
 // checkLogsForDataRaces fails the test if the race detector of a node, which writes to the node's log, has reported a race.
-func (c *processCluster) checkLogsForDataRaces() {
+func checkLogsForDataRaces(t *testing.T, c *localcluster.Cluster) {
 	for _, node := range c.GetDescription().Nodes {
 		content, _ := os.ReadFile(node.LogFile) // A test may have deleted it.
 		if _, report, hasRace := strings.Cut(string(content), "WARNING: DATA RACE"); hasRace {
-			c.t.Errorf("node %d reports a data race: %.8000s", node.ID, report)
+			t.Errorf("node %d reports a data race: %.8000s", node.ID, report)
 		}
 	}
 }
 
-func (c *processCluster) printLogsAfterFailure() {
+func printLogsAfterFailure(t *testing.T, c *localcluster.Cluster) {
 	const maxLogBytes = 8 << 10
-	if !c.t.Failed() {
+	if !t.Failed() {
 		return
 	}
 	for _, node := range c.GetDescription().Nodes {
 		content, _ := os.ReadFile(node.LogFile) // A test may have deleted it.
-		c.t.Logf("the log of node %d, with PID %d, ends with:\n%s", node.ID, node.PID, content[max(len(content)-maxLogBytes, 0):])
+		t.Logf("the log of node %d, with PID %d, ends with:\n%s", node.ID, node.PID, content[max(len(content)-maxLogBytes, 0):])
 	}
 }
 
 func (c *processCluster) waitForLog(nodeID uint32, text string) {
 	c.t.Helper()
-	c.waitUntil(c.newContext(), fmt.Sprintf("%q in the log of node %d", text, nodeID), func() bool {
-		return strings.Contains(c.readNodeLog(nodeID), text)
+	c.waitForProcessLog(c.Cluster, nodeID, text)
+}
+
+// waitForProcessLog ignores what the node's earlier processes have logged.
+func (r *commandRunner) waitForProcessLog(cluster *localcluster.Cluster, nodeID uint32, text string) {
+	r.t.Helper()
+	r.waitUntil(r.newContext(), fmt.Sprintf("%q in the log of node %d", text, nodeID), func() bool {
+		log, err := cluster.ReadProcessLog(nodeID)
+		r.requireNoError(err)
+		return strings.Contains(log, text)
+	})
+}
+
+// readCompleteStatus returns the first output of 'fairlog status' that has the report of every node.
+func (r *commandRunner) readCompleteStatus() (status string) {
+	r.t.Helper()
+	r.waitUntil(r.newContext(), "a status with every node's report", func() bool {
+		status = r.checkNodeCommand("status", 0, "")
+		return !missingReportPattern.MatchString(status)
+	})
+	return status
+}
+
+var missingReportPattern = regexp.MustCompile(`(?m)^\d+ +\S+ +(down|unreachable) `)
+
+// findLeader returns the node that leads a group and its term, or zeros.
+func (r *commandRunner) findLeader(cluster *localcluster.Cluster, groupID uint32) (nodeID uint32, term uint64) {
+	status, _ := cluster.GetStatus(r.newContext())
+	for _, node := range status.GetNodes() {
+		for _, replica := range node.Report.GetReplicas() {
+			if replica.GroupId == groupID && replica.Role == "leader" && replica.Term > term {
+				nodeID, term = node.Id, replica.Term
+			}
+		}
+	}
+	return nodeID, term
+}
+
+// runInOneTerm repeats step until nodeID has led the group throughout it. The caller then checks the last step's results.
+func (r *commandRunner) runInOneTerm(cluster *localcluster.Cluster, groupID, nodeID uint32, step func()) {
+	r.t.Helper()
+	r.waitUntil(r.newContext(), fmt.Sprintf("a step within one term of node %d", nodeID), func() bool {
+		r.checkNodeCommand(fmt.Sprintf("group transfer-leader %d %d", groupID, nodeID), 0, "")
+		leaderID, term := r.findLeader(cluster, groupID)
+		if leaderID != nodeID {
+			return false
+		}
+		step()
+		_, laterTerm := r.findLeader(cluster, groupID)
+		return laterTerm == term
 	})
 }
 

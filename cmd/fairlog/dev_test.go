@@ -92,8 +92,8 @@ func TestDevRestartsItsClusterWithoutARemovedNode(t *testing.T) {
 	t.Parallel()
 	runner := newCommandRunner(t)
 	process, _ := startDevCluster(runner, "--nodes 4 --groups 1")
-	runner.checkCommand("node drain 1", "", 0, "")
-	runner.checkCommand("node remove 1", "", 0, "")
+	runner.checkNodeCommand("node drain 1", 0, "")
+	runner.checkNodeCommand("node remove 1", 0, "")
 	runner.requireNoError(process.Process.Signal(syscall.SIGTERM))
 	runner.requireNoError(process.Wait())
 	if _, description := startDevCluster(runner, ""); len(description.Nodes) != 3 {
@@ -118,7 +118,7 @@ func TestLocalClusterRestartsDuringARefill(t *testing.T) {
 	runner.requireNoError(cluster.WaitUntilReady(ctx))
 	runner.requireNoError(cluster.Kill(3))
 	runner.requireNoError(cluster.Kill(addedID))
-	runner.checkCommand("node remove 3"+clusterFlag, "", 0, "")
+	runner.checkNodeCommand("node remove 3"+clusterFlag, 0, "")
 	runner.requireNoError(cluster.Stop())
 
 	restarted, err := localcluster.Start(ctx, options)

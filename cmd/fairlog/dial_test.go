@@ -121,26 +121,28 @@ func TestAppendStreamLeavesTheWrongNodeOrCluster(t *testing.T) {
 	target.Store(c.describeNode(1).GRPCAddress)
 	c.checkCommand("node update 1 --grpc-address "+startSwitchableProxy(t, &target), "", 0, "")
 	c.checkCommand("tenant create payments", "", 0, "")
-	c.checkCommand("group transfer-leader 1 1", "", 0, "")
 	for wrongAddress, expected := range map[string]string{
 		c.describeNode(2).GRPCAddress: "leads to node 2, expected node 1", other.describeNode(1).GRPCAddress: "leads to cluster",
 	} {
-		target.Store(wrongAddress)
 		request := client.AppendRequest{Tenant: "payments", Records: [][]byte{{1}}, Retry: &client.RetryPolicy{Attempts: 1, Timeout: 700 * time.Millisecond}}
 		// A client's first call must name the cause. On a busy machine, it can end before the wrong node has answered.
 		var staleClient *client.Client
 		c.waitUntil(c.newContext(), fmt.Sprintf("UNAVAILABLE with %q", expected), func() bool {
-			newClient, err := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints()[2:], Token: c.GetAdminToken()})
-			c.requireNoError(err)
-			t.Cleanup(func() { _ = newClient.Close() })
-			staleClient = newClient
-			_, err = staleClient.Append(c.newContext(), request)
+			var err error
+			c.runInOneTerm(c.Cluster, 1, 1, func() {
+				target.Store(wrongAddress)
+				defer target.Store(c.describeNode(1).GRPCAddress)
+				newClient, newErr := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints()[2:], Token: c.GetAdminToken()})
+				c.requireNoError(newErr)
+				t.Cleanup(func() { _ = newClient.Close() })
+				staleClient = newClient
+				_, err = staleClient.Append(c.newContext(), request)
+			})
 			if t.Logf("Append = %v", err); err == nil {
 				t.Fatal("the append through the wrong address succeeded")
 			}
 			return client.GetFailure(err).GetReason() == fairlogv1.Reason_UNAVAILABLE && strings.Contains(err.Error(), expected)
 		})
-		target.Store(c.describeNode(1).GRPCAddress)
 		request.Retry = nil
 		_, err := staleClient.Append(c.newContext(), request)
 		c.requireNoError(err)

@@ -264,7 +264,7 @@ func TestNodeThatWasDownDuringAKeyRotationReturnsWithTheCurrentFile(t *testing.T
 		failure := client.GetFailure(err)
 		return failure.GetReason() == fairlogv1.Reason_UNAVAILABLE && strings.Contains(failure.Message, "not in the node's cluster key file")
 	})
-	c.checkCommand("status", "", 0, "Node 3 in zone c is down")
+	c.waitForOutput("status", "Node 3 in zone c is down")
 
 	r.copyKeyFile(r.bothPath, ownPath) // The metadata supplies the retirement.
 	c.requireNoError(c.WaitUntilReady(c.newContext()))
@@ -289,8 +289,8 @@ func TestRecoveryThatLosesARetirementSuspendsTheKey(t *testing.T) {
 	c.applyToNodes(c.Kill, 1, 2)
 	r.restartWithKeyFile(3, r.bothPath)
 	c.waitForOutput("status", "run 'fairlog node recover 3'")
-	c.checkCommand("node recover 3 --accept-data-loss --token "+r.mintOldToken(), "", exitFailure, "only key "+r.newID+" stays valid")
-	c.checkCommand("node recover 3 --accept-data-loss", "", 0, "")
+	c.checkNodeCommand("node recover 3 --accept-data-loss --token "+r.mintOldToken(), exitFailure, "only key "+r.newID+" stays valid")
+	c.checkNodeCommand("node recover 3 --accept-data-loss", 0, "")
 
 	c.waitForOutput("status", "may have lost the retirement of key "+r.oldID)
 	c.checkCommand("read payments --timeout 1s --token "+r.mintOldToken(), "", exitFailure, "key "+r.oldID+" is suspended")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -82,17 +83,48 @@ func (r *commandRunner) writeFile(name, content string) {
 	r.requireNoError(os.WriteFile(path, []byte(content), 0o600))
 }
 
+// commandResult is that of one process.
+type commandResult struct {
+	exitCode       int
+	stdout, stderr string
+}
+
 // checkCommand runs commandLine, checks its exit code and that stdout or stderr has expectedText, and returns stdout.
+// A command that has unexpectedly not connected in time has sent nothing, and is repeated.
 func (r *commandRunner) checkCommand(commandLine, input string, expectedCode int, expectedText string) string {
 	r.t.Helper()
-	var stdout, stderr strings.Builder
-	process := r.newProcess(commandLine)
-	process.Stdin, process.Stdout, process.Stderr = strings.NewReader(input), &stdout, &stderr
-	err := process.Run()
-	if process.ProcessState.ExitCode() != expectedCode || !strings.Contains(stdout.String()+stderr.String(), expectedText) {
-		r.t.Errorf("fairlog %s: error %v, stdout %q, stderr %q, expected exit code %d and %q", commandLine, err, &stdout, &stderr, expectedCode, expectedText)
+	return r.checkRepeatedCommand(commandLine, input, expectedCode, expectedText, func(result commandResult) bool {
+		return connectTimeoutPattern.MatchString(result.stderr)
+	})
+}
+
+var connectTimeoutPattern = regexp.MustCompile(`connect to \S+: (TIMEOUT|UNAVAILABLE)`)
+
+// checkNodeCommand is checkCommand for a command that fails unless every running node answers within a second, or its
+// groups have leaders. It repeats an unexpected failure, and never a success.
+func (r *commandRunner) checkNodeCommand(commandLine string, expectedCode int, expectedText string) string {
+	r.t.Helper()
+	return r.checkRepeatedCommand(commandLine, "", expectedCode, expectedText, func(result commandResult) bool { return result.exitCode != 0 })
+}
+
+// checkRepeatedCommand repeats commandLine for up to a minute while its result is unexpected and lacksPrecondition.
+func (r *commandRunner) checkRepeatedCommand(commandLine, input string, expectedCode int, expectedText string, lacksPrecondition func(commandResult) bool) string {
+	r.t.Helper()
+	for ctx := r.newContext(); ; time.Sleep(100 * time.Millisecond) {
+		var stdout, stderr strings.Builder
+		process := r.newProcess(commandLine)
+		process.Stdin, process.Stdout, process.Stderr = strings.NewReader(input), &stdout, &stderr
+		err := process.Run()
+		result := commandResult{process.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+		if result.exitCode == expectedCode && strings.Contains(result.stdout+result.stderr, expectedText) {
+			return result.stdout
+		}
+		if !lacksPrecondition(result) || ctx.Err() != nil {
+			r.t.Errorf("fairlog %s: error %v, stdout %q, stderr %q, expected exit code %d and %q", commandLine, err, &stdout, &stderr, expectedCode, expectedText)
+			return result.stdout
+		}
+		r.t.Logf("repeating fairlog %s after %q", commandLine, &stderr)
 	}
-	return stdout.String()
 }
 
 func (r *commandRunner) checkStdout(commandLine, expected string) {

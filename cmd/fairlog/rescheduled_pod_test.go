@@ -33,11 +33,11 @@ func TestRescheduledPodReturnsByCommands(t *testing.T) {
 	c.requireNoError(pod.Start())
 	defer func() { _, _ = pod.Process.Kill(), pod.Wait() }()
 	c.waitForOutput("status", "run 'fairlog node confirm-disk 2 --no-earlier-mark'")
-	c.checkCommand("node confirm-disk 2", "", exitFailure, "may have moved from another machine")
+	c.checkNodeCommand("node confirm-disk 2", exitFailure, "may have moved from another machine")
 	c.requireNoError(mark.Close())
 
 	c.checkCommand("runtime-dir empty "+node.RuntimeDirectory, "", 0, "deleted 1 mark")
-	c.checkCommand("node confirm-disk 2 --no-earlier-mark", "", 0, "confirmed the disk of node 2")
+	c.checkNodeCommand("node confirm-disk 2 --no-earlier-mark", 0, "confirmed the disk of node 2")
 	c.checkCommand("append payments", "after\n", 0, "")
 	c.checkStdout("read payments", "before\nafter\n")
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -93,6 +92,10 @@ func (r *rollbackTest) losePayments(isReboot bool, lostTenantCount int) string {
 	oldCopy, err := r.cluster.CopyDataDirectory(restoredNodeID)
 	r.requireNoError(err)
 	r.requireNoError(r.cluster.Restart(restoredNodeID))
+	r.waitUntil(r.ctx, "the isolated node's loss of the leadership, with which it would keep a payment", func() bool {
+		nodeID, _ := r.findLeader(r.cluster, 1)
+		return nodeID != 0 && nodeID != isolatedNodeID
+	})
 	payments := r.appendPayments("second-", 100)
 	for index := range lostTenantCount {
 		r.checkCommand(fmt.Sprint("tenant create lost-", index, " --endpoints ", r.cluster.GetEndpoints()[currentNodeID-1]), "", 0, "")
@@ -111,17 +114,14 @@ func (r *rollbackTest) losePayments(isReboot bool, lostTenantCount int) string {
 func (r *rollbackTest) waitForProblem(nodeID int, text string) {
 	r.t.Helper()
 	node := r.cluster.GetDescription().Nodes[nodeID-1]
-	r.waitUntil(r.ctx, "a log line with "+text, func() bool {
-		log, err := os.ReadFile(node.LogFile)
-		return err == nil && strings.Contains(string(log), text)
-	})
+	r.waitForProcessLog(r.cluster, node.ID, text)
 	response, err := http.Get("http://" + node.HTTPAddress + "/readyz")
 	r.requireNoError(err)
 	defer func() { _ = response.Body.Close() }()
 	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), text) {
 		r.t.Errorf("/readyz = %d with %q, expected 503 with %q", response.StatusCode, body, text)
 	}
-	r.checkCommand("status", "", 0, text)
+	r.waitForOutput("status", text)
 }
 
 func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
@@ -138,7 +138,7 @@ func TestRestoredSnapshotLosesNothingAcknowledged(t *testing.T) {
 			}
 			r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2")
 			if !isReboot {
-				r.checkCommand("node confirm-disk 2", "", exitFailure, "is an old copy")
+				r.checkNodeCommand("node confirm-disk 2", exitFailure, "is an old copy")
 			}
 			r.requireNoError(r.cluster.Restart(currentNodeID))
 			r.requireNoError(r.cluster.WaitUntilReady(r.ctx))
@@ -153,17 +153,17 @@ func TestTwoZonesResumeAfterRebootsOnceTheirDisksAreConfirmed(t *testing.T) {
 	t.Parallel()
 	r := startRollbackTest(t)
 	verifyLoad, expected := r.startLoad(), r.appendPayments("first-", 100)
-	r.checkCommand("node confirm-disk 2", "", 0, "node 2 is not waiting")
+	r.checkNodeCommand("node confirm-disk 2", 0, "node 2 is not waiting")
 	for nodeID := range uint32(3) {
 		r.requireNoError(r.cluster.Reboot(nodeID + 1))
 	}
 	r.requireNoError(r.cluster.Restart(2))
 	r.requireNoError(r.cluster.Restart(3))
 	r.waitForProblem(3, "waits for an answer from node 1.")
-	r.checkCommand("node confirm-disk 1", "", exitFailure, "node 1 does not answer")
-	r.checkCommand("node confirm-disk 9", "", exitFailure, "node 9 does not exist")
-	r.checkCommand("node confirm-disk 2", "", 0, "confirmed the disk of node 2")
-	r.checkCommand("node confirm-disk 3", "", 0, "confirmed the disk of node 3")
+	r.checkNodeCommand("node confirm-disk 1", exitFailure, "node 1 does not answer")
+	r.checkNodeCommand("node confirm-disk 9", exitFailure, "node 9 does not exist")
+	r.checkNodeCommand("node confirm-disk 2", 0, "confirmed the disk of node 2")
+	r.checkNodeCommand("node confirm-disk 3", 0, "confirmed the disk of node 3")
 	r.checkStdout("read payments", expected+r.appendPayments("second-", 3))
 	verifyLoad()
 }
@@ -174,12 +174,25 @@ func TestFalseConfirmationStopsOnlyTheDivergedReplica(t *testing.T) {
 	expected := r.appendPayments("first-", 3)
 	r.losePayments(true, 8)
 	r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2'")
-	r.checkCommand("node confirm-disk 2", "", 0, "")
+	r.checkNodeCommand("node confirm-disk 2", 0, "")
 	expected += r.appendPayments("third-", 3)
 	r.checkCommand("tenant create later", "", 0, "")
 	r.requireNoError(r.cluster.Restart(currentNodeID))
 	r.waitForProblem(currentNodeID, "Node 1 does not vote in group 1: it has committed entry")
 	r.checkCommand("tenant list", "", 0, "later") // The minority's metadata has a higher version.
+	r.waitForOutput("status", "The metadata of node 1 is from a history that the cluster has lost")
+	connection, err := localcluster.NewConnection(r.cluster.GetEndpoints()[currentNodeID-1], r.cluster.GetAdminToken(), nil)
+	r.requireNoError(err)
+	defer func() { _ = connection.Close() }()
+	service := fairlogv1.NewClusterServiceClient(connection)
+	_, listErr := service.ListTenants(r.ctx, &fairlogv1.ListTenantsRequest{})
+	_, getErr := service.GetTenant(r.ctx, &fairlogv1.GetTenantRequest{Name: "lost-0"})
+	_, routeErr := service.GetRoutes(r.ctx, &fairlogv1.GetRoutesRequest{Tenants: []string{"lost-0", "later"}})
+	for _, actual := range []error{listErr, getErr, routeErr} {
+		if client.GetFailure(actual).GetReason() != fairlogv1.Reason_UNAVAILABLE {
+			t.Errorf("error at the diverged node = %v, expected UNAVAILABLE", actual)
+		}
+	}
 	r.checkStdout("read payments", expected+r.appendPayments("fourth-", 3))
 	for _, node := range r.cluster.GetDescription().Nodes {
 		if paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "quarantine*")); len(paths) > 0 || node.PID == 0 {
@@ -201,7 +214,7 @@ func TestAcceptedDataLossStartsNewEpochsAndTenantIDs(t *testing.T) {
 			r.requireNoError(err)
 			r.losePayments(isReboot, 8)
 			r.waitForProblem(restoredNodeID, "run 'fairlog node confirm-disk 2")
-			r.checkCommand("node confirm-disk 2 --accept-data-loss --timeout 1m", "", 0, "gave up the disks of nodes [1]")
+			r.checkNodeCommand("node confirm-disk 2 --accept-data-loss --timeout 1m", 0, "gave up the disks of nodes [1]")
 			expected += r.appendPayments("third-", 5)
 			r.checkStdout("read payments", expected)
 			r.checkCommand(fmt.Sprintf("read payments --offset 5 --log-epoch %d", page.NextPosition.LogEpoch), "", exitFailure, "POSITION_DISCARDED")
@@ -250,5 +263,5 @@ func TestAcceptedDataLossNamesTheWaitingMetadataGroup(t *testing.T) {
 	})
 	command := fmt.Sprintf("node confirm-disk %d --accept-data-loss --endpoints %s --token %s",
 		nodeID, cluster.GetEndpoints()[nodeID-1], cluster.GetAdminToken())
-	runner.checkCommand(command, "", exitFailure, "the metadata group has no leader")
+	runner.checkNodeCommand(command, exitFailure, "the metadata group has no leader")
 }

@@ -74,8 +74,8 @@ func TestServeWithTLSKeepsRecordsAcrossGracefulRestart(t *testing.T) {
 
 	runner.checkCommand("serve --node-id 1 --cluster-key-file other.key", "", exitFailure, "cluster")
 	runner.startNode("serve --node-id 1 --runtime-dir after-reboot")
-	runner.checkCommand("status"+connection, "", 0, "run 'fairlog node confirm-disk 1'")
-	runner.checkCommand("node confirm-disk 1"+connection, "", 0, "confirmed the disk of node 1")
+	runner.waitForOutput("status"+connection, "run 'fairlog node confirm-disk 1'")
+	runner.checkNodeCommand("node confirm-disk 1"+connection, 0, "confirmed the disk of node 1")
 	runner.checkCommand("read payments"+connection, "", 0, "first payment")
 	addition := fmt.Sprintf("node add 2 --zone b --grpc-address %s --http-address %s --peer-address %s", runner.findFreeAddresses(3)...)
 	runner.checkCommand(addition+connection, "", exitFailure, "restart it with the new node's peer address in --join")

@@ -45,7 +45,7 @@ func TestChangeDirectlyAfterTheMetadataLeaderDiesHasAKnownOutcome(t *testing.T) 
 		}
 		commands.Wait()
 	}
-	c.checkCommand("group transfer-leader 0 1", "", 0, "")
+	c.checkNodeCommand("group transfer-leader 0 1", 0, "")
 	createTenants("before")
 	c.applyToNodes(c.Kill, 1)
 	createTenants("after")

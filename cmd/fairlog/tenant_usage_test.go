@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -17,12 +18,9 @@ import (
 // startFaultyCluster starts three nodes with fault injection, and returns a runner whose commands use them.
 func startFaultyCluster(t *testing.T, options localcluster.Options) (*localcluster.Cluster, *commandRunner) {
 	options.EnableFaultInjection = true
-	cluster, err := localcluster.Start(t.Context(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	runner := newCommandRunner(t, "FAIRLOG_CLUSTER_FILE="+cluster.GetDirectory())
-	t.Cleanup(func() { runner.requireNoError(cluster.Stop()) })
+	runner := newCommandRunner(t)
+	cluster := runner.startNodes(options)
+	runner.environment = append(runner.environment, "FAIRLOG_CLUSTER_FILE="+cluster.GetDirectory())
 	return cluster, runner
 }
 
@@ -36,17 +34,30 @@ func TestUsageOutlivesAMoveARestartAndALostDisk(t *testing.T) {
 	t.Parallel()
 	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 2})
 	runner.checkCommand("tenant create payments --group 1", "", 0, "")
-	runner.checkCommand("tenant create full --storage-quota 1", "", 0, "")
+	runner.checkCommand("tenant create full --storage-quota 1 --group 2", "", 0, "")
 	token := strings.TrimSpace(runner.checkCommand("token create --tenant payments --scopes append", "", 0, ""))
 
 	runner.setFaults(cluster, &fairlogv1.SetFaultsRequest{FsyncDelay: durationpb.New(89 * time.Millisecond)}, 1, 2, 3)
-	for range 3 {
-		runner.checkCommand("append payments", "late\n", 0, "")
+	appendCount, refusalCount, status := uint64(1), 0, "" // One append follows the move.
+	runner.runInOneTerm(cluster, 1, 1, func() {
+		for range 3 {
+			runner.checkCommand("append payments", "late\n", 0, "")
+			appendCount++
+		}
+		status = runner.readCompleteStatus()
+	})
+	if expected := "miss the latency target for 1 tenant: payments"; !strings.Contains(status, expected) {
+		t.Errorf("status = %q, expected %q", status, expected)
 	}
-	runner.checkCommand("status", "", 0, "miss the latency target for 1 tenant: payments")
 	runner.setFaults(cluster, nil, 1, 2, 3)
-	runner.checkCommand("append full", "refused\n", exitFailure, "QUOTA_EXCEEDED")
-	runner.checkCommand("status", "", 0, "[warning quota_exceeded]")
+	runner.runInOneTerm(cluster, 2, 2, func() {
+		runner.checkCommand("append full", "refused\n", exitFailure, "QUOTA_EXCEEDED")
+		refusalCount++
+		status = runner.readCompleteStatus()
+	})
+	if expected := "[warning quota_exceeded]"; !strings.Contains(status, expected) {
+		t.Errorf("status = %q, expected %q", status, expected)
+	}
 	runner.checkCommand("tenant move payments 2", "", 0, "")
 	runner.checkCommand("append payments", "after the move\n", 0, "")
 	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
@@ -62,12 +73,12 @@ func TestUsageOutlivesAMoveARestartAndALostDisk(t *testing.T) {
 		t.Fatalf("rows for the tenant's token = %v, expected 1", usage.Rows)
 	}
 	row := usage.Rows[0]
-	if row.Tenant != "payments" || row.PointCount != 4 || row.P99Ms < 89 || !row.WithinShare || !row.MissedTarget || row.GuaranteedRate == 0 {
-		t.Errorf("row = %v, expected 4 appends of payments within its share, with a p99 of at least 89 ms", row)
+	if row.Tenant != "payments" || row.PointCount != appendCount || row.P99Ms < 89 || !row.WithinShare || !row.MissedTarget || row.GuaranteedRate == 0 {
+		t.Errorf("row = %v, expected %d appends of payments within its share, with a p99 of at least 89 ms", row, appendCount)
 	}
 	runner.checkCommand("tenant usage full --token "+token, "", exitFailure, "PERMISSION_DENIED")
 	runner.checkCommand("tenant usage --from 1m --to 1h", "", exitFailure, "later than")
-	runner.waitForOutput("tenant usage", "QUOTA_EXCEEDED=1")
+	runner.waitForOutput("tenant usage", fmt.Sprint("QUOTA_EXCEEDED=", refusalCount))
 
 	runner.requireNoError(cluster.Wipe(row.NodeIds[0]))
 	url := "http://" + cluster.GetDescription().Nodes[row.NodeIds[0]%3].HTTPAddress + "/v1/tenants/payments/usage?summary=true&from=2020-01-01T00:00:00Z"
@@ -77,8 +88,8 @@ func TestUsageOutlivesAMoveARestartAndALostDisk(t *testing.T) {
 	response, err := http.DefaultClient.Do(request)
 	runner.requireNoError(err)
 	defer func() { _ = response.Body.Close() }()
-	if body, _ := io.ReadAll(response.Body); protojson.Unmarshal(body, &usage) != nil || len(usage.Rows) != 1 || usage.Rows[0].PointCount != 4 {
-		t.Errorf("usage without the first leader's disk = %s, expected 4 appends", body)
+	if body, _ := io.ReadAll(response.Body); protojson.Unmarshal(body, &usage) != nil || len(usage.Rows) != 1 || usage.Rows[0].PointCount != appendCount {
+		t.Errorf("usage without the first leader's disk = %s, expected %d appends", body, appendCount)
 	}
 }
 

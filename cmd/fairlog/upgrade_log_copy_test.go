@@ -21,8 +21,7 @@ func (c *processCluster) runReleasedCLI(formatVersion uint32, commandLine string
 
 // transferLeadership also waits for the replica on nodeID to catch up.
 func (c *processCluster) transferLeadership(groupID, nodeID uint32) {
-	commandLine := fmt.Sprintf("group transfer-leader %d %d", groupID, nodeID)
-	c.waitUntil(c.newContext(), commandLine, func() bool { return c.newProcess(commandLine).Run() == nil })
+	c.checkNodeCommand(fmt.Sprintf("group transfer-leader %d %d", groupID, nodeID), 0, "")
 }
 
 // Node 1 runs this release and leads group 1. Node 2 runs the previous release and leads group 2.

@@ -181,13 +181,13 @@ func TestUpgradeWithAllNodesStoppedAndOneDead(t *testing.T) {
 		if formatVersion == metadata.FormatVersion1 { // It left no continuity mark.
 			for _, nodeID := range []uint32{3, 4} { // They share groups with node 1.
 				c.waitForOutput("status", fmt.Sprintf("run 'fairlog node confirm-disk %d'", nodeID))
-				c.checkCommand(fmt.Sprint("node confirm-disk ", nodeID), "", 0, "")
+				c.checkNodeCommand(fmt.Sprint("node confirm-disk ", nodeID), 0, "")
 			}
 		}
 		c.waitForFormatVersion(metadata.MinFormatVersion)
 		c.checkStdout("read payments", expected)
 		c.checkCommand("append payments", "c\n", 0, "")
-		c.checkCommand("node remove 1", "", 0, "")
+		c.checkNodeCommand("node remove 1", 0, "")
 		c.waitForFormatVersion(metadata.MaxFormatVersion)
 	})
 }
@@ -277,7 +277,7 @@ func TestErasureEndsDuringAnUpgrade(t *testing.T) {
 	c.applyToNodes(c.Terminate, 1)
 	c.startNodesWithRelease(metadata.MaxFormatVersion, 1)
 	c.requireNoError(c.WaitUntilReady(c.newContext()))
-	c.checkCommand("group transfer-leader 0 1", "", 0, "")
+	c.checkNodeCommand("group transfer-leader 0 1", 0, "")
 	c.checkCommand("tenant delete payments --yes", "", 0, "")
 	c.checkCommand("tenant deletions payments --wait", "", 0, "")
 }

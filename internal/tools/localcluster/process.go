@@ -31,6 +31,7 @@ type node struct {
 	description NodeDescription // Immutable while the node runs; PID is 0.
 	connection  *grpc.ClientConn
 	process     *process // Protected by Cluster.mutex. nil while the node is down.
+	logOffset   int64    // Protected by Cluster.mutex. The size of the log at the last Restart.
 }
 
 // process is one run of a node. It leads its own process group, which includes a wrapper's children.
@@ -149,6 +150,9 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	if n.process != nil {
 		return fmt.Errorf("node %d is already running", nodeID)
 	}
+	if n.logOffset, err = logFile.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
 	command := exec.Command(n.description.Command[0], n.description.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -172,6 +176,18 @@ func (c *Cluster) Restart(nodeID uint32) error {
 		return writeDescription(c.directory, c.describeLocked())
 	}
 	return nil
+}
+
+// ReadProcessLog returns what the node has logged since its last Restart.
+func (c *Cluster) ReadProcessLog(nodeID uint32) (string, error) {
+	n, err := c.getNode(nodeID)
+	if err != nil {
+		return "", err
+	}
+	content, err := os.ReadFile(n.description.LogFile)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return string(content[min(n.logOffset, int64(len(content))):]), err
 }
 
 func (c *Cluster) waitForExit(n *node, p *process, command *exec.Cmd) {
