@@ -110,7 +110,7 @@ func (r *commandRunner) readCompleteStatus() (status string) {
 	return status
 }
 
-var missingReportPattern = regexp.MustCompile(`(?m)^\d+ +\S+ +(down|unreachable) `)
+var missingReportPattern = regexp.MustCompile(`(?m)^\d+ +\S+ +down `)
 
 // findLeader returns the node that leads a group and its term, or zeros.
 func (r *commandRunner) findLeader(cluster *localcluster.Cluster, groupID uint32) (nodeID uint32, term uint64) {

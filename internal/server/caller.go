@@ -203,7 +203,7 @@ func (s *Server) lookUpTenant(c *caller, name string, tenantID uint64) (*metadat
 	if name == "" {
 		return nil, newInvalidArgument("tenant is empty")
 	}
-	if failure := s.metadata.CheckDivergence(); failure != nil {
+	if failure := s.options.CheckDivergence(); failure != nil {
 		return nil, failure
 	}
 	var tenant *metadatapb.Tenant

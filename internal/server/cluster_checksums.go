@@ -37,7 +37,7 @@ func (v *clusterView) findMetadataProblems() (problems problemList) {
 }
 
 func (s *Server) listDivergenceProblems() (problems problemList) {
-	if s.metadata.CheckDivergence() != nil {
+	if s.options.CheckDivergence() != nil {
 		problems.add("metadata_diverged", severityCritical, "The metadata of node %d is from a history that the cluster has lost. Refill that node.", s.options.NodeID)
 	}
 	return problems

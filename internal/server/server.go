@@ -68,6 +68,8 @@ type Options struct {
 	HasClusterTime func() bool
 	// HasUnsavedRevocation reports whether Metadata has a revocation that a restart would lose. The default is never.
 	HasUnsavedRevocation func() bool
+	// CheckDivergence returns a refusal while Metadata is from a history that the cluster has lost. The default is never.
+	CheckDivergence func() *fairlogv1.Failure
 	// ConfirmMovedDisk replaces Engine.ConfirmDisk for a request with no_earlier_mark.
 	ConfirmMovedDisk func() ([]uint32, *fairlogv1.Failure)
 	// GetProcessReport may be nil.
@@ -134,6 +136,9 @@ func New(options Options) (*Server, error) {
 	}
 	if options.HasClusterTime == nil {
 		options.HasClusterTime = func() bool { return true }
+	}
+	if options.CheckDivergence == nil {
+		options.CheckDivergence = func() *fairlogv1.Failure { return nil }
 	}
 	if options.HasUnsavedRevocation == nil {
 		options.HasUnsavedRevocation = func() bool { return false }

@@ -16,6 +16,9 @@ func (n *Node) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1
 // SyncMetadata implements nodeapi.Engine.
 func (n *Node) SyncMetadata(done func(*fairlogv1.Failure)) { n.metadataCache.SyncMetadata(done) }
 
+// CheckDivergence is metasync.Cache.CheckDivergence.
+func (n *Node) CheckDivergence() *fairlogv1.Failure { return n.metadataCache.CheckDivergence() }
+
 // metadataLeadership is this node's leadership of the metadata group. It implements metasync.Leader.
 type metadataLeadership struct {
 	*shard.Leadership

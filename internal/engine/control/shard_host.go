@@ -36,7 +36,7 @@ func (n *Node) GetClock() *clock.Clock { return n.clock }
 
 func (n *Node) publishDivergence() {
 	hasDiverged := n.hasDivergedMetadata()
-	if n.metadata.SetDiverged(hasDiverged); hasDiverged != n.published.hasDivergedMetadata {
+	if n.metadataCache.PublishDivergence(hasDiverged); hasDiverged != n.published.hasDivergedMetadata {
 		n.loop.PauseSiblings()
 		n.published.hasDivergedMetadata = hasDiverged
 	}

@@ -5,6 +5,7 @@ package metasync
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -48,7 +49,8 @@ type Cache struct {
 	newest       offer  // Since that began. Of equal versions it has one of another node than sourceID, if any.
 	waiters      []versionWaiter
 	// minTerm is a term that the metadata would have reached if it were from the history of the group's leader.
-	minTerm uint64
+	minTerm               uint64
+	isDivergencePublished atomic.Bool
 
 	syncing      bool
 	syncWaiters  []func(*fairlogv1.Failure) // For the round after the running one.
@@ -222,28 +224,12 @@ func (c *Cache) callMetadataLeader(request *peerpb.Request, timeout time.Duratio
 		c.compareHistory(response)
 		c.waitForMetadata(leaderNodeID, response.Version, deadline, func(failure *fairlogv1.Failure) {
 			if failure == nil && request.Method == peerpb.Request_GET_METADATA_VERSION {
-				failure = c.state.CheckDivergence()
+				failure = c.CheckDivergence()
 			}
 			done(failure)
 		})
 	})
 }
-
-// compareHistory detects metadata that has the leader's version or a higher one, but from a history that the group has lost.
-func (c *Cache) compareHistory(leader *peerpb.Response) {
-	switch version := c.state.GetVersion(); {
-	case version > leader.Version:
-		c.minTerm = max(c.minTerm, leader.LeaderTerm)
-	case version == leader.Version:
-		c.minTerm = max(c.minTerm, leader.VersionTerm)
-	}
-	if c.HasDiverged() {
-		c.state.SetDiverged(true)
-	}
-}
-
-// HasDiverged reports whether a leader's answer has contradicted the metadata, which has not been replaced since.
-func (c *Cache) HasDiverged() bool { return c.state.GetTerm() != 0 && c.state.GetTerm() < c.minTerm }
 
 // ProposeMetadata implements nodeapi.Engine.
 func (c *Cache) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
