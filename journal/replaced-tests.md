@@ -731,3 +731,16 @@ A model that wrote none of them read these changes. It ran no mutation, and its 
 | `TestManyRefusalsBeforeAWindowUpdateKeepTheConnection` | Stricter for calls: it checks the statuses, later calls and the released memory. The case of `SETTINGS` frames is gone, as its row says |
 | `TestImportsOfThreeLeadersShareByWeight` | **Weaker,** as its row says. The load and the bound on the imports' part are the original ones. The bound on their spread uses `AllowFailure`, so no spread fails it |
 | `TestLowGrantDoesNotCutARetainedShareUnlessTheDiskIsOverloaded` | **Weaker,** as its row says. The test and the reverted change are both later than 858226d1 |
+
+## Preconditions of the tests of real processes
+
+[The causes](bugs/tests-fail-at-brief-pauses.md) are in the tests. No assertion on a result is gone.
+
+| Test | Change |
+|---|---|
+| Each `checkCommand` | Repeats a command that has unexpectedly failed to connect, and so has sent nothing |
+| `transfer-leader`, `node drain`, `remove`, `recover` and `confirm-disk` | `checkNodeCommand` repeats an unexpected failure, and never a success |
+| Single checks of `status` for a problem | They poll, as the other 22 did |
+| `waitForLog`, `waitForProblem` | Stricter: they ignore the log of earlier processes |
+| `TestAppendStreamLeavesTheWrongNodeOrCluster` and three tests of the usage history | `runInOneTerm` repeats their step if the leader has changed, and they then check the last results once |
+| `TestVersion4ArchiveIsRestored` | Its fixture is now that of 2c5a5ba7, which has no consumers. `consumers_archive_test.go` restores those |
