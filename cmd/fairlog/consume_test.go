@@ -179,7 +179,7 @@ func TestPartsOfATailDivideItsTenants(t *testing.T) {
 	}
 	for name, openTail := range tailOpeners {
 		for index, part := range parts {
-			o := &tailObserver{t, openTail(c, &fairlogv1.TailRequest{PartIndex: uint32(index), PartCount: 2, HeartbeatIntervalMs: 100}), map[string][]string{}}
+			o := &tailObserver{t, openTail(c, &fairlogv1.TailRequest{TenantPrefix: new(""), PartIndex: uint32(index), PartCount: 2, HeartbeatIntervalMs: 100}), map[string][]string{}}
 			o.receiveUntil(maps.Clone(part))
 			if o.receiveUntil(maps.Clone(part)); len(o.events) != len(part) {
 				t.Errorf("%s: part %d has the records %v, expected those of %v", name, index, o.events, part)
@@ -189,7 +189,7 @@ func TestPartsOfATailDivideItsTenants(t *testing.T) {
 	token := strings.TrimSpace(c.checkCommand("token create --tenant a --scopes read", "", 0, ""))
 	c.checkStdout("tail --consumer projector --stream-prefix acc --limit 1 --token "+token, "a\t\x00\n")
 	c.checkCommand("tail --consumer projector --commit --token "+token, "", 1, "scope consume")
-	for _, query := range []string{"", "partIndex=2&partCount=2", "consumer=a%20b", "consumer=a&heartbeatIntervalMs=1"} {
+	for _, query := range []string{"", "tenantPrefix=&partIndex=2&partCount=2", "consumer=a", "partCount=2", "tenantPrefix=&consumer=a%20b", "tenantPrefix=&consumer=a&heartbeatIntervalMs=1"} {
 		c.checkHTTPResponse(1, token, "GET /v1/tail?"+query, "", 400, "INVALID_ARGUMENT")
 	}
 }

@@ -19,10 +19,9 @@ const (
 	defaultHeartbeatInterval = 10 * time.Second
 )
 
-// selectsTenants reports whether request follows the tenants that match its prefix and part.
-func selectsTenants(request *fairlogv1.TailRequest) bool {
-	return request.TenantPrefix != nil || len(request.Positions) == 0 && (request.Consumer != "" || request.PartCount != 0)
-}
+// selectsTenants reports whether request follows the tenants that match its prefix and part. It does not depend on the
+// positions, which a resumed call adds.
+func selectsTenants(request *fairlogv1.TailRequest) bool { return request.TenantPrefix != nil }
 
 func validateTailRequest(request *fairlogv1.TailRequest) *fairlogv1.Failure {
 	var failure *fairlogv1.Failure
@@ -31,8 +30,8 @@ func validateTailRequest(request *fairlogv1.TailRequest) *fairlogv1.Failure {
 		return newInvalidArgument("the heartbeat interval is %v: expected %v to %v", interval, fairlogv1.MinHeartbeatInterval, fairlogv1.MaxHeartbeatInterval)
 	case len(request.StreamPrefix) > fairlogv1.MaxStreamNameBytes:
 		return newInvalidArgument("stream_prefix has %d bytes: expected at most %d", len(request.StreamPrefix), fairlogv1.MaxStreamNameBytes)
-	case request.PartCount != 0 && !selectsTenants(request):
-		return newInvalidArgument("part_count is %d, and positions is set: expected a tenant_prefix too, whose tenants the parts divide", request.PartCount)
+	case !selectsTenants(request) && (request.PartCount != 0 || request.Consumer != "" && len(request.Positions) == 0):
+		return newInvalidArgument("tenant_prefix is unset: expected one with part_count, or with a consumer and no positions. The empty prefix selects all tenants")
 	case request.Consumer != "":
 		failure = fairlogv1.ValidateConsumerName(request.Consumer)
 	}

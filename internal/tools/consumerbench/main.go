@@ -238,12 +238,12 @@ func (b *benchmark) listSteps() []step {
 		{"lag of all, CLI", runCount, func() error { return b.runCLI("consumer lag idle") }},
 		{"tail of all, SDK", runCount, func() error {
 			addCount := b.newCounter()
-			return b.sdk.Tail(b.ctx, client.TailRequest{Consumer: "idle"}, func(batch client.TailBatch) error { return errors.Join(batch.Err, addCount(len(batch.Records))) })
+			return b.sdk.Tail(b.ctx, client.TailRequest{Consumer: "idle", TenantPrefix: new("")}, func(batch client.TailBatch) error { return errors.Join(batch.Err, addCount(len(batch.Records))) })
 		}},
 		{"tail of all, gRPC", runCount, b.tailThroughGRPC},
 		{"tail of all, HTTP", runCount, func() error {
 			addCount, response := b.newCounter(), new(fairlogv1.TailResponse)
-			return b.sendHTTPRequest(http.MethodGet, "/v1/tail?consumer=idle", "", func(line []byte) error {
+			return b.sendHTTPRequest(http.MethodGet, "/v1/tail?consumer=idle&tenantPrefix=", "", func(line []byte) error {
 				return errors.Join(protojson.Unmarshal(line, response), addCount(len(response.Records)))
 			})
 		}},
