@@ -121,7 +121,9 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 	t.findStreamVersion(stream.key, probableVersion, maxWait, func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
 		waiters := stream.waiters
 		stream.version, stream.isKnown, stream.isSearching, stream.waiters = version, failure == nil, false, nil
-		if failure == nil { // The appends to the stream have waited, so this is still its applied version.
+		// The appends to the stream have waited, so this is still its applied version. Unused names cost no disk lookup,
+		// and would evict other tenants' entries.
+		if failure == nil && diskLookupCount > 0 {
 			t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, version)
 		}
 		op.chargeLookups(diskLookupCount)

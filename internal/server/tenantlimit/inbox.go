@@ -18,6 +18,8 @@ const (
 	keyCheckWork = roundWork / 16
 	eventWork    = 8
 	bytesPerWork = 4 << 10
+	// The leader pins each stream of an append and may search its version, and indexes each record that has one.
+	streamsPerWork, streamRecordsPerWork = 2, 16
 
 	// busyCallInterval is below the round trip of a sequential caller.
 	busyCallInterval = 100 * time.Microsecond
@@ -142,8 +144,16 @@ func (b *Inbox) addAppend(request *Append) {
 	if request.traceDecoding(); request.Refusal != nil {
 		b.keyChecks = append(b.keyChecks, entry{request: request, work: 1})
 	} else {
-		b.addEntry(request.account, entry{request: request, work: 1 + request.chargedBytes/bytesPerWork})
+		b.addEntry(request.account, entry{request: request, work: request.estimateLoopWork()})
 	}
+}
+
+func (r *Append) estimateLoopWork() int {
+	work := 1 + r.chargedBytes/bytesPerWork
+	if r.Streams != nil {
+		work += len(r.Streams.Streams)/streamsPerWork + len(r.Streams.Indexes)/streamRecordsPerWork
+	}
+	return work
 }
 
 // Post runs event on the shard's loop, after the earlier events and appends of account in b, as SubmitAppends does.

@@ -48,3 +48,25 @@ func TestRunnableCallsOfABusyNodeShareRounds(t *testing.T) {
 		t.Errorf("%d appends in %d rounds, expected %d in at most half as many", appendCount, len(engine.rounds), roundCount*callCount)
 	}
 }
+
+func TestStreamsOfAppendsCountTowardARound(t *testing.T) {
+	for name, streams := range map[string]*nodeapi.AppendStreams{
+		"checked streams": {Streams: make([]nodeapi.AppendedStream, 100)},
+		"indexed records": {Streams: make([]nodeapi.AppendedStream, 1), Indexes: make([]byte, 1000)},
+	} {
+		l, loop, engine := newTestGate()
+		for range 1000 {
+			request := &Append{Append: nodeapi.Append{TenantID: 1, Streams: streams}}
+			if failure := l.GetAccount(1).AdmitAppend(request, 1000, ReadClock()); failure != nil {
+				t.Fatal(failure)
+			}
+			l.SubmitAppends(request)
+		}
+		loop.RunUntilIdle()
+		for _, round := range engine.rounds {
+			if len(round) > roundWork/40 {
+				t.Fatalf("%s: a round has %d appends, expected at most %d", name, len(round), roundWork/40)
+			}
+		}
+	}
+}

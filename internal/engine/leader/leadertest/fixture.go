@@ -17,6 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
 
@@ -100,6 +101,9 @@ func (f *Fixture) ChangeMetadata(command *metadatapb.Command) {
 		f.t.Fatalf("metadata command %v: %v", command, failure)
 	}
 }
+
+// GetKeys returns the key index.
+func (f *Fixture) GetKeys() *keyindex.Index { return f.indexes.Keys }
 
 // Commit runs the loop, commits every proposal and confirms every read round, until none remains.
 func (f *Fixture) Commit() {
