@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -32,5 +34,20 @@ func TestLeakedConnectionsLeaveANodeItsFileDescriptors(t *testing.T) {
 	stopAppends()
 	if exits := c.GetUnexpectedExits(); len(exits) > 0 {
 		t.Errorf("the node exited: %v", exits[0])
+	}
+}
+
+func TestShardsFitTheFileDescriptorLimit(t *testing.T) {
+	t.Parallel()
+	const wrapper = `sh -c 'ulimit -n 256 && exec env -u FAIRLOG_SHARDS GOMAXPROCS=16 "$0" "$@"'`
+	startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1, NodeWrapper: wrapper}).waitForLog(1, " shards=2 ")
+
+	options := localcluster.Options{NodeCount: 1, GroupCount: 1, NodeWrapper: wrapper, ExtraArguments: []string{"--shards=3"}}
+	cluster, err := localcluster.Start(newCommandRunner(t).newContext(), options)
+	if err == nil {
+		_ = cluster.Stop()
+	}
+	if expected := "the file descriptor limit is 256"; !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("error of a start with 3 shards = %v, expected %q", err, expected)
 	}
 }

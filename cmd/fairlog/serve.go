@@ -65,11 +65,20 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 				}
 				config.MemoryLimitBytes = uint64(availableBytes)
 			}
+			var descriptors syscall.Rlimit
+			if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+				return fmt.Errorf("get the file descriptor limit: %w", err)
+			}
+			maxShardCount := placement.ComputeMaxShardCount(descriptors.Cur)
 			if config.ShardCount == 0 {
-				config.ShardCount = placement.ComputeShardCount(runtime.GOMAXPROCS(0), config.MemoryLimitBytes)
+				config.ShardCount = min(placement.ComputeShardCount(runtime.GOMAXPROCS(0), config.MemoryLimitBytes), maxShardCount)
 			}
 			if err := config.Validate(); err != nil {
 				return newUsageError("%w", err)
+			}
+			if config.ShardCount > maxShardCount {
+				return newUsageError("--shards is %d, and the file descriptor limit is %d: expected %d descriptors for each shard",
+					config.ShardCount, descriptors.Cur, placement.DescriptorsPerShard)
 			}
 			raiseProcessorCount()
 			gctuner.ReserveHugePages(int(min(config.MemoryLimitBytes/hugePageDivisor, maxHugePageBytes)))

@@ -50,13 +50,18 @@ func TestUsageReportsAnOutageWithoutARefusal(t *testing.T) {
 func TestUsageIsExactUntilItsLeaderCrashes(t *testing.T) {
 	t.Parallel()
 	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
+	leaderID, firstTerm := runner.findLeader(cluster, 1)
 	runner.checkCommand("tenant create payments", "", 0, "")
 	runner.checkCommand("append payments", "counted\n", 0, "")
-	runner.checkNodeCommand("group transfer-leader 1 1", 0, "")
-	runner.checkNodeCommand("group transfer-leader 1 2", 0, "")
+	const transferCount = 2
+	for index := range uint32(transferCount) {
+		runner.checkNodeCommand(fmt.Sprint("group transfer-leader 1 ", (leaderID+index)%3+1), 0, "")
+	}
 	time.Sleep(usage.PeriodDuration + 2*clock.Tolerance) // A query judges the transfers only after this time.
 	before := runner.waitForUsage(func(*fairlogv1.UsageRow) bool { return true })
-	if before.Incomplete != (before.UnavailableMs > 0) { // A starved process can interrupt the leader.
+	_, term := runner.findLeader(cluster, 1)
+	// A starved process can interrupt the leader. If another then replaces it, its counts can be late.
+	if hasOutage := before.UnavailableMs > 0; before.Incomplete != hasOutage && (hasOutage || term == firstTerm+transferCount) {
 		t.Errorf("row = %v, expected incomplete only with an outage", before)
 	}
 	runner.runInOneTerm(cluster, 1, 2, func() { runner.checkCommand("append payments", "uncounted\n", 0, "") })

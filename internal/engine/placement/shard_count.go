@@ -1,5 +1,7 @@
 package placement
 
+import "math"
+
 // MinDedicatedControlShardCount is the number of shards from which the first has no data groups. Every WAL flush starts
 // and ends on its loop, and would wait for their batches. With fewer shards, the others could not take its load.
 // See journal/shards.md.
@@ -25,4 +27,13 @@ func ComputeShardCount(coreCount int, memoryLimitBytes uint64) int {
 		count++
 	}
 	return int(min(uint64(count), max(memoryLimitBytes/memoryBytesPerShard, 1)))
+}
+
+// DescriptorsPerShard is the part of the file descriptor limit that a shard needs. Half of it is for clients, and the rest
+// for the runs of its key index and the files of its reads and compactions.
+const DescriptorsPerShard = 128
+
+// ComputeMaxShardCount returns the most shards that a process with descriptorLimit can run.
+func ComputeMaxShardCount(descriptorLimit uint64) int {
+	return int(min(max(descriptorLimit/DescriptorsPerShard, 1), math.MaxInt32))
 }

@@ -1,0 +1,15 @@
+# One tenant's version checks saturated the event loop
+
+**Found by** a model that tested neighbors.
+
+**Symptom.** 4,096 appends in flight, each with 100 `expected_versions` of new names, took another tenant's median from 1 to over 200 ms. They also replaced the 2 million entries of the shared cache of versions within seconds, so a quarter of another tenant's appends were refused afterwards.
+
+**Cause.** An uncached name costs the loop about 1 µs, but the inbox counted such an append as 2 of a round's 512 units, and the processor limit counted 0.5 µs for each name. The result of every search was cached as the newest entry.
+
+**Fix.** The inbox counts a unit for two streams and for 16 indexed records, and the processor limit 1.5 µs for each name. A search is cached only if it needed the disk.
+
+**Cost.** A transfer between two streams counts as 2 units instead of 1, and 4 µs more toward its tenant's processor limit if it checks both.
+
+**Still open.** A tenant that really writes millions of streams can [evict other tenants' entries](cold-stream-cache-misses-latency.md), because the cache has no part for each tenant.
+
+**Tests.** `TestStreamsOfAppendsCountTowardARound`, `TestCheckOfAnUnusedStreamTakesNoEntryOfTheCache`.
