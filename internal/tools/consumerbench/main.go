@@ -238,7 +238,7 @@ func (b *benchmark) listSteps() []step {
 		{"lag of all, CLI", runCount, func() error { return b.runCLI("consumer lag idle") }},
 		{"tail of all, SDK", runCount, func() error {
 			addCount := b.newCounter()
-			return b.sdk.Tail(b.ctx, client.TailRequest{Consumer: "idle", TenantPrefix: new("")}, func(batch client.TailBatch) error { return errors.Join(batch.Err, addCount(len(batch.Records))) })
+			return b.sdk.Tail(b.ctx, client.TailRequest{Consumer: "idle"}, func(batch client.TailBatch) error { return errors.Join(batch.Err, addCount(len(batch.Records))) })
 		}},
 		{"tail of all, gRPC", runCount, b.tailThroughGRPC},
 		{"tail of all, HTTP", runCount, func() error {
@@ -265,7 +265,7 @@ func (b *benchmark) listSteps() []step {
 func (b *benchmark) tailThroughGRPC() error {
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
-	stream, err := b.service.Tail(ctx, &fairlogv1.TailRequest{Consumer: "idle"})
+	stream, err := b.service.Tail(ctx, &fairlogv1.TailRequest{Consumer: "idle", TenantPrefix: new("")})
 	for addCount := b.newCounter(); err == nil; {
 		var response *fairlogv1.TailResponse
 		if response, err = stream.Recv(); err == nil {
