@@ -70,6 +70,8 @@ type Archive struct {
 	bucket    objectstore.Bucket // Requires the marker.
 	root      string
 	manifests *lru.Cache[string, *archivepb.Manifest] // Of segments.
+
+	readLimitBytes int // 0 for none.
 }
 
 // Open returns the archive with id, which caches cachedManifestCount manifests. It does not access bucket.
@@ -156,6 +158,9 @@ func (a *Archive) ReadBlock(block Block) ([]byte, error) {
 }
 
 func (a *Archive) readFrame(block Block) (data []byte, redactedTime int64, err error) {
+	if err := a.checkReadLimit(block); err != nil {
+		return nil, 0, err
+	}
 	frame := bufferpool.Allocate(int(min(block.SizeBytes, maxFrameBytes)))
 	defer frame.Release()
 	if err := readObjectOrBackup(block.ObjectName, func(name string) (err error) {

@@ -21,7 +21,7 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 		return nil, err
 	}
 	head := heads[len(heads)-1]
-	if _, err := a.readKeys(tenant, head, false); err != nil {
+	if err := a.verifyBlocks(head); err != nil {
 		return nil, err
 	}
 	var merged History
@@ -117,8 +117,14 @@ func (a *Archive) ReadSegmentKeys(tenant *metadatapb.Tenant, log *groupstate.Log
 }
 
 func (a *Archive) readKeys(tenant *metadatapb.Tenant, s segment, omitsAppends bool) (SegmentKeys, error) {
-	keys := SegmentKeys{Sequence: s.getLink().Sequence}
-	for _, block := range s.listBlocks(s.KeyBlocks) {
+	keys, keyBlocks, appendBlocks := SegmentKeys{Sequence: s.getLink().Sequence}, s.listBlocks(s.KeyBlocks), s.ListAppendBlocks()
+	if omitsAppends {
+		appendBlocks = nil
+	}
+	if err := a.checkReadLimit(slices.Concat(keyBlocks, appendBlocks)...); err != nil {
+		return SegmentKeys{}, err
+	}
+	for _, block := range keyBlocks {
 		block.lostFenceTime = metadata.GetLostFenceTime(tenant, s.LogEpoch)
 		page, err := a.ReadKeyPage(block)
 		if err != nil {
@@ -128,10 +134,7 @@ func (a *Archive) readKeys(tenant *metadatapb.Tenant, s segment, omitsAppends bo
 			keys.Pages = append(keys.Pages, page)
 		}
 	}
-	if omitsAppends {
-		return keys, nil
-	}
-	for _, block := range s.ListAppendBlocks() {
+	for _, block := range appendBlocks {
 		_, appends, err := a.ReadAppends(block)
 		if err != nil {
 			return SegmentKeys{}, err

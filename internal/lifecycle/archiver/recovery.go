@@ -42,14 +42,14 @@ func (s *Service) FindLostTenants(done func(map[uint64]*metadatapb.Tenant, error
 // FindChainedLog implements recovery.Archive.
 func (s *Service) FindChainedLog(tenant *metadatapb.Tenant, knownHead groupstate.SegmentID, done func(*groupstate.Log, error)) {
 	var chained *groupstate.Log
-	switch a := s.getArchive(); {
+	switch {
 	case tenant == nil:
 		done(nil, nil)
-	case a == nil:
+	case s.getArchive() == nil:
 		done(nil, errNoBucket)
 	default:
-		s.runJob(func() (err error) {
-			if chained, err = a.WithRetries(recoveryAttemptCount).FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
+		s.runRecoveryJob(func(a *archive.Archive) (err error) {
+			if chained, err = a.FindChainedLog(tenant); errors.Is(err, archive.ErrCorrupt) {
 				if isNewest, listErr := a.IsNewestSegment(tenant.Id, knownHead); isNewest || listErr != nil {
 					return listErr
 				}
@@ -61,13 +61,13 @@ func (s *Service) FindChainedLog(tenant *metadatapb.Tenant, knownHead groupstate
 
 // InspectChain implements recovery.Archive.
 func (s *Service) InspectChain(log groupstate.Log, done func(archive.ChainCondition, error)) {
-	a, condition := s.getArchive(), archive.ChainIntact
-	if a == nil {
+	condition := archive.ChainIntact
+	if s.getArchive() == nil {
 		done(condition, errNoBucket)
 		return
 	}
-	s.runJob(func() (err error) {
-		condition, err = a.WithRetries(recoveryAttemptCount).InspectChain(&log)
+	s.runRecoveryJob(func(a *archive.Archive) (err error) {
+		condition, err = a.InspectChain(&log)
 		return err
 	}, func(err error) { done(condition, err) })
 }
@@ -79,16 +79,15 @@ func (s *Service) ReadSegmentKeys(tenant *metadatapb.Tenant, chained *groupstate
 		return
 	}
 	var keys archive.SegmentKeys
-	s.runJob(func() (err error) {
-		keys, err = s.archive.WithRetries(recoveryAttemptCount).ReadSegmentKeys(tenant, chained, query)
+	s.runRecoveryJob(func(a *archive.Archive) (err error) {
+		keys, err = a.ReadSegmentKeys(tenant, chained, query)
 		return err
 	}, func(err error) { done(keys, err) })
 }
 
 // VerifySegments implements recovery.Archive.
 func (s *Service) VerifySegments(chained *groupstate.Log, firstEndOffset, lastEndOffset uint64, done func(error)) {
-	a := s.archive.WithRetries(recoveryAttemptCount)
-	s.runJob(func() error { return a.VerifySegments(chained, firstEndOffset, lastEndOffset) }, done)
+	s.runRecoveryJob(func(a *archive.Archive) error { return a.VerifySegments(chained, firstEndOffset, lastEndOffset) }, done)
 }
 
 // FindChainedBlocks implements recovery.Archive.
@@ -108,8 +107,8 @@ func (s *Service) FindPackedLog(tenant *metadatapb.Tenant, parts []archive.Part,
 		return
 	}
 	var packed *archive.PackedLog
-	s.runJob(func() (err error) {
-		packed, err = s.archive.WithRetries(recoveryAttemptCount).FindPackedLog(tenant, parts, known)
+	s.runRecoveryJob(func(a *archive.Archive) (err error) {
+		packed, err = a.FindPackedLog(tenant, parts, known)
 		return err
 	}, func(err error) {
 		if errors.Is(err, archive.ErrCorrupt) {
@@ -120,15 +119,17 @@ func (s *Service) FindPackedLog(tenant *metadatapb.Tenant, parts []archive.Part,
 	})
 }
 
-// ReadContent implements recovery.Archive.
-func (s *Service) ReadContent(block archive.Block, done func(archive.BlockContent, error)) {
+// ReadContents implements recovery.Archive.
+func (s *Service) ReadContents(blocks []archive.Block, done func(contents []archive.BlockContent, release func(), err error)) {
 	if s.config.Store.Keys.NeedsFlush() {
-		s.config.Store.RequestCheckpoint(func() { s.ReadContent(block, done) })
+		s.config.Store.RequestCheckpoint(func() { s.ReadContents(blocks, done) })
 		return
 	}
-	var content archive.BlockContent
-	s.runJob(func() (err error) {
-		content, err = s.archive.WithRetries(recoveryAttemptCount).ReadContent(block)
+	contents := make([]archive.BlockContent, len(blocks))
+	s.runRecoveryRead(archive.MeasureBlocks(blocks...), func(a *archive.Archive) (err error) {
+		for index := 0; index < len(blocks) && err == nil; index++ {
+			contents[index], err = a.ReadContent(blocks[index])
+		}
 		return err
-	}, func(err error) { done(content, err) })
+	}, func(err error, release func()) { done(contents, release, err) })
 }

@@ -108,7 +108,8 @@ type Service struct {
 	verifications verificationQueue
 	challenges    challengeAttempts
 	handover      handover
-	packListings  []*packListing // The running one, and the one that follows it.
+	packListings  []*packListing    // The running one, and the one that follows it.
+	recoveryReads recoveryReadQueue // Only that of the first shard is used.
 	// lostTenantCallbacks has the callers of the running FindLostTenants.
 	lostTenantCallbacks []func(map[uint64]*metadatapb.Tenant, error)
 

@@ -34,8 +34,9 @@ type Archive interface {
 	ListPackedParts(tenants []*metadatapb.Tenant, done func(map[uint64][]archive.Part, error))
 	// FindPackedLog does the same for archive.Archive.FindPackedLog. Damage gives nil, and no error.
 	FindPackedLog(tenant *metadatapb.Tenant, parts []archive.Part, known groupstate.Progress, done func(*archive.PackedLog, error))
-	// ReadContent does the same for archive.Archive.ReadContent, once the key index has room for more keys.
-	ReadContent(block archive.Block, done func(archive.BlockContent, error))
+	// ReadContents does the same for archive.Archive.ReadContent of each block, once the key index has room for more keys.
+	// The contents count toward the node's memory until release, which done must call also after an error.
+	ReadContents(blocks []archive.Block, done func(contents []archive.BlockContent, release func(), err error))
 }
 
 // adoptChain verifies the segments that the applied state names. The lost members can have deleted them.
@@ -270,7 +271,7 @@ func (l *logSalvage) importChainedRecords(chained *groupstate.Log, next func()) 
 			return
 		}
 		previousOffset := l.log.EndOffset
-		l.importRecords(blocks, nil, func() {
+		l.importRecords(blocks, func() {
 			if l.log.EndOffset == previousOffset {
 				l.done(fmt.Errorf("segment %s lacks offset %d of log %d", blocks[0].ObjectName, previousOffset, l.id))
 			} else {

@@ -68,7 +68,7 @@ func (l *logSalvage) verifyAgainstPacks(packed *archive.PackedLog, offset uint64
 		return block.Start.GetOffset() < offset && offset <= block.End.GetOffset()
 	}
 	if index := slices.IndexFunc(packed.Blocks, hasOffset); index >= 0 {
-		l.Archive.ReadContent(packed.Blocks[index], verify)
+		l.readContent(packed.Blocks[index], verify)
 	} else {
 		verify(archive.BlockContent{}, nil)
 	}
@@ -94,13 +94,13 @@ func (i *packImport) importKeys(blocks []archive.Block) {
 		if i.importsFences {
 			i.KeptFenceTimes[i.id] = max(i.KeptFenceTimes[i.id], i.packed.Log.LastTime)
 		}
-		i.importRecords(i.packed.Blocks, nil, func() {
+		i.importRecords(i.packed.Blocks, func() {
 			i.CommittedOffsets[i.id] = max(i.CommittedOffsets[i.id], i.packed.Log.EndOffset)
 			i.adoptTrim()
 		})
 		return
 	}
-	i.Archive.ReadContent(blocks[0], func(content archive.BlockContent, err error) {
+	i.readContent(blocks[0], func(content archive.BlockContent, err error) {
 		if err == nil && content.KeyPage != nil && i.importsFences {
 			err = i.Indexes.Keys.Import(i.id, content.KeyPage)
 		}
@@ -124,47 +124,62 @@ func (i *packImport) mergePacked() {
 	i.mergeTimes(packed)
 }
 
-// importRecords appends the records of blocks that follow the log's end to pending, and stores that in pages.
-func (l *logSalvage) importRecords(blocks []archive.Block, pending []byte, next func()) {
-	for len(blocks) > 0 && blocks[0].End.GetOffset() <= l.log.EndOffset {
-		blocks = blocks[1:]
-	}
-	switch {
-	case len(pending) >= readBytes || len(pending) > 0 && len(blocks) == 0:
-		l.storeRecords(pending, func() { l.importRecords(blocks, nil, next) })
-	case len(blocks) == 0:
-		next()
-	default:
-		l.Archive.ReadContent(blocks[0], func(content archive.BlockContent, err error) {
-			for index, rest := 0, content.Data; index < len(content.Appends) && err == nil; index++ {
-				stored := &content.Appends[index]
-				sizeBytes := stored.GetStoredSize()
-				if stored.FirstOffset == l.log.EndOffset {
-					pending = append(pending, rest[:sizeBytes]...)
-					l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(sizeBytes)
-				} else if stored.GetEndOffset() > l.log.EndOffset {
-					err = fmt.Errorf("object %s continues log %d at offset %d, expected %d", blocks[0].ObjectName, l.id, stored.FirstOffset, l.log.EndOffset)
-				}
-				rest = rest[sizeBytes:]
-			}
-			if err != nil {
-				l.done(err)
-			} else {
-				l.importRecords(blocks[1:], pending, next)
-			}
-		})
-	}
+// readContent passes done a content that it must not retain.
+func (l *logSalvage) readContent(block archive.Block, done func(archive.BlockContent, error)) {
+	l.Archive.ReadContents([]archive.Block{block}, func(contents []archive.BlockContent, release func(), err error) {
+		release()
+		done(contents[0], err)
+	})
 }
 
-func (l *logSalvage) storeRecords(data []byte, next func()) {
-	ingestion := l.Indexes.Logs.NewIngestion()
-	ingestion.Write(data, []logstore.IngestedPart{{LogID: l.id, SizeBytes: len(data)}}, func(writeErr error) {
-		ingestion.Commit(func() bool { return true }, func(err error) {
-			if err = cmp.Or(writeErr, err); err != nil {
+// importRecords stores the records of blocks that follow the log's end, in pages.
+func (l *logSalvage) importRecords(blocks []archive.Block, next func()) {
+	var page []archive.Block
+	for sizeBytes := 0; len(blocks) > 0 && sizeBytes < readBytes; blocks = blocks[1:] {
+		if blocks[0].End.GetOffset() > l.log.EndOffset {
+			page, sizeBytes = append(page, blocks[0]), sizeBytes+blocks[0].GetStoredBytes()
+		}
+	}
+	if len(page) == 0 {
+		next()
+		return
+	}
+	l.Archive.ReadContents(page, func(contents []archive.BlockContent, release func(), err error) {
+		finish := func(err error) {
+			if release(); err != nil {
 				l.done(err)
 			} else {
-				next()
+				l.importRecords(blocks, next)
 			}
+		}
+		var data []byte
+		for index := 0; index < len(page) && err == nil; index++ {
+			data, err = l.appendNewRecords(data, page[index].ObjectName, contents[index])
+		}
+		if err != nil || len(data) == 0 {
+			finish(err)
+			return
+		}
+		ingestion := l.Indexes.Logs.NewIngestion()
+		ingestion.Write(data, []logstore.IngestedPart{{LogID: l.id, SizeBytes: len(data)}}, func(writeErr error) {
+			ingestion.Commit(func() bool { return true }, func(err error) { finish(cmp.Or(writeErr, err)) })
 		})
 	})
+}
+
+// appendNewRecords appends to data the appends of content that follow the log's end, and advances that end.
+func (l *logSalvage) appendNewRecords(data []byte, objectName string, content archive.BlockContent) ([]byte, error) {
+	rest := content.Data
+	for index := range content.Appends {
+		stored := &content.Appends[index]
+		sizeBytes := stored.GetStoredSize()
+		if stored.FirstOffset == l.log.EndOffset {
+			data = append(data, rest[:sizeBytes]...)
+			l.log.EndOffset, l.log.EndByte = stored.GetEndOffset(), stored.FirstByte+uint64(sizeBytes)
+		} else if stored.GetEndOffset() > l.log.EndOffset {
+			return nil, fmt.Errorf("object %s continues log %d at offset %d, expected %d", objectName, l.id, stored.FirstOffset, l.log.EndOffset)
+		}
+		rest = rest[sizeBytes:]
+	}
+	return data, nil
 }
