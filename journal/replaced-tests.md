@@ -744,3 +744,10 @@ A model that wrote none of them read these changes. It ran no mutation, and its 
 | `waitForLog`, `waitForProblem` | Stricter: they ignore the log of earlier processes |
 | `TestAppendStreamLeavesTheWrongNodeOrCluster` and three tests of the usage history | `runInOneTerm` repeats their step if the leader has changed, and they then check the last results once |
 | `TestVersion4ArchiveIsRestored` | Its fixture is now that of 2c5a5ba7, which has no consumers. `consumers_archive_test.go` restores those |
+
+## Recovery
+
+| Test | Change |
+|---|---|
+| `TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting` | It required [a trim that nothing showed to be committed](bugs/recovery-applies-trim-after-hold.md). `TestRecoveryKeepsOrListsAnUnappliedTrim` requires it if the archive has it, and its listing otherwise |
+| The simulator's audit of the bucket | Stricter: it skipped every tenant that had been through a recovery. It now skips only a running recovery, and a tenant whose objects a script has damaged |

@@ -113,6 +113,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 			fmt.Fprintln(table, "\nEarlier recoveries may have lost writes:")
 			writeLosses(table, response.EarlierLosses)
 		}
+		writeOmittedChanges(table, response.OmittedChanges)
 		writeMissingTenants(table, response)
 		return
 	}
@@ -140,6 +141,7 @@ func writeRecovery(table io.Writer, request *fairlogv1.RecoverNodeRequest, respo
 	}
 	fmt.Fprintf(table, "\n%s may have lost writes:\n", formatCount(len(response.Tenants), "tenant"))
 	writeLosses(table, response.Tenants)
+	writeOmittedChanges(table, response.OmittedChanges)
 	writeMissingTenants(table, response)
 	fmt.Fprintf(table, "\n%s\n", nextStep)
 }
@@ -152,6 +154,23 @@ func writeLosses(table io.Writer, tenants []*fairlogv1.RecoverNodeResponse_Tenan
 			offsetText = fmt.Sprint(*tenant.EndOffset)
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\n", escapeText(tenant.Name), tenant.GroupId, offsetText)
+	}
+}
+
+func writeOmittedChanges(table io.Writer, changes []*fairlogv1.OmittedChange) {
+	if len(changes) > 0 {
+		fmt.Fprintln(table, "\nThese changes are not applied, because they may never have taken effect. Repeat those that you still intend:")
+	}
+	for _, change := range changes {
+		writeChange := func(isOmitted bool, description string) {
+			if isOmitted {
+				fmt.Fprintf(table, "  tenant %s: %s\n", escapeText(change.Tenant), description)
+			}
+		}
+		writeChange(change.HoldRelease, "the release of its hold")
+		writeChange(change.LowerRetention, "a lower retention")
+		writeChange(change.TrimOffset != 0, fmt.Sprintf("a trim to offset %d", change.TrimOffset))
+		writeChange(change.Deletion, "its deletion")
 	}
 }
 

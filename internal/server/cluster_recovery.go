@@ -90,6 +90,7 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 		isFinished := s.waitForRecovery(ctx, plan, request.AcceptDataLoss)
 		response := describeRecovery(plan, planned, planned.GetNextID())
 		response.EarlierLosses, response.Unfinished = recovery.ListEarlierLosses(planned), !isFinished
+		response.OmittedChanges = recovery.ListOmittedChanges(planned, 0)
 		return response, nil
 	}
 	preview := describeRecovery(plan, planned, firstEpochID)
@@ -136,6 +137,7 @@ func getRecoveryWaitTimeout(ctx context.Context) time.Duration {
 
 func describeRecovery(plan *recovery.Plan, state *metadata.State, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {
 	response := &fairlogv1.RecoverNodeResponse{Tenants: plan.ListAffectedTenants(state, firstEpochID)}
+	response.OmittedChanges = recovery.ListOmittedChanges(state, firstEpochID)
 	response.LastKnownTenant, response.MayLackTenants = plan.FindLastKnownTenant(state)
 	for _, lost := range plan.Command.LostNodes {
 		response.LostNodeIds = append(response.LostNodeIds, lost.Id)

@@ -6,11 +6,14 @@
 
 **Cause.** A recovery applies the survivor's whole log, because any entry may be committed. [The confirmation of a setting](trim-overtakes-hold.md) assumes that an earlier entry has either been applied or never will be.
 
-**Fix.** From format version 3, a tenant records the metadata version of its last such setting, and a trim or a key horizon follows an entry that requires this version.
-A recovery skips the unapplied ones that do not, and all those of a tenant with a hold.
+**First fix.** A tenant recorded the metadata version of its last such setting, and a recovery skipped the unapplied trims that preceded it.
+Skipping all of them was rejected, because after a restart the last acknowledged trim is unapplied too.
 
-**Rejected.** Skipping every unapplied trim of a survivor that has led. It would cover a hold that is lost with the metadata group, but after a restart the last acknowledged trim is unapplied too.
+**Found again** by a model that tested the fourth release: the hold can be lost with the metadata group, and a follower can have a trim that its leader never wrote. 15 of 20 held records were deleted without a report.
 
-**Cost.** A committed trim is undone if the survivor had learned of a later setting, but not of the commit, and the archive lacks it.
+**Fix.** A recovery skips every unapplied trim and key horizon. The archive or a move's copy gives back those that were committed, and the new epoch records the others for the report.
+The entry that required the setting's version before each trim is gone.
 
-**Tests.** `TestRecoveryOmitsAnUncommittedTrimThatALaterSettingForbids`, `TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting`.
+**Cost.** An acknowledged trim is undone if the survivor had not learned of its commit, and the archive lacks it. The report lists it from format version 5.
+
+**Tests.** `TestRecoveryOmitsAndListsTheDestructiveEntriesOfAFollower`, `TestRecoveryKeepsOrListsAnUnappliedTrim`, `TestRecoveryOmitsAnUncommittedTrimThatALaterSettingForbids`, and the simulator's `preservation` check.

@@ -1614,8 +1614,10 @@ type RecoverNodeResponse struct {
 	MayLackTenants bool `protobuf:"varint,7,opt,name=may_lack_tenants,json=mayLackTenants,proto3" json:"may_lack_tenants,omitempty"`
 	// With may_lack_tenants: each such tenant was created after this one. Empty if no remaining tenant is known to be older.
 	LastKnownTenant string `protobuf:"bytes,8,opt,name=last_known_tenant,json=lastKnownTenant,proto3" json:"last_known_tenant,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The changes that this or an earlier recovery has not applied. A trim is listed once its group is rebuilt.
+	OmittedChanges []*OmittedChange `protobuf:"bytes,9,rep,name=omitted_changes,json=omittedChanges,proto3" json:"omitted_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverNodeResponse) Reset() {
@@ -1704,6 +1706,92 @@ func (x *RecoverNodeResponse) GetLastKnownTenant() string {
 	return ""
 }
 
+func (x *RecoverNodeResponse) GetOmittedChanges() []*OmittedChange {
+	if x != nil {
+		return x.OmittedChanges
+	}
+	return nil
+}
+
+// OmittedChange deletes a tenant's records or keys, or permits that. A recovery does not know that it was committed.
+type OmittedChange struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Deletion    bool                   `protobuf:"varint,2,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	HoldRelease bool                   `protobuf:"varint,3,opt,name=hold_release,json=holdRelease,proto3" json:"hold_release,omitempty"`
+	// A lower retention_age, retention_bytes, key_retention or max_key_age.
+	LowerRetention bool `protobuf:"varint,4,opt,name=lower_retention,json=lowerRetention,proto3" json:"lower_retention,omitempty"`
+	// If not 0, a trim to this offset.
+	TrimOffset    uint64 `protobuf:"varint,5,opt,name=trim_offset,json=trimOffset,proto3" json:"trim_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedChange) Reset() {
+	*x = OmittedChange{}
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedChange) ProtoMessage() {}
+
+func (x *OmittedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedChange.ProtoReflect.Descriptor instead.
+func (*OmittedChange) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *OmittedChange) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *OmittedChange) GetDeletion() bool {
+	if x != nil {
+		return x.Deletion
+	}
+	return false
+}
+
+func (x *OmittedChange) GetHoldRelease() bool {
+	if x != nil {
+		return x.HoldRelease
+	}
+	return false
+}
+
+func (x *OmittedChange) GetLowerRetention() bool {
+	if x != nil {
+		return x.LowerRetention
+	}
+	return false
+}
+
+func (x *OmittedChange) GetTrimOffset() uint64 {
+	if x != nil {
+		return x.TrimOffset
+	}
+	return 0
+}
+
 type CheckSafeToStopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Safe  bool                   `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
@@ -1715,7 +1803,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1815,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[23]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1828,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1766,7 +1854,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1866,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[24]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1879,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddGroupsRequest) GetCount() uint32 {
@@ -1812,7 +1900,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1912,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[25]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1925,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeaderRequest) GetGroupId() uint32 {
@@ -1870,7 +1958,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1970,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[26]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1983,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -1937,7 +2025,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2037,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[27]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2050,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -1999,7 +2087,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2099,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[28]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2112,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -2061,7 +2149,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2161,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[29]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2174,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2129,7 +2217,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2229,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[30]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2242,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Token) GetTokenId() string {
@@ -2224,7 +2312,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2324,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[31]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2337,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -2278,7 +2366,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2378,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[32]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2391,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2340,7 +2428,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2440,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[33]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2453,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_fairlog_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetFaultsRequest) GetFsyncDelay() *durationpb.Duration {
@@ -2462,7 +2550,7 @@ type GetRoutesResponse_Node struct {
 
 func (x *GetRoutesResponse_Node) Reset() {
 	*x = GetRoutesResponse_Node{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2562,7 @@ func (x *GetRoutesResponse_Node) String() string {
 func (*GetRoutesResponse_Node) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[34]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2604,7 @@ type GetRoutesResponse_Group struct {
 
 func (x *GetRoutesResponse_Group) Reset() {
 	*x = GetRoutesResponse_Group{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[35]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2616,7 @@ func (x *GetRoutesResponse_Group) String() string {
 func (*GetRoutesResponse_Group) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[35]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2667,7 @@ type GetRoutesResponse_Route struct {
 
 func (x *GetRoutesResponse_Route) Reset() {
 	*x = GetRoutesResponse_Route{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[36]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2679,7 @@ func (x *GetRoutesResponse_Route) String() string {
 func (*GetRoutesResponse_Route) ProtoMessage() {}
 
 func (x *GetRoutesResponse_Route) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[36]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2734,7 @@ type RecoverNodeResponse_Group struct {
 
 func (x *RecoverNodeResponse_Group) Reset() {
 	*x = RecoverNodeResponse_Group{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[37]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2746,7 @@ func (x *RecoverNodeResponse_Group) String() string {
 func (*RecoverNodeResponse_Group) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[37]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2790,7 @@ type RecoverNodeResponse_Tenant struct {
 
 func (x *RecoverNodeResponse_Tenant) Reset() {
 	*x = RecoverNodeResponse_Tenant{}
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[38]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2802,7 @@ func (x *RecoverNodeResponse_Tenant) String() string {
 func (*RecoverNodeResponse_Tenant) ProtoMessage() {}
 
 func (x *RecoverNodeResponse_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_cluster_proto_msgTypes[38]
+	mi := &file_fairlog_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2998,7 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\x12\x1d\n" +
 	"\n" +
 	"lost_zones\x18\x04 \x03(\tR\tlostZones\x12,\n" +
-	"\x12allow_single_voter\x18\x05 \x01(\bR\x10allowSingleVoter\"\x9a\x05\n" +
+	"\x12allow_single_voter\x18\x05 \x01(\bR\x10allowSingleVoter\"\xde\x05\n" +
 	"\x13RecoverNodeResponse\x12=\n" +
 	"\x06groups\x18\x01 \x03(\v2%.fairlog.v1.RecoverNodeResponse.GroupR\x06groups\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\rR\vlostNodeIds\x12@\n" +
@@ -2921,7 +3009,8 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"unfinished\x18\x06 \x01(\bR\n" +
 	"unfinished\x12(\n" +
 	"\x10may_lack_tenants\x18\a \x01(\bR\x0emayLackTenants\x12*\n" +
-	"\x11last_known_tenant\x18\b \x01(\tR\x0flastKnownTenant\x1a=\n" +
+	"\x11last_known_tenant\x18\b \x01(\tR\x0flastKnownTenant\x12B\n" +
+	"\x0fomitted_changes\x18\t \x03(\v2\x19.fairlog.v1.OmittedChangeR\x0eomittedChanges\x1a=\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\rR\fsourceNodeId\x1a\x87\x01\n" +
@@ -2931,7 +3020,14 @@ const file_fairlog_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04H\x00R\tendOffset\x88\x01\x01\x12\x1b\n" +
 	"\tlog_epoch\x18\x04 \x01(\x04R\blogEpochB\r\n" +
-	"\v_end_offset\"G\n" +
+	"\v_end_offset\"\xb0\x01\n" +
+	"\rOmittedChange\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\bdeletion\x18\x02 \x01(\bR\bdeletion\x12!\n" +
+	"\fhold_release\x18\x03 \x01(\bR\vholdRelease\x12'\n" +
+	"\x0flower_retention\x18\x04 \x01(\bR\x0elowerRetention\x12\x1f\n" +
+	"\vtrim_offset\x18\x05 \x01(\x04R\n" +
+	"trimOffset\"G\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x18\n" +
 	"\areasons\x18\x02 \x03(\tR\areasons\"(\n" +
@@ -3051,7 +3147,7 @@ func file_fairlog_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_cluster_proto_rawDescData
 }
 
-var file_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_fairlog_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_fairlog_v1_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: fairlog.v1.Empty
 	(*GetRoutesRequest)(nil),           // 1: fairlog.v1.GetRoutesRequest
@@ -3076,152 +3172,154 @@ var file_fairlog_v1_cluster_proto_goTypes = []any{
 	(*ConfirmDiskResponse)(nil),        // 20: fairlog.v1.ConfirmDiskResponse
 	(*RecoverNodeRequest)(nil),         // 21: fairlog.v1.RecoverNodeRequest
 	(*RecoverNodeResponse)(nil),        // 22: fairlog.v1.RecoverNodeResponse
-	(*CheckSafeToStopResponse)(nil),    // 23: fairlog.v1.CheckSafeToStopResponse
-	(*AddGroupsRequest)(nil),           // 24: fairlog.v1.AddGroupsRequest
-	(*TransferLeaderRequest)(nil),      // 25: fairlog.v1.TransferLeaderRequest
-	(*CreateTokenRequest)(nil),         // 26: fairlog.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),        // 27: fairlog.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),          // 28: fairlog.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 29: fairlog.v1.ListTokensResponse
-	(*Token)(nil),                      // 30: fairlog.v1.Token
-	(*RevokeTokenRequest)(nil),         // 31: fairlog.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),        // 32: fairlog.v1.RevokeTokenResponse
-	(*SetFaultsRequest)(nil),           // 33: fairlog.v1.SetFaultsRequest
-	(*GetRoutesResponse_Node)(nil),     // 34: fairlog.v1.GetRoutesResponse.Node
-	(*GetRoutesResponse_Group)(nil),    // 35: fairlog.v1.GetRoutesResponse.Group
-	(*GetRoutesResponse_Route)(nil),    // 36: fairlog.v1.GetRoutesResponse.Route
-	(*RecoverNodeResponse_Group)(nil),  // 37: fairlog.v1.RecoverNodeResponse.Group
-	(*RecoverNodeResponse_Tenant)(nil), // 38: fairlog.v1.RecoverNodeResponse.Tenant
-	nil,                                // 39: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	(*durationpb.Duration)(nil),        // 40: google.protobuf.Duration
-	(*TenantUsage)(nil),                // 41: fairlog.v1.TenantUsage
-	(*timestamppb.Timestamp)(nil),      // 42: google.protobuf.Timestamp
-	(*ListDeletionsRequest)(nil),       // 43: fairlog.v1.ListDeletionsRequest
-	(*RestoreTenantRequest)(nil),       // 44: fairlog.v1.RestoreTenantRequest
-	(*RestoreLogRequest)(nil),          // 45: fairlog.v1.RestoreLogRequest
-	(*GetUsageHistoryRequest)(nil),     // 46: fairlog.v1.GetUsageHistoryRequest
-	(*GetNodeUsageRequest)(nil),        // 47: fairlog.v1.GetNodeUsageRequest
-	(*UsageBlock)(nil),                 // 48: fairlog.v1.UsageBlock
-	(*GetStatusRequest)(nil),           // 49: fairlog.v1.GetStatusRequest
-	(*GetNodeReportRequest)(nil),       // 50: fairlog.v1.GetNodeReportRequest
-	(*ListClusterKeysRequest)(nil),     // 51: fairlog.v1.ListClusterKeysRequest
-	(*ChangeClusterKeyRequest)(nil),    // 52: fairlog.v1.ChangeClusterKeyRequest
-	(*ListDeletionsResponse)(nil),      // 53: fairlog.v1.ListDeletionsResponse
-	(*RestoreLogResponse)(nil),         // 54: fairlog.v1.RestoreLogResponse
-	(*GetUsageHistoryResponse)(nil),    // 55: fairlog.v1.GetUsageHistoryResponse
-	(*GetNodeUsageResponse)(nil),       // 56: fairlog.v1.GetNodeUsageResponse
-	(*GetStatusResponse)(nil),          // 57: fairlog.v1.GetStatusResponse
-	(*NodeReport)(nil),                 // 58: fairlog.v1.NodeReport
-	(*ListClusterKeysResponse)(nil),    // 59: fairlog.v1.ListClusterKeysResponse
-	(*ChangeClusterKeyResponse)(nil),   // 60: fairlog.v1.ChangeClusterKeyResponse
+	(*OmittedChange)(nil),              // 23: fairlog.v1.OmittedChange
+	(*CheckSafeToStopResponse)(nil),    // 24: fairlog.v1.CheckSafeToStopResponse
+	(*AddGroupsRequest)(nil),           // 25: fairlog.v1.AddGroupsRequest
+	(*TransferLeaderRequest)(nil),      // 26: fairlog.v1.TransferLeaderRequest
+	(*CreateTokenRequest)(nil),         // 27: fairlog.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 28: fairlog.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),          // 29: fairlog.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 30: fairlog.v1.ListTokensResponse
+	(*Token)(nil),                      // 31: fairlog.v1.Token
+	(*RevokeTokenRequest)(nil),         // 32: fairlog.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),        // 33: fairlog.v1.RevokeTokenResponse
+	(*SetFaultsRequest)(nil),           // 34: fairlog.v1.SetFaultsRequest
+	(*GetRoutesResponse_Node)(nil),     // 35: fairlog.v1.GetRoutesResponse.Node
+	(*GetRoutesResponse_Group)(nil),    // 36: fairlog.v1.GetRoutesResponse.Group
+	(*GetRoutesResponse_Route)(nil),    // 37: fairlog.v1.GetRoutesResponse.Route
+	(*RecoverNodeResponse_Group)(nil),  // 38: fairlog.v1.RecoverNodeResponse.Group
+	(*RecoverNodeResponse_Tenant)(nil), // 39: fairlog.v1.RecoverNodeResponse.Tenant
+	nil,                                // 40: fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	(*durationpb.Duration)(nil),        // 41: google.protobuf.Duration
+	(*TenantUsage)(nil),                // 42: fairlog.v1.TenantUsage
+	(*timestamppb.Timestamp)(nil),      // 43: google.protobuf.Timestamp
+	(*ListDeletionsRequest)(nil),       // 44: fairlog.v1.ListDeletionsRequest
+	(*RestoreTenantRequest)(nil),       // 45: fairlog.v1.RestoreTenantRequest
+	(*RestoreLogRequest)(nil),          // 46: fairlog.v1.RestoreLogRequest
+	(*GetUsageHistoryRequest)(nil),     // 47: fairlog.v1.GetUsageHistoryRequest
+	(*GetNodeUsageRequest)(nil),        // 48: fairlog.v1.GetNodeUsageRequest
+	(*UsageBlock)(nil),                 // 49: fairlog.v1.UsageBlock
+	(*GetStatusRequest)(nil),           // 50: fairlog.v1.GetStatusRequest
+	(*GetNodeReportRequest)(nil),       // 51: fairlog.v1.GetNodeReportRequest
+	(*ListClusterKeysRequest)(nil),     // 52: fairlog.v1.ListClusterKeysRequest
+	(*ChangeClusterKeyRequest)(nil),    // 53: fairlog.v1.ChangeClusterKeyRequest
+	(*ListDeletionsResponse)(nil),      // 54: fairlog.v1.ListDeletionsResponse
+	(*RestoreLogResponse)(nil),         // 55: fairlog.v1.RestoreLogResponse
+	(*GetUsageHistoryResponse)(nil),    // 56: fairlog.v1.GetUsageHistoryResponse
+	(*GetNodeUsageResponse)(nil),       // 57: fairlog.v1.GetNodeUsageResponse
+	(*GetStatusResponse)(nil),          // 58: fairlog.v1.GetStatusResponse
+	(*NodeReport)(nil),                 // 59: fairlog.v1.NodeReport
+	(*ListClusterKeysResponse)(nil),    // 60: fairlog.v1.ListClusterKeysResponse
+	(*ChangeClusterKeyResponse)(nil),   // 61: fairlog.v1.ChangeClusterKeyResponse
 }
 var file_fairlog_v1_cluster_proto_depIdxs = []int32{
-	34, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
-	35, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
-	36, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
-	40, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
-	40, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
-	41, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
-	40, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
-	40, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	40, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	40, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	35, // 0: fairlog.v1.GetRoutesResponse.nodes:type_name -> fairlog.v1.GetRoutesResponse.Node
+	36, // 1: fairlog.v1.GetRoutesResponse.groups:type_name -> fairlog.v1.GetRoutesResponse.Group
+	37, // 2: fairlog.v1.GetRoutesResponse.routes:type_name -> fairlog.v1.GetRoutesResponse.Route
+	41, // 3: fairlog.v1.Tenant.retention_age:type_name -> google.protobuf.Duration
+	41, // 4: fairlog.v1.Tenant.key_retention:type_name -> google.protobuf.Duration
+	42, // 5: fairlog.v1.Tenant.usage:type_name -> fairlog.v1.TenantUsage
+	41, // 6: fairlog.v1.Tenant.max_key_age:type_name -> google.protobuf.Duration
+	41, // 7: fairlog.v1.CreateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	41, // 8: fairlog.v1.CreateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	41, // 9: fairlog.v1.CreateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
 	4,  // 10: fairlog.v1.CreateTenantsRequest.tenants:type_name -> fairlog.v1.CreateTenantRequest
 	3,  // 11: fairlog.v1.ListTenantsResponse.tenants:type_name -> fairlog.v1.Tenant
-	40, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
-	40, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
-	40, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
-	40, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
-	40, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
+	41, // 12: fairlog.v1.UpdateTenantRequest.retention_age:type_name -> google.protobuf.Duration
+	41, // 13: fairlog.v1.UpdateTenantRequest.key_retention:type_name -> google.protobuf.Duration
+	41, // 14: fairlog.v1.UpdateTenantRequest.max_key_age:type_name -> google.protobuf.Duration
+	41, // 15: fairlog.v1.CheckDeletionRequest.retention_age:type_name -> google.protobuf.Duration
+	41, // 16: fairlog.v1.UpdateClusterRequest.latency_target:type_name -> google.protobuf.Duration
 	22, // 17: fairlog.v1.ConfirmDiskResponse.recoveries:type_name -> fairlog.v1.RecoverNodeResponse
-	37, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	38, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	37, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
-	38, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
-	40, // 22: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	42, // 23: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	30, // 24: fairlog.v1.ListTokensResponse.tokens:type_name -> fairlog.v1.Token
-	42, // 25: fairlog.v1.ListTokensResponse.omitted_expire_time:type_name -> google.protobuf.Timestamp
-	42, // 26: fairlog.v1.Token.issue_time:type_name -> google.protobuf.Timestamp
-	42, // 27: fairlog.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	40, // 28: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
-	40, // 29: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
-	39, // 30: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
-	1,  // 31: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
-	4,  // 32: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
-	5,  // 33: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
-	6,  // 34: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
-	7,  // 35: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
-	9,  // 36: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
-	10, // 37: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
-	11, // 38: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
-	12, // 39: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
-	43, // 40: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
-	44, // 41: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
-	45, // 42: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
-	13, // 43: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
-	46, // 44: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
-	47, // 45: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
-	48, // 46: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
-	49, // 47: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
-	50, // 48: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
-	15, // 49: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
-	18, // 50: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
-	18, // 51: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
-	18, // 52: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
-	19, // 53: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
-	21, // 54: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
-	16, // 55: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
-	17, // 56: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
-	24, // 57: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
-	25, // 58: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
-	26, // 59: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
-	28, // 60: fairlog.v1.ClusterService.ListTokens:input_type -> fairlog.v1.ListTokensRequest
-	31, // 61: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
-	51, // 62: fairlog.v1.ClusterService.ListClusterKeys:input_type -> fairlog.v1.ListClusterKeysRequest
-	52, // 63: fairlog.v1.ClusterService.ActivateClusterKey:input_type -> fairlog.v1.ChangeClusterKeyRequest
-	52, // 64: fairlog.v1.ClusterService.RetireClusterKey:input_type -> fairlog.v1.ChangeClusterKeyRequest
-	33, // 65: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
-	2,  // 66: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
-	3,  // 67: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
-	8,  // 68: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 69: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
-	8,  // 70: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
-	3,  // 71: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
-	3,  // 72: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
-	3,  // 73: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
-	0,  // 74: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
-	53, // 75: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
-	3,  // 76: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
-	54, // 77: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
-	14, // 78: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
-	55, // 79: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
-	56, // 80: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
-	0,  // 81: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
-	57, // 82: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
-	58, // 83: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
-	0,  // 84: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
-	0,  // 85: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
-	0,  // 86: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
-	23, // 87: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
-	20, // 88: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
-	22, // 89: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
-	0,  // 90: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
-	0,  // 91: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
-	0,  // 92: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
-	0,  // 93: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
-	27, // 94: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
-	29, // 95: fairlog.v1.ClusterService.ListTokens:output_type -> fairlog.v1.ListTokensResponse
-	32, // 96: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
-	59, // 97: fairlog.v1.ClusterService.ListClusterKeys:output_type -> fairlog.v1.ListClusterKeysResponse
-	60, // 98: fairlog.v1.ClusterService.ActivateClusterKey:output_type -> fairlog.v1.ChangeClusterKeyResponse
-	60, // 99: fairlog.v1.ClusterService.RetireClusterKey:output_type -> fairlog.v1.ChangeClusterKeyResponse
-	0,  // 100: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
-	66, // [66:101] is the sub-list for method output_type
-	31, // [31:66] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	38, // 18: fairlog.v1.RecoverNodeResponse.groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	39, // 19: fairlog.v1.RecoverNodeResponse.tenants:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	38, // 20: fairlog.v1.RecoverNodeResponse.remaining_groups:type_name -> fairlog.v1.RecoverNodeResponse.Group
+	39, // 21: fairlog.v1.RecoverNodeResponse.earlier_losses:type_name -> fairlog.v1.RecoverNodeResponse.Tenant
+	23, // 22: fairlog.v1.RecoverNodeResponse.omitted_changes:type_name -> fairlog.v1.OmittedChange
+	41, // 23: fairlog.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	43, // 24: fairlog.v1.CreateTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	31, // 25: fairlog.v1.ListTokensResponse.tokens:type_name -> fairlog.v1.Token
+	43, // 26: fairlog.v1.ListTokensResponse.omitted_expire_time:type_name -> google.protobuf.Timestamp
+	43, // 27: fairlog.v1.Token.issue_time:type_name -> google.protobuf.Timestamp
+	43, // 28: fairlog.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	41, // 29: fairlog.v1.SetFaultsRequest.fsync_delay:type_name -> google.protobuf.Duration
+	41, // 30: fairlog.v1.SetFaultsRequest.clock_offset:type_name -> google.protobuf.Duration
+	40, // 31: fairlog.v1.SetFaultsRequest.synthetic_keys:type_name -> fairlog.v1.SetFaultsRequest.SyntheticKeysEntry
+	1,  // 32: fairlog.v1.ClusterService.GetRoutes:input_type -> fairlog.v1.GetRoutesRequest
+	4,  // 33: fairlog.v1.ClusterService.CreateTenant:input_type -> fairlog.v1.CreateTenantRequest
+	5,  // 34: fairlog.v1.ClusterService.CreateTenants:input_type -> fairlog.v1.CreateTenantsRequest
+	6,  // 35: fairlog.v1.ClusterService.GetTenant:input_type -> fairlog.v1.GetTenantRequest
+	7,  // 36: fairlog.v1.ClusterService.ListTenants:input_type -> fairlog.v1.ListTenantsRequest
+	9,  // 37: fairlog.v1.ClusterService.UpdateTenant:input_type -> fairlog.v1.UpdateTenantRequest
+	10, // 38: fairlog.v1.ClusterService.MoveTenant:input_type -> fairlog.v1.MoveTenantRequest
+	11, // 39: fairlog.v1.ClusterService.CancelMove:input_type -> fairlog.v1.CancelMoveRequest
+	12, // 40: fairlog.v1.ClusterService.DeleteTenant:input_type -> fairlog.v1.DeleteTenantRequest
+	44, // 41: fairlog.v1.ClusterService.ListDeletions:input_type -> fairlog.v1.ListDeletionsRequest
+	45, // 42: fairlog.v1.ClusterService.RestoreTenant:input_type -> fairlog.v1.RestoreTenantRequest
+	46, // 43: fairlog.v1.ClusterService.RestoreLog:input_type -> fairlog.v1.RestoreLogRequest
+	13, // 44: fairlog.v1.ClusterService.CheckDeletion:input_type -> fairlog.v1.CheckDeletionRequest
+	47, // 45: fairlog.v1.ClusterService.GetUsageHistory:input_type -> fairlog.v1.GetUsageHistoryRequest
+	48, // 46: fairlog.v1.ClusterService.GetNodeUsage:input_type -> fairlog.v1.GetNodeUsageRequest
+	49, // 47: fairlog.v1.ClusterService.StoreUsageBlock:input_type -> fairlog.v1.UsageBlock
+	50, // 48: fairlog.v1.ClusterService.GetStatus:input_type -> fairlog.v1.GetStatusRequest
+	51, // 49: fairlog.v1.ClusterService.GetNodeReport:input_type -> fairlog.v1.GetNodeReportRequest
+	15, // 50: fairlog.v1.ClusterService.AddNode:input_type -> fairlog.v1.AddNodeRequest
+	18, // 51: fairlog.v1.ClusterService.DrainNode:input_type -> fairlog.v1.NodeRequest
+	18, // 52: fairlog.v1.ClusterService.RemoveNode:input_type -> fairlog.v1.NodeRequest
+	18, // 53: fairlog.v1.ClusterService.CheckSafeToStop:input_type -> fairlog.v1.NodeRequest
+	19, // 54: fairlog.v1.ClusterService.ConfirmDisk:input_type -> fairlog.v1.ConfirmDiskRequest
+	21, // 55: fairlog.v1.ClusterService.RecoverNode:input_type -> fairlog.v1.RecoverNodeRequest
+	16, // 56: fairlog.v1.ClusterService.UpdateNode:input_type -> fairlog.v1.UpdateNodeRequest
+	17, // 57: fairlog.v1.ClusterService.UpdateCluster:input_type -> fairlog.v1.UpdateClusterRequest
+	25, // 58: fairlog.v1.ClusterService.AddGroups:input_type -> fairlog.v1.AddGroupsRequest
+	26, // 59: fairlog.v1.ClusterService.TransferLeader:input_type -> fairlog.v1.TransferLeaderRequest
+	27, // 60: fairlog.v1.ClusterService.CreateToken:input_type -> fairlog.v1.CreateTokenRequest
+	29, // 61: fairlog.v1.ClusterService.ListTokens:input_type -> fairlog.v1.ListTokensRequest
+	32, // 62: fairlog.v1.ClusterService.RevokeToken:input_type -> fairlog.v1.RevokeTokenRequest
+	52, // 63: fairlog.v1.ClusterService.ListClusterKeys:input_type -> fairlog.v1.ListClusterKeysRequest
+	53, // 64: fairlog.v1.ClusterService.ActivateClusterKey:input_type -> fairlog.v1.ChangeClusterKeyRequest
+	53, // 65: fairlog.v1.ClusterService.RetireClusterKey:input_type -> fairlog.v1.ChangeClusterKeyRequest
+	34, // 66: fairlog.v1.ClusterService.SetFaults:input_type -> fairlog.v1.SetFaultsRequest
+	2,  // 67: fairlog.v1.ClusterService.GetRoutes:output_type -> fairlog.v1.GetRoutesResponse
+	3,  // 68: fairlog.v1.ClusterService.CreateTenant:output_type -> fairlog.v1.Tenant
+	8,  // 69: fairlog.v1.ClusterService.CreateTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 70: fairlog.v1.ClusterService.GetTenant:output_type -> fairlog.v1.Tenant
+	8,  // 71: fairlog.v1.ClusterService.ListTenants:output_type -> fairlog.v1.ListTenantsResponse
+	3,  // 72: fairlog.v1.ClusterService.UpdateTenant:output_type -> fairlog.v1.Tenant
+	3,  // 73: fairlog.v1.ClusterService.MoveTenant:output_type -> fairlog.v1.Tenant
+	3,  // 74: fairlog.v1.ClusterService.CancelMove:output_type -> fairlog.v1.Tenant
+	0,  // 75: fairlog.v1.ClusterService.DeleteTenant:output_type -> fairlog.v1.Empty
+	54, // 76: fairlog.v1.ClusterService.ListDeletions:output_type -> fairlog.v1.ListDeletionsResponse
+	3,  // 77: fairlog.v1.ClusterService.RestoreTenant:output_type -> fairlog.v1.Tenant
+	55, // 78: fairlog.v1.ClusterService.RestoreLog:output_type -> fairlog.v1.RestoreLogResponse
+	14, // 79: fairlog.v1.ClusterService.CheckDeletion:output_type -> fairlog.v1.CheckDeletionResponse
+	56, // 80: fairlog.v1.ClusterService.GetUsageHistory:output_type -> fairlog.v1.GetUsageHistoryResponse
+	57, // 81: fairlog.v1.ClusterService.GetNodeUsage:output_type -> fairlog.v1.GetNodeUsageResponse
+	0,  // 82: fairlog.v1.ClusterService.StoreUsageBlock:output_type -> fairlog.v1.Empty
+	58, // 83: fairlog.v1.ClusterService.GetStatus:output_type -> fairlog.v1.GetStatusResponse
+	59, // 84: fairlog.v1.ClusterService.GetNodeReport:output_type -> fairlog.v1.NodeReport
+	0,  // 85: fairlog.v1.ClusterService.AddNode:output_type -> fairlog.v1.Empty
+	0,  // 86: fairlog.v1.ClusterService.DrainNode:output_type -> fairlog.v1.Empty
+	0,  // 87: fairlog.v1.ClusterService.RemoveNode:output_type -> fairlog.v1.Empty
+	24, // 88: fairlog.v1.ClusterService.CheckSafeToStop:output_type -> fairlog.v1.CheckSafeToStopResponse
+	20, // 89: fairlog.v1.ClusterService.ConfirmDisk:output_type -> fairlog.v1.ConfirmDiskResponse
+	22, // 90: fairlog.v1.ClusterService.RecoverNode:output_type -> fairlog.v1.RecoverNodeResponse
+	0,  // 91: fairlog.v1.ClusterService.UpdateNode:output_type -> fairlog.v1.Empty
+	0,  // 92: fairlog.v1.ClusterService.UpdateCluster:output_type -> fairlog.v1.Empty
+	0,  // 93: fairlog.v1.ClusterService.AddGroups:output_type -> fairlog.v1.Empty
+	0,  // 94: fairlog.v1.ClusterService.TransferLeader:output_type -> fairlog.v1.Empty
+	28, // 95: fairlog.v1.ClusterService.CreateToken:output_type -> fairlog.v1.CreateTokenResponse
+	30, // 96: fairlog.v1.ClusterService.ListTokens:output_type -> fairlog.v1.ListTokensResponse
+	33, // 97: fairlog.v1.ClusterService.RevokeToken:output_type -> fairlog.v1.RevokeTokenResponse
+	60, // 98: fairlog.v1.ClusterService.ListClusterKeys:output_type -> fairlog.v1.ListClusterKeysResponse
+	61, // 99: fairlog.v1.ClusterService.ActivateClusterKey:output_type -> fairlog.v1.ChangeClusterKeyResponse
+	61, // 100: fairlog.v1.ClusterService.RetireClusterKey:output_type -> fairlog.v1.ChangeClusterKeyResponse
+	0,  // 101: fairlog.v1.ClusterService.SetFaults:output_type -> fairlog.v1.Empty
+	67, // [67:102] is the sub-list for method output_type
+	32, // [32:67] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_cluster_proto_init() }
@@ -3235,14 +3333,14 @@ func file_fairlog_v1_cluster_proto_init() {
 	file_fairlog_v1_usage_proto_init()
 	file_fairlog_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fairlog_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_fairlog_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_fairlog_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_cluster_proto_rawDesc), len(file_fairlog_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,7 +99,8 @@ func (n *Node) restoreSections(checkpoint *checkpointpb.Checkpoint) error {
 			return fmt.Errorf("the group table has an invalid row for group %d in shard %d", row.Id, row.ShardIndex)
 		}
 		g, progress := n.addGroupToShard(row.Id, int(row.ShardIndex)), codec.NewReader(row.RecoveryProgress)
-		if g.mayBeRecreated, g.recoveryProgress = row.MayBeRecreated, recovery.DecodeProgress(&progress); progress.Err() != nil {
+		g.mayBeRecreated, g.recoveryProgress = row.MayBeRecreated, recovery.DecodeProgress(&progress)
+		if g.recoveryProgress.DecodeOmittedTrims(&progress); progress.Err() != nil {
 			return fmt.Errorf("group %d: recovery progress: %w", g.ID, progress.Err())
 		}
 	}

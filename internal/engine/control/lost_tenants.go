@@ -8,17 +8,17 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
 
-// findLostTenants passes done, by ID, the tenants whose creation is lost and which the group's recovery must salvage.
-func (g *group) findLostTenants(done func(map[uint64]*metadatapb.Tenant, error)) {
-	n := g.node
-	if g.ID == metadata.GroupID || n.metadata.GetArchiveID() == "" || n.metadata.GetFirstLostID() == 0 {
-		done(g.selectLostTenants(nil), nil)
-		return
+// findLostEntries passes done the result of archiver.Service.FindLostEntries, if the group's recovery can need it.
+func (g *group) findLostEntries(done func(map[uint64]*metadatapb.Tenant, error)) {
+	if n := g.node; g.ID == metadata.GroupID || n.metadata.GetArchiveID() == "" || n.metadata.GetFirstLostID() == 0 {
+		done(nil, nil)
+	} else {
+		n.getCatalogArchiver().FindLostEntries(done)
 	}
-	n.getCatalogArchiver().FindLostTenants(func(archived map[uint64]*metadatapb.Tenant, err error) { done(g.selectLostTenants(archived), err) })
 }
 
-// selectLostTenants takes the entries of the archive's catalogs, by tenant ID. A tenant continues in its newest complete
+// selectLostTenants returns, by ID, the tenants whose creation is lost and which the group's recovery must salvage.
+// It takes the entries of the archive's catalogs, by tenant ID. A tenant continues in its newest complete
 // log among the rebuilt replicas. If they have none, it continues in the log that its entry names.
 func (g *group) selectLostTenants(archived map[uint64]*metadatapb.Tenant) map[uint64]*metadatapb.Tenant {
 	n, selected := g.node, map[uint64]*metadatapb.Tenant{}

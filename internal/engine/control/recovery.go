@@ -231,11 +231,10 @@ func (g *group) findRecoveryProgress() *recovery.Progress {
 }
 
 func (g *group) applyWholeLog() {
-	g.State.KeepsLogs, g.State.MayForbidDeletion = true, func(tenantID, metadataVersion uint64) bool {
-		return metadata.MayForbidDeletion(g.node.metadata.GetTenant(tenantID), metadataVersion)
-	}
+	g.recoveryProgress.OmittedTrimOffsets = map[uint64]uint64{}
+	g.State.KeepsLogs, g.State.OmittedTrimOffsets = true, g.recoveryProgress.OmittedTrimOffsets
 	g.Replica.ApplyWholeLog()
-	g.State.KeepsLogs, g.State.MayForbidDeletion = false, nil
+	g.State.KeepsLogs, g.State.OmittedTrimOffsets = false, nil
 }
 
 // followsSnapshots reports whether the last entry is from the sender of the last accepted snapshot, or a later leader.
@@ -406,12 +405,19 @@ func (n *Node) listRecoveryProblems() (problems []*fairlogv1.Problem) {
 }
 
 func (g *group) salvageLogs(replicaID, metadataVersion uint64) {
-	g.findLostTenants(func(lostTenants map[uint64]*metadatapb.Tenant, err error) {
-		if err == nil {
-			g.runSalvage(replicaID, metadataVersion, lostTenants)
-		} else {
-			g.retryRecoveryStep(err, func() { g.salvageLogs(replicaID, metadataVersion) })
+	retry := func() { g.salvageLogs(replicaID, metadataVersion) }
+	g.findLostEntries(func(archived map[uint64]*metadatapb.Tenant, err error) {
+		if err != nil {
+			g.retryRecoveryStep(err, retry)
+			return
 		}
+		g.adoptLostEpochs(archived, func(err error) {
+			if err != nil {
+				g.retryRecoveryStep(err, retry)
+			} else {
+				g.runSalvage(replicaID, metadataVersion, g.selectLostTenants(archived))
+			}
+		})
 	})
 }
 
@@ -468,6 +474,7 @@ func (g *group) finishRecovery() {
 	if n.metadata.GetArchiveID() != "" {
 		report.LostFenceTimes = recovery.ListLostFenceTimes(g.State, g.recoveryProgress.KeptFenceTimes)
 	}
+	report.OmittedTrims = recovery.ListOmittedTrims(g.State, g.recoveryProgress.OmittedTrimOffsets)
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })
 }

@@ -222,7 +222,7 @@ func (x *Indexes) putKey(logID uint64, key keyindex.Key, envelope *record.Append
 
 // skipsDeletion is false for an import, which only repeats the deletions of its source.
 func (s *State) skipsDeletion(log *Log) bool {
-	return s.MayForbidDeletion != nil && log.Phase != Importing && s.MayForbidDeletion(log.TenantID, s.MetadataVersion)
+	return s.KeepsLogs && log.Phase != Importing
 }
 
 func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *codec.Reader) {
@@ -244,7 +244,11 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 	case commandSetKeyHasher:
 		log.KeyHasher = keyindex.DecodeTenantHasher(reader)
 	case commandTrim:
-		if start := readBoundary(reader); start.Offset > log.Start.Offset && (start.Offset > log.EndOffset || !s.skipsDeletion(log)) {
+		switch start := readBoundary(reader); {
+		case start.Offset <= log.Start.Offset:
+		case start.Offset <= log.EndOffset && s.skipsDeletion(log):
+			s.OmittedTrimOffsets[logID] = max(s.OmittedTrimOffsets[logID], start.Offset)
+		default:
 			log.Start, log.EndOffset, log.EndByte = start, max(log.EndOffset, start.Offset), max(log.EndByte, start.Byte)
 			indexes.Logs.Trim(logID, start.Offset)
 		}

@@ -83,9 +83,9 @@ type State struct {
 	// DeferredFences, by log ID. Neither is encoded.
 	KeepsLogs      bool
 	DeferredFences map[uint64][]DeferredFence
-	// MayForbidDeletion is set with KeepsLogs. If it returns true, Apply skips a trim or a key horizon of the tenant,
-	// which a leader proposed with metadataVersion or a later one, and which may never have been committed.
-	MayForbidDeletion func(tenantID, metadataVersion uint64) bool
+	// OmittedTrimOffsets is set with KeepsLogs. Apply then skips each trim and key horizon, which may never have been
+	// committed, and adds the trims' offsets to it, by log ID.
+	OmittedTrimOffsets map[uint64]uint64
 
 	// Not encoded. See TrackElapsed, GetUnreportedObservation and GetMinCorrectableElapsed.
 	observation, unreportedObservation ClockObservation

@@ -123,7 +123,7 @@ func (t *tenant) proposeKeyHorizon(horizon int64) {
 		if failure != nil {
 			return
 		}
-		commands := t.newDeletionBatch().SetHorizon(t.logID, horizon)
+		commands := groupstate.Batch{}.SetHorizon(t.logID, horizon)
 		if t.leadership.clock.origin != 0 {
 			commands = commands.DateHorizon(t.logID, horizon, date)
 		}

@@ -50,7 +50,7 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 				done(failure)
 				return
 			}
-			leadership.AddCommands(t.newDeletionBatch().Trim(t.logID, start), done)
+			leadership.AddCommands(groupstate.Batch{}.Trim(t.logID, start), done)
 		}
 		if failure == nil && settings != nil && start.Offset > t.getApplied().Start.Offset {
 			t.confirmSettings(settings, proposeTrim)
@@ -58,15 +58,6 @@ func (t *tenant) trimTo(limit logstore.BoundaryLimit, settings *metadatapb.Tenan
 			proposeTrim(failure)
 		}
 	})
-}
-
-// newDeletionBatch returns the commands that precede a trim or a key horizon. They show a recovery that its proposer
-// knew the tenant's settings.
-func (t *tenant) newDeletionBatch() groupstate.Batch {
-	if version := t.set.metadata.GetTenant(t.record.Id).GetRetentionVersion(); version > t.leadership.state.MetadataVersion {
-		return t.leadership.enableDropRecords(nil).RequireMetadata(version)
-	}
-	return nil
 }
 
 // confirmSettings calls done with nil once settings is known to have been the tenant's record at some time after

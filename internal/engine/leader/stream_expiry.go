@@ -19,7 +19,7 @@ func (t *tenant) expireStreamEntries(log *groupstate.Log) {
 	if limit := log.StreamHorizon; limit > log.ExpiryLimit && !lacksFloors {
 		t.confirmSettings(t.record, func(failure *fairlogv1.Failure) {
 			if failure == nil {
-				t.leadership.AddCommands(t.newDeletionBatch().LimitExpiry(t.logID, limit), nil)
+				t.leadership.AddCommands(groupstate.Batch{}.LimitExpiry(t.logID, limit), nil)
 			}
 		})
 		return

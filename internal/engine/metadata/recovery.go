@@ -90,7 +90,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.skipLostFirstIDs()
 		s.startRenumberedEpochs()
 		s.mayHaveLostTenants = true
-		s.tokenSuspension.Store(request.TokenSuspension)
+		s.suspendTokens(request.TokenSuspension)
 	} else if s.hasRule(ruleIDSkips) {
 		s.nextID += searchedIDCount // A recovery of the metadata group can lose the epochs of this one.
 	}
@@ -128,6 +128,15 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.abandonGroupReport(lost.Id)
 	}
 	return nil
+}
+
+// suspendTokens keeps the omitted changes of the previous suspension, which the operator may not have repeated.
+func (s *State) suspendTokens(suspension *metadatapb.TokenSuspension) {
+	if omitted := s.tokenSuspension.Load().GetOmittedChanges(); len(omitted) > 0 {
+		suspension = cmp.Or(suspension.CloneVT(), &metadatapb.TokenSuspension{})
+		suspension.OmittedChanges = omitted
+	}
+	s.tokenSuspension.Store(suspension)
 }
 
 // completeLostMoves continues each tenant in the newest of targets, whose activation has made its move final. It omits a
@@ -204,11 +213,17 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	for index, fenceTime := range request.LostFenceTimes {
 		lostFenceTimes[request.LogIds[index]] = fenceTime
 	}
+	omittedTrimOffsets := map[uint64]uint64{}
+	for _, trim := range request.OmittedTrims {
+		if s.HasFormatVersion(FormatVersion5) {
+			omittedTrimOffsets[trim.GetLogId()] = trim.GetOffset()
+		}
+	}
 	s.invalidateDeletedEndOffsets(request.GroupId)
 	epochID := s.allocateID()
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
-		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
+		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId, OmittedTrimOffset: omittedTrimOffsets[tenant.LogId]}
 		epoch.LostFenceTime, epoch.MetadataVersion = lostFenceTimes[tenant.LogId], s.groups[request.GroupId].Recovery.MetadataVersion
 		updated.Epochs, updated.SurvivingVersion, updated.LogSearch = append(updated.Epochs, epoch), 0, nil
 		s.replaceTenant(tenant, updated)

@@ -215,6 +215,8 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_AdoptLogs:
 		s.adoptLogs(operation.AdoptLogs)
 		return nil
+	case *metadatapb.Command_AdoptEpochs:
+		return s.adoptEpochs(operation.AdoptEpochs)
 	case *metadatapb.Command_VerifyLogs:
 		s.verifyLogs(operation.VerifyLogs)
 		return nil

@@ -49,11 +49,6 @@ func AffectsRetention(request *fairlogv1.UpdateTenantRequest) bool {
 		request.KeyRetention != nil || request.MaxKeyAge != nil)
 }
 
-// MayForbidDeletion reports whether a hold or a setting of tenant can forbid a deletion that metadataVersion allowed.
-func MayForbidDeletion(tenant *metadatapb.Tenant, metadataVersion uint64) bool {
-	return tenant.GetHold() || tenant.GetRetentionVersion() > metadataVersion
-}
-
 func (s *State) insertTenant(tenant *metadatapb.Tenant) {
 	s.orderedTenants.ReplaceOrInsert(tenant)
 	s.tenantsByGroup.ReplaceOrInsert(tenant)

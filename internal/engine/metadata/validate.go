@@ -103,6 +103,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRegisterLostTenants(operation.RegisterLostTenants)
 	case *metadatapb.Command_VerifyLogs:
 		return validateNonzero("metadata_version", operation.VerifyLogs.GetMetadataVersion())
+	case *metadatapb.Command_AdoptEpochs:
+		return validateAdoptEpochs(operation.AdoptEpochs)
 	case *metadatapb.Command_FinishRecovery:
 		return validateFinishRecovery(operation.FinishRecovery)
 	case *metadatapb.Command_StartArchive:

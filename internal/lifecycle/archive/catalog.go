@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
@@ -111,7 +113,7 @@ func (a *Archive) ReadCatalog() (*archivepb.Catalog, error) {
 }
 
 // SaveLostTenants precedes the deletion of a catalog. It copies the tenants that are neither known nor marked as
-// deleted: a recovery of the metadata has lost them, and a restore needs their entries.
+// deleted: a recovery of the metadata has lost them or their last epoch, and a restore needs their entries.
 func (a *Archive) SaveLostTenants(catalogName string, isKnown func(*metadatapb.Tenant) bool) error {
 	manifest, err := a.ReadManifest(catalogName)
 	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, ErrCorrupt) {
@@ -154,6 +156,10 @@ func (a *Archive) ReadLostCatalogs() (catalogs []*archivepb.Catalog, err error) 
 // It skips damaged catalogs. It reads the results of SaveLostTenants last, because each precedes the deletion of a catalog.
 func (a *Archive) FindCatalogEntries(isSelected func(*metadatapb.Tenant) bool) (map[uint64]*metadatapb.Tenant, error) {
 	entries, versions := map[uint64]*metadatapb.Tenant{}, map[uint64]uint64{}
+	isNewer := func(entry *metadatapb.Tenant, version uint64) bool { // A recovery continues at a random version.
+		epochOrder := cmp.Compare(metadata.GetLogEpoch(entry), metadata.GetLogEpoch(entries[entry.Id]))
+		return cmp.Or(epochOrder, cmp.Compare(version, versions[entry.Id])) > 0
+	}
 	for _, directory := range []string{catalogsDirectory, lostDirectory} {
 		names, err := a.listDirectory(directory)
 		if err != nil {
@@ -167,7 +173,7 @@ func (a *Archive) FindCatalogEntries(isSelected func(*metadatapb.Tenant) bool) (
 				return nil, err
 			}
 			for _, entry := range manifest.Catalog.GetTenants() {
-				if version := manifest.Catalog.MetadataVersion; version > versions[entry.Id] && isSelected(entry) {
+				if version := manifest.Catalog.MetadataVersion; isNewer(entry, version) && isSelected(entry) {
 					entries[entry.Id], versions[entry.Id] = entry, version
 				}
 			}

@@ -115,7 +115,9 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 		catalog.RevokedTokenIds, catalog.DeletedNames = cluster.RevokedTokenIds, metadata.ListDeletedNames(cluster)
 		catalog.Provisional = cluster.ArchiveProvisional || cluster.ArchiveId != a.GetID()
 		catalog.Location, catalog.RetiredKeyIds = cluster.ArchiveLocation, cluster.KeyStates.GetRetiredIds()
-		earlierNames, err = a.PutCatalog(catalog, nonce)
+		if err = addLostEpochs(a.WithRetries(archive.ScanAttemptCount), catalog); err == nil {
+			earlierNames, err = a.PutCatalog(catalog, nonce)
+		}
 		return err
 	}, func(err error) {
 		if err != nil || c.group.hasEnded {
@@ -135,8 +137,9 @@ func (c *coordinator) deleteCatalogs(a *archive.Archive, names []string) error {
 	state := c.config.Metadata
 	isKnown := func(entry *metadatapb.Tenant) bool { // A lost tenant that has been registered again has another name.
 		hasID := func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == entry.Id }
-		return state.GetTenant(entry.Id).GetName() == entry.Name || slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) ||
-			slices.ContainsFunc(state.ListErased(metadata.ArchiveNodeID), hasID)
+		tenant := state.GetTenant(entry.Id)
+		return tenant.GetName() == entry.Name && metadata.ListsEpoch(tenant, metadata.GetLogEpoch(entry)) ||
+			slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) || slices.ContainsFunc(state.ListErased(metadata.ArchiveNodeID), hasID)
 	}
 	for _, name := range names {
 		if name == c.catalogName {

@@ -186,7 +186,8 @@ func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	var kept []archive.Part
 	for _, part := range parts {
 		isNeeded, err := p.checkNeeded(part)
-		if _, isLocal := p.local[part.TenantId]; err != nil || isNeeded && isLocal {
+		// No segment replaces a part of a later epoch if a recovery has lost that.
+		if _, isLocal := p.local[part.TenantId]; err != nil || isNeeded && isLocal && !p.hasUnknownEpoch(part) {
 			return part, err
 		}
 		if isNeeded || p.precedesRecovery(part) {
@@ -233,6 +234,10 @@ func (p *collectionPass) precedesRecovery(part archive.Part) bool {
 	return part.LogEpoch < metadata.GetLogEpoch(p.metadata.GetTenant(part.TenantId))
 }
 
+func (p *collectionPass) hasUnknownEpoch(part archive.Part) bool {
+	return part.LogEpoch > metadata.GetLogEpoch(p.metadata.GetTenant(part.TenantId))
+}
+
 // checkNeeded reports whether a restore needs part. After an error it returns true.
 func (p *collectionPass) checkNeeded(part archive.Part) (bool, error) {
 	tenant := p.metadata.GetTenant(part.TenantId)
@@ -240,7 +245,7 @@ func (p *collectionPass) checkNeeded(part archive.Part) (bool, error) {
 	case tenant == nil: // This node's metadata can be stale, and a recovery can have lost the tenant.
 		isDeleted, err := p.checkDeleted(part.TenantId)
 		return !isDeleted, err
-	case part.LogEpoch > metadata.GetLogEpoch(tenant): // This node's metadata is stale.
+	case p.hasUnknownEpoch(part): // This node's metadata is stale, or a recovery has lost the epoch.
 		return true, nil
 	case part.IsDiscarded(tenant):
 		return false, nil

@@ -2,20 +2,22 @@ package archiver
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
 // recoveryAttemptCount makes a failed read rare. One starts the salvage of a group again, which can need thousands.
 const recoveryAttemptCount = 8
 
-// FindLostTenants passes done, by ID, the catalog entries of the tenants whose creation a recovery of the metadata has
+// FindLostEntries passes done, by tenant ID, the catalog entries whose creation or last epochs a recovery of the metadata has
 // lost, without unfinished restores. Concurrent calls share one result, which done must not modify.
-func (s *Service) FindLostTenants(done func(map[uint64]*metadatapb.Tenant, error)) {
+func (s *Service) FindLostEntries(done func(map[uint64]*metadatapb.Tenant, error)) {
 	a := s.getArchive()
 	if a == nil {
 		done(nil, errNoBucket)
@@ -27,7 +29,9 @@ func (s *Service) FindLostTenants(done func(map[uint64]*metadatapb.Tenant, error
 	var entries map[uint64]*metadatapb.Tenant
 	s.runJob(func() (err error) {
 		entries, err = a.WithRetries(recoveryAttemptCount).FindCatalogEntries(func(entry *metadatapb.Tenant) bool {
-			return s.config.Metadata.IsLogOfLostTenant(entry.Id, entry.LogId) && !metadata.IsRestoring(entry)
+			state := s.config.Metadata
+			isLost := state.IsLogOfLostTenant(entry.Id, entry.LogId) || metadata.HasLostEpochs(state.GetTenant(entry.Id), entry)
+			return isLost && !metadata.IsRestoring(entry)
 		})
 		return err
 	}, func(err error) {
@@ -37,6 +41,61 @@ func (s *Service) FindLostTenants(done func(map[uint64]*metadatapb.Tenant, error
 			callback(entries, err)
 		}
 	})
+}
+
+// OmitUnarchivedRestores passes done entries without those that end a restore whose log the bucket lacks. Only the
+// repetition of that restore gives the log.
+func (s *Service) OmitUnarchivedRestores(entries []*metadatapb.Tenant, done func([]*metadatapb.Tenant, error)) {
+	restored := slices.DeleteFunc(slices.Clone(entries), func(entry *metadatapb.Tenant) bool {
+		return !metadata.IsRestoring(s.config.Metadata.GetTenant(entry.Id))
+	})
+	if len(restored) == 0 {
+		done(entries, nil)
+		return
+	}
+	s.ListPackedParts(restored, func(parts map[uint64][]archive.Part, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		a, isUnarchived := s.archive.WithRetries(recoveryAttemptCount), map[uint64]bool{}
+		s.runJob(func() error {
+			for _, entry := range restored {
+				history, err := a.FindHistory(entry, parts[entry.Id])
+				var hasLog bool
+				if err == nil {
+					hasLog, err = history.HasRestoredLog()
+				}
+				if isUnarchived[entry.Id] = !hasLog; isBucketFailure(err) {
+					return err
+				}
+			}
+			return nil
+		}, func(err error) {
+			done(slices.DeleteFunc(entries, func(entry *metadatapb.Tenant) bool { return isUnarchived[entry.Id] }), err)
+		})
+	})
+}
+
+// addLostEpochs runs in a job. It gives the tenants of a new catalog the later epochs of the earlier catalogs, so that
+// a restore returns their records also before their groups are recovered.
+func addLostEpochs(a *archive.Archive, catalog *archivepb.Catalog) error {
+	unverified := map[uint64]*metadatapb.Tenant{}
+	for _, tenant := range catalog.Tenants {
+		if tenant.SurvivingVersion != 0 {
+			unverified[tenant.Id] = tenant
+		}
+	}
+	if len(unverified) == 0 {
+		return nil
+	}
+	entries, err := a.FindCatalogEntries(func(entry *metadatapb.Tenant) bool { return metadata.HasLostEpochs(unverified[entry.Id], entry) })
+	for index, tenant := range catalog.Tenants {
+		if entry := entries[tenant.Id]; entry != nil {
+			catalog.Tenants[index], catalog.NextId = metadata.AddLostEpochs(tenant, entry), max(catalog.NextId, metadata.GetLogEpoch(entry)+1)
+		}
+	}
+	return err
 }
 
 // FindChainedLog implements recovery.Archive.

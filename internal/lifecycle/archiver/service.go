@@ -110,7 +110,7 @@ type Service struct {
 	handover      handover
 	packListings  []*packListing    // The running one, and the one that follows it.
 	recoveryReads recoveryReadQueue // Only that of the first shard is used.
-	// lostTenantCallbacks has the callers of the running FindLostTenants.
+	// lostTenantCallbacks has the callers of the running FindLostEntries.
 	lostTenantCallbacks []func(map[uint64]*metadatapb.Tenant, error)
 
 	// isAvailable is set while the bucket is known to have the archive, and nothing has failed since.

@@ -16,43 +16,66 @@ import (
 // unconfirmedIDSkip exceeds the IDs that a lost history can have allocated, also with a recovery of its own.
 const unconfirmedIDSkip = 1 << 26
 
+// unappliedCommand is a command of the metadata group. It stays encoded, because Apply may modify a decoded one.
+type unappliedCommand struct {
+	position replica.Position
+	encoded  []byte
+}
+
+func (c unappliedCommand) decodeCommand() *metadatapb.Command {
+	return metasync.DecodeCommand(c.position.Index, c.encoded)
+}
+
 // SalvageMetadata returns a copy of committed with the commands of the unapplied entries of r, which is the survivor's
-// replica of the metadata group, or nil. The lost members may have committed any of them. maxLogID is the highest ID of
-// the running nodes' logs.
+// replica of the metadata group, or nil. The lost members may have committed any of them, or none. maxLogID is the highest
+// ID of the running nodes' logs.
 func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uint64) *metadata.State {
 	salvaged := copyMetadata(committed)
 	if r == nil {
 		return salvaged
 	}
-	// Only a leader has entries that no majority has. A later leader can have given their IDs to other tenants,
-	// so they keep an ID only if a log shows that it was in use.
-	mayReuseIDs, firstRenumberedID := r.MayHaveLedLastTerm(), uint64(0)
-	indexes := &groupstate.Indexes{ApplyMetadata: func(index, term uint64, encoded []byte) {
-		if mayReuseIDs && salvaged.GetNextID() > maxLogID {
+	commands := listUnappliedCommands(committed, r)
+	renumberedIndex, firstRenumberedID := findUnconfirmedAllocation(committed, commands, maxLogID), uint64(0)
+	protector := newTenantProtector(salvaged)
+	for index, command := range commands {
+		if index == renumberedIndex {
 			cluster := salvaged.Snapshot()
-			cluster.FirstLostId, cluster.NextId, mayReuseIDs = cluster.NextId, cluster.NextId+unconfirmedIDSkip, false
+			cluster.FirstLostId, cluster.NextId = cluster.NextId, cluster.NextId+unconfirmedIDSkip
 			firstRenumberedID = cluster.NextId
 			salvaged.Restore(cluster)
 		}
-		command := metasync.DecodeCommand(index, encoded)
-		if command.GetDeleteTenant() != nil && r.MayHaveLedLastTerm() {
-			return // The tenant can have lived on, and the deletion would erase its archive too.
-		}
-		_ = salvaged.Apply(index, command)
-		salvaged.SetTerm(term)
-	}}
-	state := groupstate.New()
-	r.VisitEntriesAfter(replica.Position{Term: committed.GetTerm(), Index: committed.GetVersion()}, func(index uint64, entry replica.Entry) {
-		state.Apply(indexes, index, entry.Term, entry.Data, nil, wal.Location{Length: uint32(len(entry.Data))})
-	})
+		protector.applyCommand(command.position.Index, command.decodeCommand())
+		salvaged.SetTerm(command.position.Term)
+	}
 	isMember := slices.Contains(salvaged.GetGroup(metadata.GroupID).GetMemberReplicas(), r.GetID())
 	if !isMember || metadata.IsReplicaLost(salvaged.GetNode(metadata.GetNodeID(r.GetID())), r.GetID()) {
 		return copyMetadata(committed) // Otherwise no replica could rebuild the group.
 	}
-	if firstRenumberedID != 0 {
+	if protector.revertChanges(); firstRenumberedID != 0 {
 		markRenumberedTenants(salvaged, firstRenumberedID)
 	}
 	return salvaged
+}
+
+func listUnappliedCommands(committed *metadata.State, r *replica.Replica) (commands []unappliedCommand) {
+	state, indexes := groupstate.New(), &groupstate.Indexes{ApplyMetadata: func(index, term uint64, encoded []byte) {
+		commands = append(commands, unappliedCommand{replica.Position{Term: term, Index: index}, slices.Clone(encoded)})
+	}}
+	r.VisitEntriesAfter(replica.Position{Term: committed.GetTerm(), Index: committed.GetVersion()}, func(index uint64, entry replica.Entry) {
+		state.Apply(indexes, index, entry.Term, entry.Data, nil, wal.Location{Length: uint32(len(entry.Data))})
+	})
+	return commands
+}
+
+// findUnconfirmedAllocation returns the index of the first of commands that allocates an ID which no log shows to have been
+// in use, or -1. A later leader can have given that ID to another tenant. An epoch keeps its ID, which names its archived objects.
+func findUnconfirmedAllocation(committed *metadata.State, commands []unappliedCommand, maxLogID uint64) int {
+	trial := copyMetadata(committed)
+	return slices.IndexFunc(commands, func(unapplied unappliedCommand) bool {
+		command, nextID := unapplied.decodeCommand(), trial.GetNextID()
+		_ = trial.Apply(unapplied.position.Index, command)
+		return nextID > maxLogID && trial.GetNextID() > nextID && command.GetFinishRestore() == nil && command.GetFinishRecovery() == nil
+	})
 }
 
 // markRenumberedTenants omits restored tenants, which serve nothing until a later command that names their ID.

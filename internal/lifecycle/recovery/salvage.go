@@ -66,6 +66,7 @@ type Salvage struct {
 func (s *Salvage) Run(done func(error)) {
 	logs := map[uint64]*groupstate.Log{}
 	for _, tenant := range s.Tenants {
+		s.limitToEpochEnd(tenant)
 		log, isCopied := s.State.Logs[tenant.LogId], slices.Contains(s.CopiedLogIDs, tenant.LogId)
 		isLost := log == nil && !isCopied && s.Archive == nil
 		if isLost || metadata.IsRestoring(tenant) { // An unfinished restore starts again.
@@ -97,6 +98,20 @@ func (s *Salvage) Run(done func(error)) {
 			s.salvageLogs(s.State.ListLogIDs(), done)
 		}
 	})
+}
+
+// limitToEpochEnd follows the adoption of the archive's later epochs. Their logs can have other records than the survivor
+// from the end of its own epoch on, so those need the archive's confirmation. A trim or an eviction of them would prevent it.
+func (s *Salvage) limitToEpochEnd(tenant *metadatapb.Tenant) {
+	if tenant.LogSearch == nil || tenant.LogSearch.EpochEndOffset == nil {
+		return
+	}
+	logID, endOffset := tenant.LogId, tenant.LogSearch.GetEpochEndOffset()
+	s.CommittedOffsets[logID] = min(s.CommittedOffsets[logID], endOffset)
+	if log := s.State.Logs[logID]; log != nil && log.GetLocalStart().Offset > endOffset {
+		delete(s.State.Logs, logID)
+		s.Indexes.DropLog(logID)
+	}
 }
 
 func (s *Salvage) salvageLogs(logIDs []uint64, done func(error)) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
@@ -164,6 +165,9 @@ func (s *Source) selectTenants(names []string) error {
 	isLost := map[uint64]bool{}
 	for _, lostCatalog := range lostCatalogs {
 		for _, entry := range lostCatalog.Tenants {
+			if current := s.catalog.tenantsByID[entry.Id]; current.GetName() == entry.Name && metadata.ListsEpoch(current, metadata.GetLogEpoch(entry)) {
+				continue // The recovery has adopted its epochs.
+			}
 			isLost[entry.Id] = true
 			tenant := selectName(entry.Name)
 			if !slices.ContainsFunc(tenant.lost, func(newer *metadatapb.Tenant) bool { return newer.Id == entry.Id }) {

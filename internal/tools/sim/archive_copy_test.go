@@ -55,7 +55,7 @@ func (s *script) uploadAfterReverseCopy(copiesAll, deletesOthers bool) bool {
 	s.readAllObjects("", objects)
 	putMissingObjects(&newBucket.Memory, objects)
 	s.bucket.copiesByURL = map[string]*bucket{"copy": newBucket}
-	s.tenant.hasLostAppends = true // The audit reads only the old bucket.
+	s.tenant.hasDamagedArchive = true // The audit reads only the old bucket.
 	s.c.setIsolated(true)
 	s.restartWithURL("copy", s.a, s.b)
 	root, nonce := s.metadata.GetArchiveID(), s.metadata.GetArchiveLocation().Nonce

@@ -32,7 +32,7 @@ func (s *script) separateOldBucket() *bucket {
 	old := new(bucket)
 	s.bucket.hasUnsyncedCopy = true
 	copyMissingObjects(&s.bucket, old, "")
-	s.bucket.copiesByURL, s.tenant.hasLostAppends = map[string]*bucket{originalURL: old}, true
+	s.bucket.copiesByURL, s.tenant.hasDamagedArchive = map[string]*bucket{originalURL: old}, true
 	for _, m := range s.machines {
 		m.restartNode()
 	}

@@ -19,7 +19,7 @@ func (s *script) continueInCopy(name string) []byte {
 	object, err := s.bucket.GetSuffix(name, 1<<20)
 	mustSucceed(err)
 	mustSucceed(s.bucket.Delete(name))
-	s.settings.archive.URL, s.tenant.hasLostAppends = "copy", true // The audit would report the missing object.
+	s.settings.archive.URL, s.tenant.hasDamagedArchive = "copy", true // The audit would report the missing object.
 	for _, m := range s.machines {
 		m.restartNode()
 	}
@@ -29,7 +29,7 @@ func (s *script) continueInCopy(name string) []byte {
 
 func (s *script) expectCompleteRestore() {
 	s.waitForArchive()
-	s.tenant.hasLostAppends = false
+	s.tenant.hasDamagedArchive = false
 	restored, _ := s.openBucketView().restoreTenant(s.tenant)
 	s.assertTrue(restored.EndOffset == s.tenant.endOffset, "a restore at lag 0 ends at offset %d, expected %d", restored.EndOffset, s.tenant.endOffset)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
@@ -29,6 +30,11 @@ func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {
 		return 0
 	}
 	v := s.openBucketView()
+	for _, entry := range v.listCatalogEntries(record.Id) {
+		if len(entry.Epochs) > len(record.Epochs) && metadata.ListsEpoch(entry, metadata.GetLogEpoch(record)) {
+			record = entry
+		}
+	}
 	history, err := v.archive.FindHistory(record, v.packed[record.Id])
 	if isDeleted, _ := v.archive.IsMarkedDeleted(record.Id); isDeleted && errors.Is(err, archive.ErrCorrupt) {
 		history, err = v.archive.FindHistory(record, nil) // An erasure deletes the segments before the packs that continue them.
@@ -181,10 +187,12 @@ func TestRecoveryWaitsForADamagedSegmentOnlyIfTheSurvivorHasMissedIt(t *testing.
 				original, err := s.bucket.GetSuffix(name, 4*objectBytes)
 				mustSucceed(err)
 				mustSucceed(s.bucket.Memory.Put(name, []byte("damaged")))
+				s.tenant.hasDamagedArchive = true
 				s.advance(5 * time.Second)
 				isWaiting := s.metadata.GetGroup(scriptGroupID).Recovery != nil
 				s.assertTrue(isWaiting == isMissed, "isWaiting = %t, expected %t", isWaiting, isMissed)
 				mustSucceed(s.bucket.Memory.Put(name, original))
+				s.tenant.hasDamagedArchive = false
 				s.appendRecords(1)
 			})
 		})

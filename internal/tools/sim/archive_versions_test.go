@@ -121,7 +121,7 @@ func TestErasureThatWaitsDuringAMoveCountsTheVersionsOfTheNewBucket(t *testing.T
 		}
 		old := &bucket{Memory: objectstore.Memory{GetTime: s.getBucketTime}}
 		copyMissingObjects(&s.bucket, old, "")
-		s.bucket.copiesByURL, s.tenant.hasLostAppends = map[string]*bucket{originalURL: old}, true
+		s.bucket.copiesByURL, s.tenant.hasDamagedArchive = map[string]*bucket{originalURL: old}, true
 		for _, m := range s.machines {
 			m.restartNode()
 		}

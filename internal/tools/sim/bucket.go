@@ -38,6 +38,8 @@ type bucket struct {
 	// hasSeparateCredentials lets each node access only the bucket of its own URL.
 	hasSeparateCredentials bool
 	hasUnsyncedCopy        bool // The operator has copied objects into it since the last Sync.
+	// downloadBytes is the size of the running calls of Get.
+	downloadBytes, peakDownloadBytes int
 }
 
 type bucketFaults struct {
@@ -154,7 +156,10 @@ func (b *bucket) Get(name string, position int64, destination []byte) error {
 	if s := b.simulation; err == nil && s.drawChance(b.faultChance/4) {
 		destination[s.random.IntN(len(destination))] ^= 1
 	}
+	b.downloadBytes += len(destination)
+	b.peakDownloadBytes = max(b.peakDownloadBytes, b.downloadBytes)
 	b.takeStep()
+	b.downloadBytes -= len(destination)
 	return err
 }
 

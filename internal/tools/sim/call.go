@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -109,6 +110,9 @@ func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, d
 
 // sendTrim trims to offset, which is committed.
 func (s *simulation) sendTrim(r route, t *tenant, offset uint64, done func(*fairlogv1.Failure)) {
+	if h := &s.model.recoveries; !slices.Contains(h.trimmingTenants, t) {
+		h.trimmingTenants = append(h.trimmingTenants, t)
+	}
 	t.requestedStart = max(t.requestedStart, offset)
 	s.callEngine(r, call{name: "trim"}, func(p *process, finish func(*fairlogv1.Failure)) {
 		request := nodeapi.TrimRequest{TenantID: t.id, LogEpoch: p.getLogEpoch(t), Offset: offset}

@@ -140,9 +140,12 @@ func (s *simulation) auditArchive() {
 		return
 	}
 	v := s.openBucketView()
+	v.checkRestorableAppends()
 	for _, t := range s.listLiveTenants() {
-		logs := s.listReplicaLogs(s.metadata.GetTenant(t.id))
-		if len(logs) == 0 || t.hasLostAppends {
+		record := s.metadata.GetTenant(t.id)
+		logs := s.listReplicaLogs(record)
+		isRecovering := record.GetSurvivingVersion() != 0 || s.metadata.GetGroup(record.GetGroupId()).GetRecovery() != nil
+		if len(logs) == 0 || isRecovering || t.hasDamagedArchive {
 			continue
 		}
 		restored, _ := v.restoreTenant(t)

@@ -13,6 +13,7 @@ const checkConsumers Check = "consumers"
 
 // consumerModel has the states of a tenant's consumers, as the first replica to apply each reported it.
 type consumerModel struct {
+	recoveredCount int // The states from before the last recovery, which can have lost them.
 	// states is in the order of the reports. Index 0 stands for nil, and index i for states[i-1].
 	states []*groupstate.Consumers
 	// minIndex is the first state that can be current. It is the last one, except from a recovery to the next change.
@@ -171,7 +172,8 @@ func (s *simulation) checkRestoredConsumers(t *tenant, actual *groupstate.Consum
 // checkArchivedConsumers verifies that restored has each change up to the commit time that the archive is said to have.
 func (s *simulation) checkArchivedConsumers(t *tenant, restored *groupstate.Consumers, uploadedTime int64) {
 	index := t.consumers.findIndex(restored)
-	if index < 0 || index < len(t.consumers.states) && t.consumers.states[index].CommitTime <= uploadedTime {
+	nextIndex := max(index, t.consumers.recoveredCount)
+	if index < 0 || nextIndex < len(t.consumers.states) && t.consumers.states[nextIndex].CommitTime <= uploadedTime {
 		s.fail(checkConsumers, "a restore of tenant %d gives the consumers %+v, but all changes up to %d count as uploaded", t.id, restored, uploadedTime)
 	}
 }

@@ -15,6 +15,9 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 		if s.mayBeTrimmed(t, kept) { // The lost appends have counted toward retention_bytes.
 			t.requestedStart = max(t.requestedStart, kept.GetEndOffset())
 		}
+		if s.mayBeBeyondRetention(t, kept) {
+			t.committedStart = max(t.committedStart, kept.GetEndOffset())
+		}
 	}
 	for _, lost := range slices.Backward(t.appends[keptCount:]) {
 		w := lost.attempt.write
@@ -24,7 +27,7 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
 	t.expectsChain, t.contradictingGroupID = false, 0
-	t.consumers.minIndex = 0
+	t.consumers.minIndex, t.consumers.recoveredCount = 0, len(t.consumers.states)
 	t.discardFences()
 }
 

@@ -129,4 +129,5 @@ func (l *loop) runBatch() {
 	if s := p.simulation; p.metadata.GetVersion() > s.metadata.GetVersion() && !p.machine.isForeign {
 		s.metadata = p.metadata
 	}
+	p.simulation.observeCommits(p)
 }

@@ -33,6 +33,7 @@ type model struct {
 	// salvagedArchiveID is in the metadata that the last recovery rebuilds. Its survivor may not have applied it.
 	salvagedArchiveID string
 	soleVoters        soleVoterHistory
+	recoveries        recoveryHistory
 }
 
 func newModel() model {
@@ -50,6 +51,7 @@ type tenant struct {
 	isGone               bool   // Its deletion has been acknowledged, or its name is in use again.
 	hasCancelRequest     bool   // A CancelMove has been sent.
 	hasLostAppends       bool   // In a recovery.
+	hasDamagedArchive    bool   // A script has removed or damaged its objects.
 	expectsChain         bool   // The last recovery is expected to keep archived or moved appends that its survivor lacks.
 	expectsFences        bool   // The last recovery is expected to keep archived fences.
 	contradictingGroupID uint32 // See isReplacedByCopy.
@@ -61,6 +63,7 @@ type tenant struct {
 	consumers          consumerModel
 	// The start offset is at least observedStart, and trims explain at most requestedStart.
 	observedStart, requestedStart uint64
+	committedStart                uint64 // A replica has applied it outside a recovery. See observeCommits.
 
 	leaderHint     uint32 // The clients' guess.
 	scanRetryCount int
@@ -210,9 +213,12 @@ func (s *simulation) checkNewAppend(t *tenant, stored *storedAppend) {
 
 // mayBeTrimmed reports whether a trim or the tenant's retention can have dropped a.
 func (s *simulation) mayBeTrimmed(t *tenant, a *storedAppend) bool {
+	return a.GetEndOffset() <= t.requestedStart || s.mayBeBeyondRetention(t, a)
+}
+
+func (s *simulation) mayBeBeyondRetention(t *tenant, a *storedAppend) bool {
 	age, sizeBytes := t.request.RetentionAge.AsDuration(), t.request.RetentionBytes
-	return a.GetEndOffset() <= t.requestedStart || sizeBytes > 0 && t.endByte-a.FirstByte > sizeBytes ||
-		age > 0 && a.attempt.sentTime < s.getWallTime()-int64(age)
+	return sizeBytes > 0 && t.endByte-a.FirstByte > sizeBytes || age > 0 && a.attempt.sentTime < s.getWallTime()-int64(age)
 }
 
 // mayBeExpired reports whether the tenant is allowed to have forgotten k.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
 // dropSelectedMessages drops the frames between m and the other nodes that have a raft message of groupID for
@@ -54,27 +56,37 @@ func TestRecoveryOmitsAnUncommittedTrimThatALaterSettingForbids(t *testing.T) {
 	}
 }
 
-// The commit index of the trim is not in c's WAL. Another group has confirmed the setting, before a move.
-func TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting(t *testing.T) {
-	runTwoGroupScript(t, func(s *script) {
-		s.moveTenantTo(targetGroupID)
-		s.advance(2 * time.Second)
-		s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{RetentionBytes: new(uint64(1 << 30))}).expectSuccess()
-		s.moveTenantTo(scriptGroupID)
-		s.advance(2 * time.Second)
-		s.b.stopForGood()
-		s.trimAt(s.waitForLeader(), 3).expectSuccess()
-		s.a.stopForGood()
-		s.c.stopNode(false)
-		s.c.restartNode()
-		s.advance(2 * time.Second)
-		report := s.c.getReplicaReport()
-		s.assertTrue(report.LastIndex > report.AppliedIndex, "node C has applied the trim")
-		s.metadata = s.c.process.metadata
-		s.recoverLostGroups()
-		s.advance(time.Second)
-		s.expectStartOffset(3)
-	})
+// The commit index of the trim is not in c's WAL, so only the archive can show that it was committed.
+func TestRecoveryKeepsOrListsAnUnappliedTrim(t *testing.T) {
+	t.Parallel()
+	for _, isArchived := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isArchived=%t", isArchived), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.waitForArchive()
+				s.advance(3 * time.Second)
+				s.moveLeader(s.a)
+				s.b.stopNode(false)
+				s.appendRecords(1)
+				s.advance(3 * archiveInterval)
+				s.bucket.refusesPuts = !isArchived
+				s.trimAt(s.a, 3).expectSuccess()
+				s.c.setIsolated(true)
+				s.advance(3 * archiveInterval)
+				s.a.stopNode(false)
+				s.advance(2 * time.Second)
+				report := s.c.getReplicaReport()
+				s.assertTrue(report.LastIndex > report.AppliedIndex, "node C has applied the trim")
+				s.bucket.refusesPuts = false
+				if s.loseAllButC(); isArchived {
+					s.expectStartOffset(3)
+					s.assertTrue(len(recovery.ListOmittedChanges(s.metadata, 0)) == 0, "the recovery lists the trim")
+				} else {
+					s.expectStartOffset(0)
+					s.expectOmittedChange(&fairlogv1.OmittedChange{TrimOffset: 3})
+				}
+			})
+		})
+	}
 }
 
 // The operator can repeat a lost hold only after the recovery.

@@ -147,7 +147,7 @@ func (s *script) archiveLocalSegments() string {
 func (s *script) damageObject(name string, isDeleted bool) (repair func()) {
 	original, err := s.bucket.GetSuffix(name, 4*objectBytes)
 	mustSucceed(err)
-	s.tenant.hasLostAppends = true // The audit would report the object.
+	s.tenant.hasDamagedArchive = true // The audit would report the object.
 	if mustSucceed(s.bucket.Delete(name)); !isDeleted {
 		mustSucceed(s.bucket.Memory.Put(name, original[:len(original)/2]))
 	}

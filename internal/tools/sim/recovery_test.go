@@ -47,9 +47,11 @@ func (s *simulation) recoverLostGroups() {
 func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverGroups) {
 	s.model.hasQuorumRecovery = true
 	s.model.recordRecovery(command)
-	if (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID) {
+	rebuildsMetadata := (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID)
+	if rebuildsMetadata {
 		s.model.salvagedArchiveID = m.process.engine.SalvageMetadata(command.MaxLogId).GetArchiveID()
 	}
+	s.recordPreservedState(m.process, rebuildsMetadata)
 	for _, group := range command.Groups {
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {

@@ -570,9 +570,11 @@ type TokenSuspension struct {
 	// The token that ran the command.
 	ExemptTokenId string `protobuf:"bytes,2,opt,name=exempt_token_id,json=exemptTokenId,proto3" json:"exempt_token_id,omitempty"`
 	// The cluster keys whose retirement a recovery may have lost. Their peers and all their tokens are refused.
-	KeyIds        []uint64 `protobuf:"fixed64,3,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyIds []uint64 `protobuf:"fixed64,3,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`
+	// The unapplied commands that recoveries of the metadata group have reverted.
+	OmittedChanges []*v1.OmittedChange `protobuf:"bytes,60,rep,name=omitted_changes,json=omittedChanges,proto3" json:"omitted_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TokenSuspension) Reset() {
@@ -622,6 +624,13 @@ func (x *TokenSuspension) GetExemptTokenId() string {
 func (x *TokenSuspension) GetKeyIds() []uint64 {
 	if x != nil {
 		return x.KeyIds
+	}
+	return nil
+}
+
+func (x *TokenSuspension) GetOmittedChanges() []*v1.OmittedChange {
+	if x != nil {
+		return x.OmittedChanges
 	}
 	return nil
 }
@@ -1239,6 +1248,8 @@ type LogSearch struct {
 	HasLostEpochs bool `protobuf:"varint,6,opt,name=has_lost_epochs,json=hasLostEpochs,proto3" json:"has_lost_epochs,omitempty"`
 	// FinishRecovery has registered the tenant. Its survivor can have missed a move, so even an active log needs the search.
 	HasSalvagedLog bool `protobuf:"varint,7,opt,name=has_salvaged_log,json=hasSalvagedLog,proto3" json:"has_salvaged_log,omitempty"`
+	// Set by AdoptEpochs: the offset at which the tenant's last epoch before that command has ended.
+	EpochEndOffset *uint64 `protobuf:"varint,8,opt,name=epoch_end_offset,json=epochEndOffset,proto3,oneof" json:"epoch_end_offset,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1320,6 +1331,13 @@ func (x *LogSearch) GetHasSalvagedLog() bool {
 		return x.HasSalvagedLog
 	}
 	return false
+}
+
+func (x *LogSearch) GetEpochEndOffset() uint64 {
+	if x != nil && x.EpochEndOffset != nil {
+		return *x.EpochEndOffset
+	}
+	return 0
 }
 
 type FoundLog struct {
@@ -1718,9 +1736,11 @@ type LogEpoch struct {
 	// If not 0, a replica that has required this metadata version has no copy of log_id from before the epoch.
 	MetadataVersion uint64 `protobuf:"varint,6,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
 	// The epoch discards packs that the log counts as uploaded, so a segment must replace them.
-	NeedsSegment  bool `protobuf:"varint,7,opt,name=needs_segment,json=needsSegment,proto3" json:"needs_segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsSegment bool `protobuf:"varint,7,opt,name=needs_segment,json=needsSegment,proto3" json:"needs_segment,omitempty"`
+	// If not 0, the recovery has omitted a trim to this offset. 0 before format version 5.
+	OmittedTrimOffset uint64 `protobuf:"varint,60,opt,name=omitted_trim_offset,json=omittedTrimOffset,proto3" json:"omitted_trim_offset,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogEpoch) Reset() {
@@ -1795,6 +1815,13 @@ func (x *LogEpoch) GetNeedsSegment() bool {
 	return false
 }
 
+func (x *LogEpoch) GetOmittedTrimOffset() uint64 {
+	if x != nil {
+		return x.OmittedTrimOffset
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -1822,6 +1849,7 @@ type Command struct {
 	//	*Command_ReportUnlistedLogs
 	//	*Command_ReportUnlistedGroups
 	//	*Command_RegisterLostTenants
+	//	*Command_AdoptEpochs
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -2091,6 +2119,15 @@ func (x *Command) GetRegisterLostTenants() *RegisterLostTenants {
 	return nil
 }
 
+func (x *Command) GetAdoptEpochs() *AdoptEpochs {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdoptEpochs); ok {
+			return x.AdoptEpochs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -2323,6 +2360,11 @@ type Command_RegisterLostTenants struct {
 	RegisterLostTenants *RegisterLostTenants `protobuf:"bytes,63,opt,name=register_lost_tenants,json=registerLostTenants,proto3,oneof"`
 }
 
+type Command_AdoptEpochs struct {
+	// Needs format version 5.
+	AdoptEpochs *AdoptEpochs `protobuf:"bytes,64,opt,name=adopt_epochs,json=adoptEpochs,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -2418,6 +2460,8 @@ func (*Command_ReportUnlistedLogs) isCommand_Operation() {}
 func (*Command_ReportUnlistedGroups) isCommand_Operation() {}
 
 func (*Command_RegisterLostTenants) isCommand_Operation() {}
+
+func (*Command_AdoptEpochs) isCommand_Operation() {}
 
 func (*Command_StartArchive) isCommand_Operation() {}
 
@@ -3345,6 +3389,52 @@ func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
 	return nil
 }
 
+// AdoptEpochs gives the tenants of groups that are being recovered the epochs that a recovery of the metadata group has lost.
+type AdoptEpochs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the archive's catalogs.
+	Entries       []*Tenant `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptEpochs) Reset() {
+	*x = AdoptEpochs{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptEpochs) ProtoMessage() {}
+
+func (x *AdoptEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptEpochs.ProtoReflect.Descriptor instead.
+func (*AdoptEpochs) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *AdoptEpochs) GetEntries() []*Tenant {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // FinishRecovery starts a new epoch for each tenant of the group, if replica_id is still that of its Recovery.
 type FinishRecovery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3357,13 +3447,15 @@ type FinishRecovery struct {
 	LostFenceTimes []int64 `protobuf:"varint,7,rep,packed,name=lost_fence_times,json=lostFenceTimes,proto3" json:"lost_fence_times,omitempty"`
 	// The logs among log_ids whose tenants a recovery of the metadata group has lost.
 	LostTenantLogs []*FoundLog `protobuf:"bytes,8,rep,name=lost_tenant_logs,json=lostTenantLogs,proto3" json:"lost_tenant_logs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in LogEpoch. Ignored below format version 5.
+	OmittedTrims  []*LogEnd `protobuf:"bytes,9,rep,name=omitted_trims,json=omittedTrims,proto3" json:"omitted_trims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3467,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3480,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -3433,6 +3525,13 @@ func (x *FinishRecovery) GetLostTenantLogs() []*FoundLog {
 	return nil
 }
 
+func (x *FinishRecovery) GetOmittedTrims() []*LogEnd {
+	if x != nil {
+		return x.OmittedTrims
+	}
+	return nil
+}
+
 // StartArchive sets the cluster's archive_id, unless it has one, and records that node_id can reach that archive.
 type StartArchive struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3449,7 +3548,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3560,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3573,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -3535,7 +3634,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3646,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3659,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -3626,7 +3725,7 @@ type UpdateArchiveLocation struct {
 
 func (x *UpdateArchiveLocation) Reset() {
 	*x = UpdateArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3737,7 @@ func (x *UpdateArchiveLocation) String() string {
 func (*UpdateArchiveLocation) ProtoMessage() {}
 
 func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3750,7 @@ func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArchiveLocation.ProtoReflect.Descriptor instead.
 func (*UpdateArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateArchiveLocation) GetNonce() uint64 {
@@ -3698,7 +3797,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3809,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3822,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3802,7 +3901,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3913,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3926,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3862,7 +3961,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3973,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3986,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -3924,7 +4023,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4035,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4048,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -4015,7 +4114,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4126,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4139,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -4084,7 +4183,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4195,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4208,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -4140,7 +4239,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4251,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4264,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -4210,7 +4309,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4321,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4334,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -4271,7 +4370,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4382,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4395,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -4325,7 +4424,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4436,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4484,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4496,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4540,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4552,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4609,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4621,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4577,7 +4676,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4688,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4740,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4752,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4765,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4767,11 +4866,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"issue_time\x18\x05 \x01(\x03R\tissueTime\x12\x1f\n" +
 	"\vexpire_time\x18\x06 \x01(\x03R\n" +
 	"expireTime\x12\x15\n" +
-	"\x06key_id\x18\a \x01(\x06R\x05keyId\"w\n" +
+	"\x06key_id\x18\a \x01(\x06R\x05keyId\"\xbb\x01\n" +
 	"\x0fTokenSuspension\x12#\n" +
 	"\rissued_before\x18\x01 \x01(\x03R\fissuedBefore\x12&\n" +
 	"\x0fexempt_token_id\x18\x02 \x01(\tR\rexemptTokenId\x12\x17\n" +
-	"\akey_ids\x18\x03 \x03(\x06R\x06keyIds\"\x9e\x04\n" +
+	"\akey_ids\x18\x03 \x03(\x06R\x06keyIds\x12B\n" +
+	"\x0fomitted_changes\x18< \x03(\v2\x19.fairlog.v1.OmittedChangeR\x0eomittedChanges\"\x9e\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12!\n" +
@@ -4836,7 +4936,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14ambiguous_end_offset\x18\x1f \x01(\x04R\x12ambiguousEndOffset\x12*\n" +
 	"\x11first_epoch_alias\x18  \x01(\x04R\x0ffirstEpochAlias\x120\n" +
 	"\x06origin\x18( \x01(\v2\x18.fairlog.metadata.OriginR\x06origin\x12/\n" +
-	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xb5\x02\n" +
+	"\x04move\x18n \x01(\v2\x1b.fairlog.metadata.MoveStateR\x04move\"\xf9\x02\n" +
 	"\tLogSearch\x12,\n" +
 	"\x12excluded_group_ids\x18\x01 \x03(\rR\x10excludedGroupIds\x12*\n" +
 	"\x11pending_group_ids\x18\x02 \x03(\rR\x0fpendingGroupIds\x12#\n" +
@@ -4846,7 +4946,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"end_log_id\x18\x05 \x01(\x04R\bendLogId\x12&\n" +
 	"\x0fhas_lost_epochs\x18\x06 \x01(\bR\rhasLostEpochs\x12(\n" +
-	"\x10has_salvaged_log\x18\a \x01(\bR\x0ehasSalvagedLog\"\xc2\x02\n" +
+	"\x10has_salvaged_log\x18\a \x01(\bR\x0ehasSalvagedLog\x12-\n" +
+	"\x10epoch_end_offset\x18\b \x01(\x04H\x00R\x0eepochEndOffset\x88\x01\x01B\x13\n" +
+	"\x11_epoch_end_offset\"\xc2\x02\n" +
 	"\bFoundLog\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
@@ -4885,14 +4987,15 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
-	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xcc\x01\n" +
+	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xfc\x01\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
 	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\x91\x15\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\x12.\n" +
+	"\x13omitted_trim_offset\x18< \x01(\x04R\x11omittedTrimOffset\"\xd5\x15\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -4924,7 +5027,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"verifyLogs\x12X\n" +
 	"\x14report_unlisted_logs\x18= \x01(\v2$.fairlog.metadata.ReportUnlistedLogsH\x00R\x12reportUnlistedLogs\x12^\n" +
 	"\x16report_unlisted_groups\x18> \x01(\v2&.fairlog.metadata.ReportUnlistedGroupsH\x00R\x14reportUnlistedGroups\x12[\n" +
-	"\x15register_lost_tenants\x18? \x01(\v2%.fairlog.metadata.RegisterLostTenantsH\x00R\x13registerLostTenants\x12E\n" +
+	"\x15register_lost_tenants\x18? \x01(\v2%.fairlog.metadata.RegisterLostTenantsH\x00R\x13registerLostTenants\x12B\n" +
+	"\fadopt_epochs\x18@ \x01(\v2\x1d.fairlog.metadata.AdoptEpochsH\x00R\vadoptEpochs\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -5030,7 +5134,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bAdoption\x12$\n" +
 	"\x0ecurrent_log_id\x18\x01 \x01(\x04R\fcurrentLogId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xf4\x01\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"A\n" +
+	"\vAdoptEpochs\x122\n" +
+	"\aentries\x18\x01 \x03(\v2\x18.fairlog.metadata.TenantR\aentries\"\xb3\x02\n" +
 	"\x0eFinishRecovery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -5039,7 +5145,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
 	"endOffsets\x12(\n" +
 	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\x12D\n" +
-	"\x10lost_tenant_logs\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\x0elostTenantLogs\"\xed\x01\n" +
+	"\x10lost_tenant_logs\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\x0elostTenantLogs\x12=\n" +
+	"\romitted_trims\x18\t \x03(\v2\x18.fairlog.metadata.LogEndR\fomittedTrims\"\xed\x01\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
@@ -5136,7 +5243,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -5171,36 +5278,38 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*UnlistedGroup)(nil),           // 30: fairlog.metadata.UnlistedGroup
 	(*RegisterLostTenants)(nil),     // 31: fairlog.metadata.RegisterLostTenants
 	(*AdoptLogs)(nil),               // 32: fairlog.metadata.AdoptLogs
-	(*FinishRecovery)(nil),          // 33: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 34: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 35: fairlog.metadata.ArchiveLocation
-	(*UpdateArchiveLocation)(nil),   // 36: fairlog.metadata.UpdateArchiveLocation
-	(*Origin)(nil),                  // 37: fairlog.metadata.Origin
-	(*LogState)(nil),                // 38: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 39: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 40: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 41: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 42: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 43: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 44: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 45: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 46: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 47: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 48: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 49: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 50: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 51: fairlog.metadata.Erasures.Deletion
-	(*v1.CreateTenantsRequest)(nil), // 52: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 53: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 54: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 55: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 56: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 57: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 58: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 59: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 60: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 61: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 62: fairlog.v1.CancelMoveRequest
+	(*AdoptEpochs)(nil),             // 33: fairlog.metadata.AdoptEpochs
+	(*FinishRecovery)(nil),          // 34: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 35: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 36: fairlog.metadata.ArchiveLocation
+	(*UpdateArchiveLocation)(nil),   // 37: fairlog.metadata.UpdateArchiveLocation
+	(*Origin)(nil),                  // 38: fairlog.metadata.Origin
+	(*LogState)(nil),                // 39: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 40: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 41: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 42: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 43: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 44: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 45: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 46: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 47: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 48: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 49: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 50: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 51: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 52: fairlog.metadata.Erasures.Deletion
+	(*v1.OmittedChange)(nil),        // 53: fairlog.v1.OmittedChange
+	(*v1.CreateTenantsRequest)(nil), // 54: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 55: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 56: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 57: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 58: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 59: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 60: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 61: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 62: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 63: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 64: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	6,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -5209,85 +5318,89 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	4,  // 3: fairlog.metadata.Cluster.issued_tokens:type_name -> fairlog.metadata.IssuedToken
 	15, // 4: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	16, // 5: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	41, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	44, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	39, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	35, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	42, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	45, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	40, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	36, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
 	5,  // 10: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
 	2,  // 11: fairlog.metadata.Cluster.key_states:type_name -> fairlog.metadata.KeyStates
-	0,  // 12: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	30, // 13: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
-	8,  // 14: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
-	9,  // 15: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
-	17, // 16: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
-	11, // 17: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	37, // 18: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
-	13, // 19: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
-	12, // 20: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
-	14, // 21: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	52, // 22: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	53, // 23: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	54, // 24: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	55, // 25: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	19, // 26: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	56, // 27: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	57, // 28: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	57, // 29: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	23, // 30: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	24, // 31: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	58, // 32: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	59, // 33: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	22, // 34: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	25, // 35: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	60, // 36: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	61, // 37: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	26, // 38: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	33, // 39: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	32, // 40: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	27, // 41: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	28, // 42: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
-	29, // 43: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
-	31, // 44: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
-	34, // 45: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	42, // 46: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	43, // 47: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	45, // 48: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	40, // 49: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	36, // 50: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
-	62, // 51: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	20, // 52: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	21, // 53: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	4,  // 54: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
-	3,  // 55: fairlog.metadata.Command.activate_key:type_name -> fairlog.metadata.ChangeKey
-	3,  // 56: fairlog.metadata.Command.retire_key:type_name -> fairlog.metadata.ChangeKey
-	46, // 57: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	14, // 58: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	47, // 59: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	48, // 60: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	5,  // 61: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	12, // 62: fairlog.metadata.RecoverGroups.move_targets:type_name -> fairlog.metadata.FoundLog
-	49, // 63: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	12, // 64: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	30, // 65: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
-	12, // 66: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
-	50, // 67: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	12, // 68: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
-	35, // 69: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	35, // 70: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
-	10, // 71: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	38, // 72: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	16, // 73: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	5,  // 74: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	10, // 75: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	51, // 76: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	51, // 77: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	45, // 78: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	9,  // 79: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	53, // 12: fairlog.metadata.TokenSuspension.omitted_changes:type_name -> fairlog.v1.OmittedChange
+	0,  // 13: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
+	30, // 14: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
+	8,  // 15: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
+	9,  // 16: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
+	17, // 17: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
+	11, // 18: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
+	38, // 19: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	13, // 20: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
+	12, // 21: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
+	14, // 22: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
+	54, // 23: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	55, // 24: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	56, // 25: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	57, // 26: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	19, // 27: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	58, // 28: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	59, // 29: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	59, // 30: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	23, // 31: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	24, // 32: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	60, // 33: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	61, // 34: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	22, // 35: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	25, // 36: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	62, // 37: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	63, // 38: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	26, // 39: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	34, // 40: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	32, // 41: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	27, // 42: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	28, // 43: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
+	29, // 44: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
+	31, // 45: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
+	33, // 46: fairlog.metadata.Command.adopt_epochs:type_name -> fairlog.metadata.AdoptEpochs
+	35, // 47: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	43, // 48: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	44, // 49: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	46, // 50: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	41, // 51: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	37, // 52: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
+	64, // 53: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	20, // 54: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	21, // 55: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	4,  // 56: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
+	3,  // 57: fairlog.metadata.Command.activate_key:type_name -> fairlog.metadata.ChangeKey
+	3,  // 58: fairlog.metadata.Command.retire_key:type_name -> fairlog.metadata.ChangeKey
+	47, // 59: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	14, // 60: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	48, // 61: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	49, // 62: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	5,  // 63: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	12, // 64: fairlog.metadata.RecoverGroups.move_targets:type_name -> fairlog.metadata.FoundLog
+	50, // 65: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	12, // 66: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	30, // 67: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	12, // 68: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
+	51, // 69: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	10, // 70: fairlog.metadata.AdoptEpochs.entries:type_name -> fairlog.metadata.Tenant
+	12, // 71: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
+	9,  // 72: fairlog.metadata.FinishRecovery.omitted_trims:type_name -> fairlog.metadata.LogEnd
+	36, // 73: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	36, // 74: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
+	10, // 75: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	39, // 76: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	16, // 77: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	5,  // 78: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	10, // 79: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	52, // 80: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	52, // 81: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	46, // 82: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	9,  // 83: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -5295,6 +5408,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 	if File_internal_engine_metadata_metadatapb_metadata_proto != nil {
 		return
 	}
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_CreateTenants)(nil),
 		(*Command_UpdateTenant)(nil),
@@ -5319,6 +5433,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_ReportUnlistedLogs)(nil),
 		(*Command_ReportUnlistedGroups)(nil),
 		(*Command_RegisterLostTenants)(nil),
+		(*Command_AdoptEpochs)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -5345,7 +5460,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

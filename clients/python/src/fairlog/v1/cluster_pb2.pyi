@@ -311,7 +311,7 @@ class RecoverNodeRequest(_message.Message):
     def __init__(self, node_id: _Optional[int] = ..., accept_data_loss: bool = ..., lost_node_ids: _Optional[_Iterable[int]] = ..., lost_zones: _Optional[_Iterable[str]] = ..., allow_single_voter: bool = ...) -> None: ...
 
 class RecoverNodeResponse(_message.Message):
-    __slots__ = ("groups", "lost_node_ids", "tenants", "remaining_groups", "earlier_losses", "unfinished", "may_lack_tenants", "last_known_tenant")
+    __slots__ = ("groups", "lost_node_ids", "tenants", "remaining_groups", "earlier_losses", "unfinished", "may_lack_tenants", "last_known_tenant", "omitted_changes")
     class Group(_message.Message):
         __slots__ = ("id", "source_node_id")
         ID_FIELD_NUMBER: _ClassVar[int]
@@ -338,6 +338,7 @@ class RecoverNodeResponse(_message.Message):
     UNFINISHED_FIELD_NUMBER: _ClassVar[int]
     MAY_LACK_TENANTS_FIELD_NUMBER: _ClassVar[int]
     LAST_KNOWN_TENANT_FIELD_NUMBER: _ClassVar[int]
+    OMITTED_CHANGES_FIELD_NUMBER: _ClassVar[int]
     groups: _containers.RepeatedCompositeFieldContainer[RecoverNodeResponse.Group]
     lost_node_ids: _containers.RepeatedScalarFieldContainer[int]
     tenants: _containers.RepeatedCompositeFieldContainer[RecoverNodeResponse.Tenant]
@@ -346,7 +347,22 @@ class RecoverNodeResponse(_message.Message):
     unfinished: bool
     may_lack_tenants: bool
     last_known_tenant: str
-    def __init__(self, groups: _Optional[_Iterable[_Union[RecoverNodeResponse.Group, _Mapping]]] = ..., lost_node_ids: _Optional[_Iterable[int]] = ..., tenants: _Optional[_Iterable[_Union[RecoverNodeResponse.Tenant, _Mapping]]] = ..., remaining_groups: _Optional[_Iterable[_Union[RecoverNodeResponse.Group, _Mapping]]] = ..., earlier_losses: _Optional[_Iterable[_Union[RecoverNodeResponse.Tenant, _Mapping]]] = ..., unfinished: bool = ..., may_lack_tenants: bool = ..., last_known_tenant: _Optional[str] = ...) -> None: ...
+    omitted_changes: _containers.RepeatedCompositeFieldContainer[OmittedChange]
+    def __init__(self, groups: _Optional[_Iterable[_Union[RecoverNodeResponse.Group, _Mapping]]] = ..., lost_node_ids: _Optional[_Iterable[int]] = ..., tenants: _Optional[_Iterable[_Union[RecoverNodeResponse.Tenant, _Mapping]]] = ..., remaining_groups: _Optional[_Iterable[_Union[RecoverNodeResponse.Group, _Mapping]]] = ..., earlier_losses: _Optional[_Iterable[_Union[RecoverNodeResponse.Tenant, _Mapping]]] = ..., unfinished: bool = ..., may_lack_tenants: bool = ..., last_known_tenant: _Optional[str] = ..., omitted_changes: _Optional[_Iterable[_Union[OmittedChange, _Mapping]]] = ...) -> None: ...
+
+class OmittedChange(_message.Message):
+    __slots__ = ("tenant", "deletion", "hold_release", "lower_retention", "trim_offset")
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    DELETION_FIELD_NUMBER: _ClassVar[int]
+    HOLD_RELEASE_FIELD_NUMBER: _ClassVar[int]
+    LOWER_RETENTION_FIELD_NUMBER: _ClassVar[int]
+    TRIM_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    deletion: bool
+    hold_release: bool
+    lower_retention: bool
+    trim_offset: int
+    def __init__(self, tenant: _Optional[str] = ..., deletion: bool = ..., hold_release: bool = ..., lower_retention: bool = ..., trim_offset: _Optional[int] = ...) -> None: ...
 
 class CheckSafeToStopResponse(_message.Message):
     __slots__ = ("safe", "reasons")

@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
+	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
+)
+
+// leaveEntriesOnFollower lets a lead both groups, and calls propose. Only c writes the entries, and is then isolated.
+func (s *script) leaveEntriesOnFollower(propose func()) {
+	s.moveMetadataLeader(s.a)
+	s.moveLeader(s.a)
+	s.advance(time.Second)
+	s.b.setIsolated(true)
+	s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
+	propose()
+	s.advance(100 * time.Millisecond)
+	s.a.stopNode(false)
+	s.a.disk.isSyncStalled, s.a.disk.isStalled = false, false
+	s.b.setIsolated(false)
+	s.c.setIsolated(true)
+	s.a.restartNode()
+	s.waitForLeader(s.c)
+	s.advance(3 * time.Second)
+}
+
+func (s *script) proposeAt(m *machine, command *metadatapb.Command) *answer {
+	result, p := &answer{script: s}, m.process
+	p.Post(func() { p.engine.ProposeMetadata(command, result.setResult) })
+	return result
+}
+
+func makeCreation(name string) *metadatapb.Command {
+	creation := &fairlogv1.CreateTenantsRequest{Tenants: []*fairlogv1.CreateTenantRequest{{Name: name, GroupId: scriptGroupID}}}
+	return &metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}}
+}
+
+func (s *script) expectOmittedChange(expected *fairlogv1.OmittedChange) {
+	expected.Tenant = s.tenant.request.Name
+	actual := recovery.ListOmittedChanges(s.metadata, 0)
+	s.assertTrue(len(actual) == 1 && proto.Equal(actual[0], expected), "omitted changes = %v, expected %v", actual, expected)
+}
+
+func TestRecoveryOmitsAndListsTheDestructiveEntriesOfAFollower(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hasHold  bool
+		propose  func(s *script)
+		expected *fairlogv1.OmittedChange
+	}{
+		"deletion": {false, func(s *script) { s.proposeAt(s.a, makeDeletion(s.tenant)) }, &fairlogv1.OmittedChange{Deletion: true}},
+		"trim":     {false, func(s *script) { s.trimAt(s.a, 2) }, &fairlogv1.OmittedChange{TrimOffset: 2}},
+		"retention": {false, func(s *script) {
+			s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{RetentionBytes: new(uint64(1))})
+		}, &fairlogv1.OmittedChange{LowerRetention: true}},
+		"release and deletion": {true, func(s *script) {
+			s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{Hold: new(false)})
+			s.proposeAt(s.a, makeDeletion(s.tenant))
+		}, &fairlogv1.OmittedChange{HoldRelease: true, Deletion: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{Hold: &c.hasHold}).expectSuccess()
+				s.leaveEntriesOnFollower(func() { c.propose(s) })
+				s.updateTenantAt(s.a, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectSuccess()
+				s.bucket.isDown = true // The list must outlast a restart during the recovery.
+				s.loseAllButC()
+				s.c.stopNode(false)
+				s.c.restartNode()
+				s.bucket.isDown = false
+				s.appendRecords(1)
+				s.expectReadable(0, 4)
+				s.expectOmittedChange(c.expected)
+			})
+		})
+	}
+}
+
+func TestRecoveryGivesAFollowersUncommittedTenantNoArchiveOfAnother(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.leaveEntriesOnFollower(func() { s.proposeAt(s.a, makeCreation("uncommitted")) })
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.appendRecords(3)
+		s.advance(time.Second)
+		s.loseAllButC()
+		actual := s.metadata.GetTenantByName("uncommitted")
+		s.assertTrue(actual != nil && actual.Id != s.tenant.id, "tenant = {%v}, expected another ID than %d", actual, s.tenant.id)
+		s.expectRecoveredTenant()
+	})
+}
+
+// recoverFromBackupOfC loses every disk, and recovers from b.
+func (s *script) recoverFromBackupOfC(b *backup) {
+	s.a.eraseDisk()
+	s.b.eraseDisk()
+	s.c.rollBackDisk(b, true)
+	s.c.isDamaged = false
+	s.c.restartNode()
+	s.metadata = s.c.process.metadata
+	s.loseAllButC()
+}
+
+// The backup precedes a recovery, and can have records that this recovery has discarded.
+func TestRecoveryAdoptsTheArchivedEpochOfALostRecovery(t *testing.T) {
+	t.Parallel()
+	for _, sizeBytes := range []int{10, objectBytes} {
+		for _, discarded := range []string{"nothing", "records", "trimmed records"} {
+			t.Run(fmt.Sprintf("sizeBytes=%d,discarded=%s", sizeBytes, discarded), func(t *testing.T) {
+				runArchiveScript(t, func(s *script) {
+					s.archiveSegments(1)
+					s.b.setIsolated(true)
+					if s.bucket.isDown = true; discarded != "nothing" {
+						s.appendRecords(2)
+					}
+					if discarded == "trimmed records" {
+						s.trimAt(s.waitForLeader(s.b), s.tenant.endOffset).expectSuccess()
+					}
+					s.advance(3 * time.Second)
+					old := s.c.takeBackup()
+					s.b, s.c = s.c, s.b
+					s.a.stopNode(false)
+					s.b.stopNode(false)
+					s.bucket.isDown = false
+					s.loseAllButC()
+					s.b, s.c = s.c, s.b
+					for range 4 {
+						s.store(s.newWrite(s.tenant, 1, sizeBytes))
+					}
+					s.waitForArchive()
+					position := nodeapi.ReadRequest{Offset: s.tenant.endOffset, LogEpoch: metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id)), MaxBytes: 1}
+					s.recoverFromBackupOfC(old)
+					s.appendRecords(1)
+					s.expectReadable(0, position.Offset+1)
+					s.readFrom(s.getTenantLeader(), position).expectSuccess()
+					s.repeatAppends(nil)
+				})
+			})
+		}
+	}
+}
+
+func TestRecoveryAdoptsTheArchivedEndOfARestore(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		const tenantID = 1 << 40
+		start := &metadatapb.StartRestore{NextId: 1 << 41, Tenant: &metadatapb.Tenant{
+			Name: "restored", Weight: 1, KeyRetentionNs: int64(metadata.MinKeyRetention),
+			Origin: &metadatapb.Origin{ArchiveId: "source", TenantId: tenantID, HashSecret: hashSecret[:], HashTenantId: tenantID},
+		}}
+		s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}}).expectSuccess()
+		s.isolateWithUncommittedAppends(s.c, 0)
+		finish := &metadatapb.FinishRestore{TenantId: tenantID}
+		s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: finish}}).expectSuccess()
+		s.tenant = &tenant{id: tenantID, request: &fairlogv1.CreateTenantRequest{Name: "restored"}}
+		s.model.tenants, s.model.tenantsByID[tenantID] = append(s.model.tenants, s.tenant), s.tenant
+		s.advance(3 * time.Second)
+		s.appendRecords(3)
+		s.advance(time.Second)
+		s.recoverFromC()
+		s.expectReadable(0, 4)
+	})
+}
+
+// No catalog names the lost epoch, whose ID exceeds the new one after two recoveries.
+func TestErasureEndsBesideThePackOfALostEpoch(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.advance(3 * time.Second)
+		old := s.c.takeBackup()
+		for range 2 {
+			s.recoverFromC()
+			s.waitForArchive()
+		}
+		for range 20 { // Only a pack that the tenants share needs a copy.
+			s.store(s.newWrite(deleted, 1, 10))
+			s.appendRecords(1)
+			s.advance(archiveInterval / 4)
+		}
+		s.waitForArchive()
+		mustSucceed(s.openBucketView().archive.DeleteObjects([]string{"catalogs/" + s.listObjects("catalogs/")[0]}))
+		s.model.recoveries.restorableAppends = nil
+		s.recoverFromBackupOfC(old)
+		lostEpoch, epoch := s.openBucketView().packed[deleted.id][0].LogEpoch, metadata.GetLogEpoch(s.metadata.GetTenant(deleted.id))
+		s.assertTrue(lostEpoch > epoch, "the pack has epoch %d, expected more than %d", lostEpoch, epoch)
+		s.deleteTenant(deleted, nil)
+		s.advance(time.Second)
+		s.waitForArchive()
+		s.assertTrue(len(s.openBucketView().packed[deleted.id]) == 0, "a pack has the deleted tenant")
+	})
+}
+
+func TestRecoveryReadsOneLargeSegmentAtATime(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.shardCounts, sizes.archive = 8, []int{3}, archiver.Options{Interval: archiveInterval, MemoryBytes: 8 * objectBytes}
+	runScriptWith(t, sizes, func(s *script) {
+		var tenants []*tenant
+		for groupID := range sizes.groupCount {
+			tenants = append(tenants, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: uint32(groupID + 1)}))
+		}
+		s.advance(3 * time.Second)
+		s.c.setIsolated(true)
+		for _, imported := range tenants {
+			s.store(s.newWrite(imported, 4, objectBytes))
+		}
+		s.advance(3 * time.Second)
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.advance(time.Second)
+		s.bucket.peakDownloadBytes = 0
+		s.bucket.refusesPuts = true // An upload verifies its object.
+		s.loseAllButC()
+		s.bucket.refusesPuts = false
+		isRecovering := slices.ContainsFunc(s.metadata.GetGroups(), func(group *metadatapb.Group) bool { return group.Recovery != nil })
+		actual := s.bucket.peakDownloadBytes
+		s.assertTrue(!isRecovering && actual > 0 && actual < 5*objectBytes, "isRecovering = %t, peakDownloadBytes = %d, expected one append", isRecovering, actual)
+	})
+}
