@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -32,7 +33,7 @@ func (f osFS) startSyncs(syncs *errgroup.Group, directory string, names []string
 		case err != nil:
 			return err
 		case information.Mode().IsRegular():
-			syncs.Go(func() error { return syncPath(path) })
+			syncs.Go(func() error { return syncForeignFile(path, (*os.File).Sync) })
 		case information.IsDir():
 			childNames, err := f.List(path)
 			if err = errors.Join(err, f.startSyncs(syncs, path, childNames)); err != nil {
@@ -59,6 +60,22 @@ func (osFS) syncAncestors(path string) error {
 		}
 	}
 	return err
+}
+
+// syncForeignFile calls sync for a file that another process has written, and then evicts its pages. A failed writeback
+// is reported only once, and leaves clean pages with content that the disk lacks. For the same reason the error
+// does not wrap ENOSPC, after which a caller would repeat the sync.
+func syncForeignFile(path string, sync func(*os.File) error) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) { // A bucket's objects are deleted concurrently.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err = sync(file); err != nil {
+		err = fmt.Errorf("the disk can lack content of %q, so repeat any copy that has written it: %s", path, err.Error())
+	}
+	return errors.Join(err, osFile{file}.evictCleanPages(), file.Close())
 }
 
 func syncPath(path string) error {

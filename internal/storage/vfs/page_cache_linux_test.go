@@ -10,7 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestFallbackFromDirectEvictsCleanPages(t *testing.T) {
+// expectEviction calls evict for a file with a clean page in the page cache.
+func expectEviction(t *testing.T, evict func(path string)) {
 	path := filepath.Join(t.TempDir(), "file")
 	writer, err := os.Create(path)
 	if err != nil {
@@ -34,16 +35,38 @@ func TestFallbackFromDirectEvictsCleanPages(t *testing.T) {
 		}
 		return residency&1 != 0
 	}
-	file, err := openBuffered(path, os.O_RDWR, Direct)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = file.Close() })
-	if !isCached() {
+	if evict(path); !isCached() {
 		return
 	}
 	if _ = unix.Fadvise(int(writer.Fd()), 0, 0, unix.FADV_DONTNEED); isCached() {
 		t.Skip("the filesystem of the temporary directory evicts no page")
 	}
-	t.Fatal("the page is still cached, expected openBuffered to evict it")
+	t.Fatal("the page is still cached, expected its eviction")
+}
+
+func TestFallbackFromDirectEvictsCleanPages(t *testing.T) {
+	expectEviction(t, func(path string) {
+		file, err := openBuffered(path, os.O_RDWR, Direct)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = file.Close() })
+	})
+}
+
+// Another process can have received the error of a failed writeback.
+func TestSyncContentEvictsCleanPages(t *testing.T) {
+	expectEviction(t, func(path string) {
+		if err := NewOS().SyncContent(filepath.Dir(path), []string{filepath.Base(path)}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestFailedWritebackIsNotRetriedAndEvictsCleanPages(t *testing.T) {
+	expectEviction(t, func(path string) {
+		if err := syncForeignFile(path, func(*os.File) error { return unix.ENOSPC }); err == nil || IsNoSpace(err) {
+			t.Fatalf("error = %v, expected one that does not wrap ENOSPC", err)
+		}
+	})
 }

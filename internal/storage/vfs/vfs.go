@@ -44,7 +44,7 @@ type FS interface {
 	MakeDirectory(path string) error
 	SyncDirectory(path string) error
 	// SyncContent makes durable whatever another process has left at names in directory: their files and
-	// subdirectories, directory itself, and its path.
+	// subdirectories, directory itself, and its path. Later reads of those files return what the disk has, also after an error.
 	SyncContent(directory string, names []string) error
 	// Lock takes an exclusive lock on path, or fails if another process holds it.
 	Lock(path string) (io.Closer, error)
