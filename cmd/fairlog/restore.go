@@ -34,7 +34,7 @@ Retention is suspended until 'fairlog token accept-earlier'. So are earlier toke
 	recoveryCount := command.Flags().Count("before-recovery",
 		"restore the tenants as they were before 'node recover' last discarded archived records; =2 selects the recovery before that")
 	acceptsUnverifiedCopy := command.Flags().Bool("accept-unverified-copy", false,
-		"also restore the tenants that were not verified after a change of --archive-url; they lack what only the earlier bucket has")
+		"also restore the tenants whose newest objects are missing, or that were not verified after a change of --archive-url; they get an earlier state")
 	_ = command.MarkFlagRequired("archive-url")
 	command.RunE = runWithClient(func(connection *client.Client, names []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)

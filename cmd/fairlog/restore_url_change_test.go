@@ -107,7 +107,8 @@ func TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants(t *testing.T) 
 	clusterDirectory := t.TempDir()
 	startSource := func(address string) *processCluster {
 		return startProcessCluster(t, localcluster.Options{
-			NodeCount: 1, GroupCount: 1, Directory: clusterDirectory, ArchiveURL: address, ExtraArguments: []string{"--archive-interval=" + packInterval},
+			NodeCount: 1, GroupCount: 1, Directory: clusterDirectory, ArchiveURL: address,
+			ExtraArguments: []string{"--archive-interval=" + packInterval, "--archive-local-age=0"},
 		})
 	}
 	oldAddress, oldBucket := createBucket()
@@ -122,6 +123,7 @@ func TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants(t *testing.T) 
 	_, err := source.appendWithKey("payments", "segment", make([]byte, 1<<20))
 	source.requireNoError(err)
 	source.waitForUploads()
+	source.waitForEviction("payments") // Otherwise the node uploads the record again.
 	source.requireNoError(source.Stop())
 
 	oldDirectory := strings.TrimPrefix(oldAddress, "file://")

@@ -19,9 +19,9 @@ It skips foreign files and `lost+found`, which the node's user may be unable to 
 
 **The archive.** A `file://` bucket had the same flaw: the leaders verified an operator's copy from the page cache, after which the old bucket may be deleted.
 A move of the archive now syncs the new bucket before any node uses it (`Bucket.Sync`). A start does not, because a bucket can have millions of files.
-So objects that are copied later, under the same URL or with `--old-bucket-lost`, still need the operator's `sync`.
+Segments that are copied later [are synced when a leader reads them](late-bucket-copy-is-not-synced.md).
 
-**Limit.** If the writeback of the copy fails, the first start reports that. Linux then marks the pages clean, so a second start cannot see it.
+**A failed writeback** of the copy [went unnoticed](start-trusts-failed-writeback.md) at first.
 
 **Tests.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`, and the random fault "start from an unsynced copy", with which 11 of 100 seeds failed without the sync.
 The real filesystem was checked by hand, with ext4 images whose unsynced writes are dropped.

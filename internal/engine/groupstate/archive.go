@@ -77,7 +77,8 @@ func (l *Log) RecordFence(commitTime int64) {
 	}
 }
 
-// AddSegment extends the log's chain, unless another segment has taken the sequence number.
+// AddSegment extends the log's chain, unless another segment has taken the sequence number. From format version 5,
+// progress can be below that of the chain.
 func (b Batch) AddSegment(logID uint64, segment SegmentID, progress Progress) Batch {
 	return progress.encode(segment.encode(b.addFields(commandAddSegment, logID)))
 }
@@ -102,6 +103,9 @@ func (l *Log) applyArchiveCommand(indexes *Indexes, kind, logID uint64, reader *
 	switch kind {
 	case commandAddSegment:
 		if segment, progress := readSegmentID(reader), readProgress(reader); segment.Sequence == archive.Head.Sequence+1 {
+			if progress.End.Offset < archive.Chained.End.Offset { // It follows missing segments, which packs do not replace.
+				archive.Uploaded = Progress{}
+			}
 			archive.Head, archive.Chained, archive.Uploaded = segment, progress, archive.Uploaded.mergeWith(progress)
 		}
 	case commandAddPack:

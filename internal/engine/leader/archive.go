@@ -46,6 +46,12 @@ func (t *tenant) checkArchiveResult(err error) *fairlogv1.Failure {
 	if err == nil || t.closed != nil || errors.Is(err, logstore.ErrBusy) {
 		return t.checkStorageResult(err)
 	}
+	if gap, isGap := errors.AsType[*archive.GapError](err); isGap {
+		failure := fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the archive has lost the records at offsets %d to %d",
+			gap.StartOffset, gap.EndOffset-1)
+		failure.FirstOffset, failure.EndOffset = gap.StartOffset, gap.EndOffset
+		return failure
+	}
 	// The cause names the bucket, so only the node's log and the status have it.
 	// UNAVAILABLE would make clients look for another leader, which delays the appends of the whole group.
 	return fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "node %d could not read the archive",

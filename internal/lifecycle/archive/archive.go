@@ -84,7 +84,7 @@ func Open(bucket objectstore.Bucket, id string, cachedManifestCount int) *Archiv
 // withoutCachedManifests returns a view that notices the segments which have been deleted or damaged.
 func (a *Archive) withoutCachedManifests() *Archive {
 	uncached := *a
-	uncached.manifests, _ = lru.New[string, *archivepb.Manifest](1)
+	uncached.manifests, _ = lru.New[string, *archivepb.Manifest](linkFanout)
 	return &uncached
 }
 
@@ -173,6 +173,7 @@ func (a *Archive) readFrame(block Block) (data []byte, redactedTime int64, err e
 		}
 		return nil
 	}); err != nil {
+		a.manifests.Remove(block.ObjectName) // The next search notices if the segment is missing.
 		return nil, 0, err
 	}
 	return data, decodeRedactedTime(frame.Data), nil

@@ -84,9 +84,14 @@ func (a *Archive) PutCatalog(catalog *archivepb.Catalog, nonce uint64) (earlierN
 	return earlierNames, err
 }
 
+// listCatalogs lists all base names, although only the first is needed: a single name would not reveal an unordered listing.
+func (a *Archive) listCatalogs() ([]string, error) {
+	return objectstore.ListAll(a.bucket, a.root+catalogsDirectory)
+}
+
 // FindCatalogVersion returns the metadata version of the newest catalog, or 0 if there is none.
 func (a *Archive) FindCatalogVersion() (uint64, error) {
-	names, err := a.bucket.List(a.root+catalogsDirectory, "", 1)
+	names, err := a.listCatalogs()
 	if len(names) == 0 {
 		return 0, err
 	}
@@ -100,7 +105,7 @@ func (a *Archive) FindCatalogVersion() (uint64, error) {
 // ReadCatalog returns the newest catalog, or nil if there is none.
 func (a *Archive) ReadCatalog() (*archivepb.Catalog, error) {
 	for missingName := ""; ; {
-		names, err := a.bucket.List(a.root+catalogsDirectory, "", 1)
+		names, err := a.listCatalogs()
 		if len(names) == 0 {
 			return nil, err
 		}

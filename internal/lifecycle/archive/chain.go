@@ -30,6 +30,10 @@ func getSegmentBaseName(id groupstate.SegmentID) string {
 	return fmt.Sprintf("%016x-%016x-%d-%016x", ^id.LogEpoch, ^id.Sequence, id.Term, id.Nonce)
 }
 
+func newLink(id groupstate.SegmentID, end logstore.Boundary, lastTime int64) *archivepb.Link {
+	return &archivepb.Link{LogEpoch: id.LogEpoch, Sequence: id.Sequence, Term: id.Term, Nonce: id.Nonce, End: encodeBoundary(end), LastTime: lastTime}
+}
+
 func getSegmentID(link *archivepb.Link) groupstate.SegmentID {
 	return groupstate.SegmentID{LogEpoch: link.LogEpoch, Sequence: link.Sequence, Term: link.Term, Nonce: link.Nonce}
 }
@@ -39,6 +43,8 @@ type Chain struct {
 	Archive  *Archive
 	TenantID uint64
 	Head     groupstate.SegmentID
+	// Continuation changes what PutSegment stores.
+	Continuation Continuation
 }
 
 // segment is the manifest of a segment.
@@ -46,12 +52,15 @@ type segment struct {
 	Part
 	links      []*archivepb.Link
 	laterLinks []*archivepb.Link // Set by findSegment, from the manifest that led to this one.
+	// As in archivepb.Manifest.
+	firstSequence uint64
+	gap           *archivepb.SequenceRange
 }
 
 func (s segment) getLink() *archivepb.Link { return s.links[len(s.links)-1] }
 
 func newSegment(name string, manifest *archivepb.Manifest) segment {
-	return segment{Part: Part{manifest.Parts[0], name}, links: manifest.Links}
+	return segment{Part: Part{manifest.Parts[0], name}, links: manifest.Links, firstSequence: manifest.FirstSequence, gap: manifest.Gap}
 }
 
 func (a *Archive) readSegmentManifest(name string) (*archivepb.Manifest, error) {
@@ -83,16 +92,43 @@ func (c Chain) getName(id groupstate.SegmentID) string {
 // findSegment returns the first segment that satisfies isReached, or else the head. isReached is monotonic along the
 // chain, and false for the segments that have been deleted.
 func (c Chain) findSegment(isReached func(*archivepb.Link) bool) (segment, error) {
+	return c.followLinks(&search{link: newLink(c.Head, logstore.Boundary{}, 0), isReached: isReached})
+}
+
+// search is the state of findSegment.
+type search struct {
+	link          *archivepb.Link // Of the segment that is read next, or was read last.
+	isReached     func(*archivepb.Link) bool
+	firstSequence uint64
+}
+
+func (s *search) selectsLink(link *archivepb.Link) bool {
+	return link.Sequence >= s.firstSequence && s.isReached(link)
+}
+
+func (c Chain) followLinks(s *search) (segment, error) {
 	var laterLinks []*archivepb.Link
-	for id := c.Head; ; {
-		found, err := c.Archive.loadSegment(c.getName(id))
-		index := slices.IndexFunc(found.links, isReached)
-		if index < 0 || found.links[index].Sequence >= id.Sequence {
+	for {
+		found, err := c.Archive.loadSegment(c.getName(getSegmentID(s.link)))
+		s.firstSequence = max(s.firstSequence, found.firstSequence)
+		index := slices.IndexFunc(found.links, s.selectsLink)
+		if index < 0 || found.links[index].Sequence >= s.link.Sequence {
 			found.laterLinks = laterLinks
 			return found, err
 		}
-		id, laterLinks = getSegmentID(found.links[index]), found.links[index+1:]
+		s.link, laterLinks = found.links[index], found.links[index+1:]
 	}
+}
+
+// listNextLinks returns the links of s and of the segments that directly follow it, as far as findSegment has seen them.
+func (s segment) listNextLinks() []*archivepb.Link {
+	links := []*archivepb.Link{s.getLink()}
+	for index, link := range s.laterLinks {
+		if link.Sequence == s.getLink().Sequence+1+uint64(index) {
+			links = append(links, link)
+		}
+	}
+	return links
 }
 
 // Location is the result of a search in a chain.
@@ -106,7 +142,11 @@ type Location struct {
 // FindBlocks finds the first block with an append that limit may not select. limit must select the trimmed appends,
 // and not the whole chain.
 func (c Chain) FindBlocks(limit logstore.BoundaryLimit) (Location, error) {
-	found, err := c.findSegment(func(link *archivepb.Link) bool { return !limit.SelectsAllBelow(DecodeBoundary(link.End)) })
+	return findBlocks(c.findSegment, limit)
+}
+
+func findBlocks(findSegment func(func(*archivepb.Link) bool) (segment, error), limit logstore.BoundaryLimit) (Location, error) {
+	found, err := findSegment(func(link *archivepb.Link) bool { return !limit.SelectsAllBelow(DecodeBoundary(link.End)) })
 	if err != nil {
 		return Location{}, err
 	}
@@ -115,11 +155,9 @@ func (c Chain) FindBlocks(limit logstore.BoundaryLimit) (Location, error) {
 	if len(blocks) == 0 {
 		return Location{}, newCorruptError(found.ObjectName, "has no append after %+v", limit)
 	}
-	location := Location{Blocks: blocks, NextOffsets: []uint64{found.EndOffset}}
-	for index, link := range found.laterLinks {
-		if link.Sequence == found.getLink().Sequence+1+uint64(index) {
-			location.NextOffsets = append(location.NextOffsets, link.End.GetOffset())
-		}
+	location := Location{Blocks: blocks}
+	for _, link := range found.listNextLinks() {
+		location.NextOffsets = append(location.NextOffsets, link.End.GetOffset())
 	}
 	return location, nil
 }
@@ -136,20 +174,23 @@ func isLinked(sequence, fromSequence uint64) bool {
 func (c Chain) PutSegment(
 	id groupstate.SegmentID, b *Builder, part *archivepb.Part, end logstore.Boundary,
 ) (sizeBytes int, err error) {
-	manifest := &archivepb.Manifest{Name: c.getName(id), Parts: []*archivepb.Part{part}}
-	added := &archivepb.Link{
-		LogEpoch: id.LogEpoch, Sequence: id.Sequence, Term: id.Term, Nonce: id.Nonce, End: encodeBoundary(end),
-		LastTime: max(end.PreviousCommitTime, part.LastKeyTime),
-	}
-	if c.Head.Sequence != 0 {
-		previous, err := c.Archive.loadSegment(c.getName(c.Head))
-		if err != nil {
+	var previous segment
+	repair := c.Continuation.Repair
+	if repair != nil {
+		previous = repair.previous
+	} else if c.Head.Sequence != 0 {
+		if previous, err = c.Archive.withoutCachedManifests().loadSegment(c.getName(c.Head)); err != nil {
 			return 0, err
 		}
-		for _, link := range previous.links {
-			if added.LastTime = max(added.LastTime, link.LastTime); isLinked(link.Sequence, id.Sequence) {
-				manifest.Links = append(manifest.Links, link)
-			}
+	}
+	manifest := &archivepb.Manifest{
+		Name: c.getName(id), Parts: []*archivepb.Part{part},
+		FirstSequence: max(previous.firstSequence, c.Continuation.FirstSequence), Gap: cmp.Or(c.Continuation.Gap, previous.gap),
+	}
+	added := newLink(id, end, max(end.PreviousCommitTime, part.LastKeyTime))
+	for _, link := range previous.links {
+		if added.LastTime = max(added.LastTime, link.LastTime); repair != nil || isLinked(link.Sequence, id.Sequence) {
+			manifest.Links = append(manifest.Links, link)
 		}
 	}
 	manifest.Links = append(manifest.Links, added)
@@ -184,14 +225,14 @@ func (c Chain) CheckComplete(log *groupstate.Log) error {
 // checkListed returns objectstore.ErrNotFound if names lacks a segment from firstSequence on. If isTruncated is set, it
 // ignores the segments that sort after all names.
 func (c Chain) checkListed(names []string, firstSequence uint64, isTruncated bool) error {
-	for next := c.Head; ; { // A manifest names at least the linkFanout segments before it.
+	for next := c.Head; ; { // A manifest names at least the segment before it.
 		current, err := c.Archive.loadSegment(c.getName(next))
 		if err != nil {
 			return err
 		}
 		sequence := next.Sequence
-		for _, link := range slices.Backward(current.links) {
-			if link.Sequence < firstSequence || link.Sequence+linkFanout < sequence {
+		for linkIndex, link := range slices.Backward(current.links) {
+			if link.Sequence < firstSequence || link.Sequence+linkFanout < sequence && linkIndex < len(current.links)-2 {
 				break
 			}
 			next = getSegmentID(link)
@@ -228,12 +269,13 @@ func (c Chain) DeleteExpired(chained groupstate.Progress) error {
 // It skips those with an unfinished trim. An entry names at most one of them,
 // but each has only committed data, and all continue the same chain.
 func (a *Archive) findHeads(tenant *metadatapb.Tenant) ([]segment, error) {
-	return a.findNewestSegments(tenant.Id, func(s segment) bool { return !s.IsDiscarded(tenant) && !s.hasUnfinishedTrim() })
+	return a.findNewestSegments(tenant.Id, "", func(s segment) bool { return !s.IsDiscarded(tenant) && !s.hasUnfinishedTrim() })
 }
 
-func (a *Archive) findNewestSegments(tenantID uint64, isSelected func(segment) bool) (heads []segment, err error) {
+// findNewestSegments considers the segments whose base names are above after.
+func (a *Archive) findNewestSegments(tenantID uint64, after string, isSelected func(segment) bool) (heads []segment, err error) {
 	directory, headPrefix := getTenantDirectory(tenantID), ""
-	for names, err := range objectstore.IteratePages(a.bucket, a.root+directory, "") {
+	for names, err := range objectstore.IteratePages(a.bucket, a.root+directory, after) {
 		if err != nil {
 			return nil, err
 		}

@@ -81,7 +81,7 @@ func (a *Archive) InspectChain(log *groupstate.Log) (ChainCondition, error) {
 // checkNoDeletionBegan returns objectstore.ErrNotFound if a segment after first is missing. An interrupted deletion can
 // leave any of the expired segments, so the existence of first proves nothing if a later segment lets it expire.
 func (c Chain) checkNoDeletionBegan(first segment, log *groupstate.Log) error {
-	newest, err := c.Archive.findNewestSegments(c.TenantID, func(segment) bool { return true })
+	newest, err := c.Archive.findNewestSegments(c.TenantID, "", func(segment) bool { return true })
 	if err != nil || !slices.ContainsFunc(newest, func(s segment) bool { return !isNeeded(first.getLink(), s.DecodeLog()) }) {
 		return err
 	}

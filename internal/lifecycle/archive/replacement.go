@@ -77,7 +77,7 @@ func (a *Archive) readVerifiedBlocks(s segment) ([]byte, error) {
 // that a restore of format version 2 fails instead of taking the backup for the head.
 func (a *Archive) putSegmentCopy(name string, s segment, blocks []byte) error {
 	b, segmentName := Builder{data: blocks}, strings.Replace(name, backupPrefix, "", 1)
-	object, err := b.endObject(&archivepb.Manifest{Name: segmentName, Parts: []*archivepb.Part{s.Part.Part}, Links: s.links})
+	object, err := b.endObject(&archivepb.Manifest{Name: segmentName, Parts: []*archivepb.Part{s.Part.Part}, Links: s.links, FirstSequence: s.firstSequence, Gap: s.gap})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,16 @@ import (
 type Verification struct {
 	hasHead bool
 	next    *archivepb.Link // The newest unread segment before the head, or nil.
+	// firstSequence is that of the head's manifest.
+	firstSequence uint64
+}
+
+// GetNextRange returns the sequence number of the segment before the head that v reads next, or nil.
+func (v Verification) GetNextRange() *archivepb.SequenceRange {
+	if v.next == nil {
+		return nil
+	}
+	return &archivepb.SequenceRange{First: v.next.Sequence, Last: v.next.Sequence}
 }
 
 // IsComplete reports whether v has read every segment with a record or a key that log retains, or EndVerification has ended it.
@@ -30,17 +40,18 @@ func (c Chain) VerifyNextSegment(v Verification) (Verification, error) {
 	if v.next != nil {
 		id = getSegmentID(v.next)
 	}
-	s, err := c.Archive.withoutCachedManifests().loadSegment(c.getName(id))
+	s, err := c.Archive.withoutCachedManifests().loadDurableSegment(c.getName(id))
 	if err != nil {
 		return v, err
 	}
 	if err := c.Archive.verifyBlocks(s); err != nil {
 		return v, err
 	}
-	if len(s.links) == 1 {
+	firstSequence := max(v.firstSequence, s.firstSequence)
+	if len(s.links) == 1 || s.links[len(s.links)-2].Sequence < firstSequence {
 		return Verification{hasHead: true}, nil
 	}
-	return Verification{hasHead: true, next: s.links[len(s.links)-2]}, nil
+	return Verification{hasHead: true, next: s.links[len(s.links)-2], firstSequence: firstSequence}, nil
 }
 
 // EndVerification completes v without its unread segments, if the bucket has the newest ones that log needs.

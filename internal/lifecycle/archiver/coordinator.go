@@ -79,7 +79,22 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	}
 	if now >= c.nextChangeCheckAt && c.verifiedNonce != 0 && c.acceptsLogs() {
 		c.detectLostChange(now, current)
+		c.detectLostCatalog(current)
 	}
+}
+
+// detectLostCatalog repeats the catalog and the marks of deleted tenants if an outdated copy has replaced the bucket.
+func (c *coordinator) detectLostCatalog(a *archive.Archive) {
+	expected := c.catalogVersion
+	var actual uint64
+	c.runJob(func() (err error) {
+		actual, err = a.FindCatalogVersion()
+		return err
+	}, func(err error) {
+		if err == nil && actual < expected {
+			c.catalogVersion, c.markedVersion, c.markedNonce = 0, 0, 0
+		}
+	})
 }
 
 func (c *coordinator) createArchive(now time.Duration, replacedID string) {

@@ -34,7 +34,7 @@ func (e *keyExport) findSinceTime() (sinceTime int64, hasKeys bool) {
 	case e.log.Phase == groupstate.Importing: // Its keys arrive in any order, so they are all exported afterwards.
 		return 0, false
 	// The log may be older than its archive. FenceTime does not cover the keys that a restore has imported.
-	case e.from.KeyTime == 0 && (e.log.GetArchive().FenceTime != 0 || e.log.KeyHasher != nil):
+	case e.from.KeyTime == 0 && (e.log.GetArchive().FenceTime != 0 || e.log.KeyHasher != nil || e.log.Start.Offset > 0):
 		return 0, true
 	case e.log.Start.Offset > e.from.End.Offset:
 		return min(e.from.End.PreviousCommitTime, e.from.KeyTime), true

@@ -43,11 +43,14 @@ type Group struct {
 	nextScanAt   time.Duration
 	nextRoundAt  time.Duration
 	nextExpiryAt time.Duration
-	listedNonces map[uint64]uint64 // By tenant ID, the last location at which recordUnarchivedTenants has listed it.
-	isListing    bool
+	// nextRollbackAt bounds the frequency of suspectRollback.
+	nextRollbackAt time.Duration
+	listedNonces   map[uint64]uint64 // By tenant ID, the last location at which recordUnarchivedTenants has listed it.
+	isListing      bool
 	// excessBytes is what the logs had pending beyond one full segment each, at the last scan.
 	excessBytes int
 
+	endList     endList
 	packs       packCollector
 	coordinator *coordinator // Set in the metadata group.
 }
@@ -70,7 +73,10 @@ func (k objectKind) getProgress(log *groupstate.Log) groupstate.Progress {
 
 // estimatePendingBytes returns the size of what the objects of kind k lack of log.
 func (k objectKind) estimatePendingBytes(log *groupstate.Log) int {
-	end := k.getProgress(log).End
+	return estimateBytesAfter(k.getProgress(log).End, log)
+}
+
+func estimateBytesAfter(end logstore.Boundary, log *groupstate.Log) int {
 	start := groupstate.SelectLater(end, log.Start)
 	return int(log.EndByte - start.Byte + min((start.Offset-end.Offset)*archivedKeyBytes, start.Byte-end.Byte))
 }
@@ -85,6 +91,7 @@ type tracker struct {
 	expired groupstate.Progress
 	// locationCheck is accessed through updateLocationCheck.
 	locationCheck *locationCheck
+	chain         chainState
 
 	// By objectKind:
 	isQueued, isUploading [kindCount]bool
@@ -130,6 +137,7 @@ func (g *Group) Tick(now time.Duration) {
 	g.scanLogs(isRound)
 	if isRound && s.acceptsLogs() {
 		g.recordUnarchivedTenants()
+		g.storeLogEnds(now)
 		g.collectPacks(now)
 		g.deleteExpiredSegments(now)
 	}
@@ -145,7 +153,6 @@ func (g *Group) scanLogs(isRound bool) {
 	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
 	var packed []*tracker
 	g.excessBytes = 0
-	mayEvict := isRound && g.isArchiveShared() && !s.needsLocation()
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
 		if t == nil {
@@ -167,8 +174,8 @@ func (g *Group) scanLogs(isRound bool) {
 		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) && !s.needsLocationSegment(t) {
 			packed = append(packed, t)
 		}
-		if mayEvict && !g.awaitsVerification(t) {
-			g.evictArchived(t, elapsed)
+		if isRound {
+			g.queueChainCheck(t)
 		}
 	}
 	s.uploads.addRequest(g, kindPack, packed...)
@@ -231,7 +238,8 @@ func (g *Group) lacksEpoch(log *groupstate.Log) bool {
 
 // needsNewHead reports whether a log needs a segment even if that is empty.
 func (g *Group) needsNewHead(t *tracker) bool {
-	return g.lacksEpoch(t.log) || t.log.Phase == groupstate.Active && g.service.needsLocationSegment(t)
+	return g.lacksEpoch(t.log) || t.getRepair() != nil || g.service.hasTrimmedGap(t) ||
+		t.log.Phase == groupstate.Active && g.service.needsLocationSegment(t)
 }
 
 func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
@@ -245,38 +253,6 @@ func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 		maxDelay = collectionIntervals * s.config.Interval
 	}
 	return t.hasPending(kindSegment) && (isFlushed || t.getPendingAge(kindSegment, elapsed) >= maxDelay)
-}
-
-// isArchiveShared reports whether each replica's node has reached the archive, so that it is not one node's directory.
-func (g *Group) isArchiveShared() bool {
-	state := g.service.config.Metadata
-	return !slices.ContainsFunc(state.GetGroup(g.id).GetMemberReplicas(), func(replicaID uint64) bool {
-		return !state.HasReachedArchive(metadata.GetNodeID(replicaID))
-	})
-}
-
-// evictArchived drops the replicas' copies of the appends that are in the chain and older than Options.LocalAge.
-func (g *Group) evictArchived(t *tracker, elapsed int64) {
-	end := t.log.GetArchive().Chained.End
-	if end.Offset <= t.log.GetLocalStart().Offset {
-		return
-	}
-	limit := logstore.BoundaryLimit{CommitTime: t.log.Timeline.FindCommitTime(elapsed - int64(g.service.config.LocalAge))}
-	if g.term.GetSpaceLevel() != storage.SpaceAvailable || limit.SelectsAllBelow(end) {
-		g.evictTo(t, end)
-		return
-	}
-	g.service.config.Store.Logs.FindBoundary(t.logID, limit, func(localStart logstore.Boundary, err error) {
-		if err == nil && localStart.Offset <= end.Offset {
-			g.evictTo(t, localStart)
-		}
-	})
-}
-
-func (g *Group) evictTo(t *tracker, localStart logstore.Boundary) {
-	if localStart.Offset > t.log.GetLocalStart().Offset && g.isArchivable(t) {
-		g.term.AddCommands(groupstate.Batch{}.Evict(t.logID, localStart), nil)
-	}
 }
 
 // measureLag returns the age of the oldest change that the bucket lacks, and the size of those changes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
@@ -22,16 +23,30 @@ const (
 // part copies one log's keys, and then its appends, into an upload, as far as they fit.
 type part struct {
 	keyExport
-	upload   *upload
-	tracker  *tracker
-	head     groupstate.SegmentID
-	progress groupstate.Progress
-	manifest *archivepb.Part
+	upload       *upload
+	tracker      *tracker
+	head         groupstate.SegmentID
+	progress     groupstate.Progress
+	manifest     *archivepb.Part
+	continuation archive.Continuation // Of a segment.
+}
+
+func (u *upload) planPart(t *tracker) (from groupstate.Progress, continuation archive.Continuation) {
+	if u.kind == kindPack {
+		return t.log.GetArchive().Uploaded, continuation
+	}
+	return u.planSegment(t)
+}
+
+// estimatePendingBytes returns the size of what the upload would take of t's log without a limit.
+func (u *upload) estimatePendingBytes(t *tracker) int {
+	from, _ := u.planPart(t)
+	return estimateBytesAfter(from.End, t.log)
 }
 
 func (u *upload) newPart(t *tracker) *part {
-	from := u.kind.getProgress(t.log)
-	p := &part{upload: u, tracker: t, head: t.log.GetArchive().Head, progress: from}
+	from, continuation := u.planPart(t)
+	p := &part{upload: u, tracker: t, head: t.log.GetArchive().Head, progress: from, continuation: continuation}
 	if unfinished := t.exports[u.kind]; unfinished != nil && unfinished.from == from {
 		p.keyExport = *unfinished
 	} else {
@@ -145,6 +160,9 @@ func (p *part) isComplete() bool { return p.progress.Covers(&p.log) }
 
 func (p *part) recordCommit() {
 	t, kind := p.tracker, p.upload.kind
+	if kind == kindSegment {
+		p.recordSegment()
+	}
 	if t.exports[kind] = nil; p.manifest.LacksKeys && p.isFlushed {
 		t.exports[kind] = new(p.keyExport)
 	}

@@ -157,12 +157,12 @@ func (r *reader) findCached(limit logstore.BoundaryLimit) *cachedBlock {
 
 // locateBlocks calls Chain.FindBlocks in a job, unless request, which may be nil, is answered first.
 func (r *reader) locateBlocks(limit logstore.BoundaryLimit, request *readRequest, done func(archive.Location, error)) {
-	chain := archive.Chain{Archive: r.service.archive, TenantID: r.log.TenantID, Head: r.log.GetArchive().Head}
+	chain := r.service.newLogChain(r.log)
 	var found archive.Location
 	r.jobs = append(r.jobs, readJob{
 		request: request,
 		work:    func() (err error) { found, err = chain.FindBlocks(limit); return err },
-		done:    func(err error) { done(found, err) },
+		done:    func(err error) { done(found, r.service.checkReadError(r.log, err)) },
 	})
 	r.service.startReadJobs()
 }

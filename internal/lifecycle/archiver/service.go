@@ -106,6 +106,7 @@ type Service struct {
 	jobVersions []uint64
 
 	verifications verificationQueue
+	chainChecks   verificationQueue
 	challenges    challengeAttempts
 	handover      handover
 	packListings  []*packListing    // The running one, and the one that follows it.
@@ -258,10 +259,13 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 		DownloadedBytes: s.downloadedBytes, IntervalSeconds: s.config.Interval.Seconds(),
 	}
 	var lag time.Duration
-	var abandonmentErr error
+	var abandonmentErr, gapErr error
 	for _, g := range s.listNodeGroups() {
 		groupLag, sizeBytes := g.measureLag()
 		lag, report.Archive.UnarchivedBytes = max(lag, groupLag), report.Archive.UnarchivedBytes+sizeBytes
+		if gapErr == nil {
+			gapErr = g.describeGaps()
+		}
 		if g.coordinator != nil {
 			g.coordinator.reportErasure(report)
 			abandonmentErr = g.coordinator.abandonmentErr
@@ -276,7 +280,7 @@ func (s *Service) FillReport(report *fairlogv1.NodeReport, hasUnverifiedLog bool
 	if hasUnverifiedLog && err != nil && !isBucketFailure(err) { // Any operation can be the last to meet the missing object.
 		err = fmt.Errorf("copy the objects of the earlier --archive-url again, and overwrite the damaged ones: %w", err)
 	}
-	err = errors.Join(err, s.describeHandover(), abandonmentErr)
+	err = errors.Join(gapErr, err, s.describeHandover(), abandonmentErr)
 	if s.config.Bucket == nil {
 		err = errNoBucket
 	}

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -8,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/platform/fifo"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
 
 // maxUploadCount bounds a node's small uploads, as their memory bounds the large ones.
@@ -102,7 +104,7 @@ func (u *upload) estimateReservation() int {
 	if u.kind == kindPack {
 		return u.getLimitBytes()
 	}
-	return min(u.kind.estimatePendingBytes(u.trackers[0].log), u.getLimitBytes())
+	return min(u.estimatePendingBytes(u.trackers[0]), u.getLimitBytes())
 }
 
 func (u *upload) start() {
@@ -120,6 +122,9 @@ func (u *upload) start() {
 		if u.kind == kindPack { // During an outage, the log can have gathered enough for a segment.
 			isDue = t.hasPending(kindPack) && !u.hasSegmentBytes(t)
 		}
+		if t.getRepair() != nil { // The entry of a pack would raise Archive.Uploaded again.
+			isDue = u.kind == kindSegment && !t.isUploading[kindPack]
+		}
 		if !isDue || t.isUploading[u.kind] || !g.isArchivable(t) {
 			continue
 		}
@@ -129,7 +134,7 @@ func (u *upload) start() {
 		}
 		t.isUploading[u.kind], u.parts = true, append(u.parts, p)
 		descriptorBytes += estimateDescriptorBytes(&p.log)
-		u.reservedBytes = min(u.reservedBytes+u.kind.estimatePendingBytes(t.log), u.getLimitBytes())
+		u.reservedBytes = min(u.reservedBytes+u.estimatePendingBytes(t), u.getLimitBytes())
 	}
 	if len(u.parts) == 0 {
 		return
@@ -188,7 +193,8 @@ func (u *upload) storeObject() {
 	}
 	first := parts[0]
 	chain := archive.Chain{Archive: u.archive, TenantID: first.log.TenantID, Head: first.tracker.log.GetArchive().Head}
-	if u.kind == kindSegment && chain.Head != first.head { // An earlier proposal has committed after its timeout.
+	isOutdated := chain.Head != first.head || first.continuation.Repair != first.tracker.getRepair()
+	if u.kind == kindSegment && isOutdated { // An earlier proposal has committed after its timeout, or a check has ended.
 		u.finish(false)
 		return
 	}
@@ -197,6 +203,8 @@ func (u *upload) storeObject() {
 	}
 	if u.kind == kindSegment {
 		u.markLocation(&id, first)
+		first.closeTrimmedGap()
+		chain.Continuation = first.continuation
 	}
 	var sizeBytes int
 	var tenantIDs []uint64
@@ -217,6 +225,9 @@ func (u *upload) storeObject() {
 	}, func(err error) {
 		g.packs.mayExist = g.packs.mayExist || u.kind == kindPack
 		if err != nil {
+			if u.kind == kindSegment && errors.Is(err, objectstore.ErrNotFound) {
+				first.tracker.chain.suspectSegments(nil)
+			}
 			first.tracker.retryAt = u.startedAt + int64(u.config.Interval)
 			u.finish(false)
 			return

@@ -33,7 +33,7 @@ type locationCheck struct {
 	retryAt         time.Duration
 }
 
-// verificationQueue has at most one entry for each locationCheck, which verifies one segment.
+// verificationQueue has at most one entry for each log.
 type verificationQueue struct {
 	local        []func() // Segments whose appends the replicas store. Evictions wait for these, so they have priority.
 	evicted      []func()
@@ -98,9 +98,13 @@ func (g *Group) queueVerification(t *tracker) {
 }
 
 func (s *Service) startVerifications() {
-	q := &s.verifications
+	s.verifications.startJobs(maxVerificationCount)
+	s.chainChecks.startJobs(maxChainCheckCount)
+}
+
+func (q *verificationQueue) startJobs(maxCount int) {
 	for _, waiting := range []*[]func(){&q.local, &q.evicted} {
-		for len(*waiting) > 0 && q.runningCount < maxVerificationCount {
+		for len(*waiting) > 0 && q.runningCount < maxCount {
 			fifo.PopFirst(waiting)()
 		}
 	}
@@ -127,6 +131,9 @@ func (g *Group) verifyNextSegment(t *tracker, check *locationCheck) {
 		s.verifications.runningCount--
 		if check.verification, check.isScheduled = verification, false; err != nil {
 			check.retryAt = s.config.Loop.Now() + s.config.Interval/roundsPerInterval
+		}
+		if errors.Is(err, objectstore.ErrNotFound) {
+			t.chain.suspectSegments(verification.GetNextRange())
 		}
 		isDamaged := errors.Is(err, archive.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound)
 		check.hasFoundDamage = isDamaged || check.hasFoundDamage && err != nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const manifestRequestCount = 32
 type packIndex struct {
 	// heads has each selected tenant's last segment before the first listing, or the zero value. It is then immutable.
 	heads map[uint64]archive.Part
+	// ends is the result of ReadLogEnds before that, or nil if the restore accepts an incomplete copy.
+	ends map[uint64][]archive.LogEnd
 
 	refreshMutex sync.Mutex
 	readNames    map[string]bool
@@ -45,6 +48,14 @@ func runConcurrently[Item any](ctx context.Context, limit int, items []Item, wor
 // loadPacks must precede findState.
 func (s *Source) loadPacks(ctx context.Context) error {
 	index := &s.packs
+	if !s.acceptsUnverifiedCopy {
+		var err error
+		if index.ends, err = retryRequest(s.archive.ReadLogEnds); errors.Is(err, archive.ErrCorrupt) {
+			return fmt.Errorf("%w: without it a restore cannot tell whether the newest objects are missing, and needs --accept-unverified-copy", err)
+		} else if err != nil {
+			return err
+		}
+	}
 	index.heads, index.readNames = map[uint64]archive.Part{}, map[string]bool{}
 	index.parts, index.damaged = map[uint64][]archive.Part{}, map[string]error{}
 	// Most parts of the packs are in the chains too, and all of them might not fit in memory.

@@ -29,7 +29,8 @@ type Selection struct {
 	Names []string
 	// RecoveryCount, unless it is 0, selects each tenant as it was before that many recoveries that discarded some of it.
 	RecoveryCount int
-	// AcceptsUnverifiedCopy also selects the tenants of which the bucket of an earlier URL can have more.
+	// AcceptsUnverifiedCopy also selects the tenants of which the bucket of an earlier URL can have more, and those whose
+	// newest objects are missing.
 	AcceptsUnverifiedCopy bool
 }
 

@@ -118,6 +118,9 @@ func (s *Source) checkComplete(state archivedState) error {
 	if expected := s.packs.heads[entry.Id].GetEndOffset(); endOffset < expected {
 		return fmt.Errorf("its objects end at offset %d, but an earlier listing reached offset %d", endOffset, expected)
 	}
+	if err := state.history.CheckEnds(s.packs.ends[entry.Id]); err != nil {
+		return newUnrestorableError("%w, which the archived cluster had uploaded: copy them, or add --accept-unverified-copy for the earlier state", err)
+	}
 	if hasRestoredLog, err := state.history.HasRestoredLog(); err != nil {
 		return err
 	} else if !hasRestoredLog {

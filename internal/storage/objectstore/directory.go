@@ -187,8 +187,14 @@ func (b directoryBucket) AbortUploads() error {
 	})
 }
 
-func (b directoryBucket) Sync(directory string) error {
-	return b.runOperation(func(*os.Root) error { return vfs.NewOS().SyncContent(b.root, []string{directory}) })
+func (b directoryBucket) Sync(name string) error {
+	parent, baseName := filepath.Split(filepath.Join(b.root, name))
+	return b.runOperation(func(*os.Root) error {
+		if err := vfs.NewOS().SyncContent(parent, []string{baseName}); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return fmt.Errorf("sync %s: %w", name, ErrNotFound)
+	})
 }
 
 func removeFiles(root *os.Root, names []string) error {

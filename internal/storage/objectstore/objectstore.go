@@ -35,13 +35,14 @@ type Bucket interface {
 	// CancelPuts makes the calls of Put that this process is running fail, where a slow link can prolong them without
 	// a bound. It does not block.
 	CancelPuts()
-	// Sync makes durable the objects below directory that another program has copied into the bucket.
-	Sync(directory string) error
+	// Sync makes durable an object, or those below a directory, that another program has copied into the bucket.
+	Sync(name string) error
 	// ListsVersions returns true if FindVersion works, false if the bucket keeps no old versions, and otherwise an error.
 	// existingName is any object that exists.
 	ListsVersions(existingName string) (bool, error)
 	// FindVersion calls isSelected with the versions whose names start with prefix and are above after, in ascending
-	// order of their names. It returns the first selected one, or nil. It omits delete markers.
+	// order of their names. It returns the first selected one, or nil. It omits delete markers, and like List the
+	// objects whose names end with "/", which other tools store for directories.
 	FindVersion(prefix, after string, isSelected func(Version) bool) (*Version, error)
 }
 

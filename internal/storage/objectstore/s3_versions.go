@@ -79,7 +79,7 @@ func (b *s3Bucket) FindVersion(prefix, after string, isSelected func(Version) bo
 					version.DeleteTime = deleteTime
 				}
 			}
-			if isSelected(version) {
+			if !strings.HasSuffix(version.Name, "/") && isSelected(version) {
 				if !version.IsCurrent {
 					version.Lock = b.describeLock(version.Name, listed.VersionId)
 				}

@@ -70,6 +70,16 @@ func TestS3ListsOldVersionsWithTheNullID(t *testing.T) {
 	}
 }
 
+func TestS3OmitsTheVersionsOfDirectoryMarkers(t *testing.T) {
+	bucket := openMockS3(t, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<ListVersionsResult><IsTruncated>false</IsTruncated>"+
+			"<Version><Key>tenants/1/</Key><IsLatest>true</IsLatest></Version></ListVersionsResult>")
+	})
+	if actual, err := bucket.FindVersion("tenants/1/", "", func(Version) bool { return true }); actual != nil || err != nil {
+		t.Errorf("version = %+v, error = %v, expected neither", actual, err)
+	}
+}
+
 // The first page ends between the delete marker of an object and its old version.
 func TestS3ListsVersionsAcrossPagesAndNamesTheirLock(t *testing.T) {
 	const entry = "<%[1]s><Key>b</Key><VersionId>%[2]d</VersionId><LastModified>2026-01-0%[2]dT00:00:00Z</LastModified></%[1]s>"

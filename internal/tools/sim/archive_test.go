@@ -194,7 +194,7 @@ func TestDamagedChainStopsOnlyItsOwnTenant(t *testing.T) {
 		original, err := s.bucket.GetSuffix(name, 2*objectBytes)
 		mustSucceed(err)
 		s.advance(archiveAuditPeriod - s.now%archiveAuditPeriod) // The next audit must find the object again.
-		mustSucceed(s.bucket.Delete(name))
+		mustSucceed(s.bucket.Memory.Put(name, original[:1]))
 		s.store(s.newWrite(damaged, 1, objectBytes))
 		s.tenant = healthy
 		s.archiveSegments(10)

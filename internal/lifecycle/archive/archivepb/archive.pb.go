@@ -30,8 +30,14 @@ type Manifest struct {
 	// A segment has one part, and a pack has one for each of its tenants.
 	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Of a segment: some of the earlier segments of its chain, oldest first, and last the segment itself.
-	Links         []*Link  `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
-	Catalog       *Catalog `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Links   []*Link  `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Catalog *Catalog `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// Of a segment: the chain needs no segment with a lower sequence number. Their appends are trimmed, and later
+	// segments have their keys.
+	FirstSequence uint64 `protobuf:"varint,5,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// Of a segment: the last segments of its chain that a leader has found missing. They can have returned since.
+	Gap           *SequenceRange `protobuf:"bytes,6,opt,name=gap,proto3" json:"gap,omitempty"`
+	LogEnds       []*LogEnd      `protobuf:"bytes,7,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +100,150 @@ func (x *Manifest) GetCatalog() *Catalog {
 	return nil
 }
 
+func (x *Manifest) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *Manifest) GetGap() *SequenceRange {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *Manifest) GetLogEnds() []*LogEnd {
+	if x != nil {
+		return x.LogEnds
+	}
+	return nil
+}
+
+// LogEnd is what the uploads of a tenant had reached in one epoch.
+type LogEnd struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	LogEpoch uint64                 `protobuf:"varint,2,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// They had the fences up to this commit time.
+	KeyTime       int64 `protobuf:"varint,4,opt,name=key_time,json=keyTime,proto3" json:"key_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogEnd) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *LogEnd) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
+func (x *LogEnd) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LogEnd) GetKeyTime() int64 {
+	if x != nil {
+		return x.KeyTime
+	}
+	return 0
+}
+
+// SequenceRange includes both bounds.
+type SequenceRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequenceRange) Reset() {
+	*x = SequenceRange{}
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequenceRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequenceRange) ProtoMessage() {}
+
+func (x *SequenceRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
+func (*SequenceRange) Descriptor() ([]byte, []int) {
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SequenceRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SequenceRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Part has what one log gained between two states.
 type Part struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -125,7 +275,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +287,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +300,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{1}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Part) GetTenantId() uint64 {
@@ -258,7 +408,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +420,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +433,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{2}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Block) GetPosition() uint64 {
@@ -326,7 +476,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +488,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +501,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{3}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Boundary) GetOffset() uint64 {
@@ -391,7 +541,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +553,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +566,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{4}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetLogEpoch() uint64 {
@@ -484,7 +634,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +646,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +659,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{5}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Catalog) GetMetadataVersion() uint64 {
@@ -586,12 +736,23 @@ var File_internal_lifecycle_archive_archivepb_archive_proto protoreflect.FileDes
 
 const file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"2internal/lifecycle/archive/archivepb/archive.proto\x12\x0ffairlog.archive\x1a2internal/engine/metadata/metadatapb/metadata.proto\"\xac\x01\n" +
+	"2internal/lifecycle/archive/archivepb/archive.proto\x12\x0ffairlog.archive\x1a2internal/engine/metadata/metadatapb/metadata.proto\"\xb9\x02\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05parts\x18\x02 \x03(\v2\x15.fairlog.archive.PartR\x05parts\x12+\n" +
 	"\x05links\x18\x03 \x03(\v2\x15.fairlog.archive.LinkR\x05links\x122\n" +
-	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\"\x8d\x04\n" +
+	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\x12%\n" +
+	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x120\n" +
+	"\x03gap\x18\x06 \x01(\v2\x1e.fairlog.archive.SequenceRangeR\x03gap\x122\n" +
+	"\blog_ends\x18\a \x03(\v2\x17.fairlog.archive.LogEndR\alogEnds\"u\n" +
+	"\x06LogEnd\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tlog_epoch\x18\x02 \x01(\x04R\blogEpoch\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x19\n" +
+	"\bkey_time\x18\x04 \x01(\x03R\akeyTime\"9\n" +
+	"\rSequenceRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x8d\x04\n" +
 	"\x04Part\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x02 \x01(\x04R\blogEpoch\x12\x10\n" +
@@ -653,35 +814,39 @@ func file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP() []byt
 	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescData
 }
 
-var file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_lifecycle_archive_archivepb_archive_proto_goTypes = []any{
 	(*Manifest)(nil),                   // 0: fairlog.archive.Manifest
-	(*Part)(nil),                       // 1: fairlog.archive.Part
-	(*Block)(nil),                      // 2: fairlog.archive.Block
-	(*Boundary)(nil),                   // 3: fairlog.archive.Boundary
-	(*Link)(nil),                       // 4: fairlog.archive.Link
-	(*Catalog)(nil),                    // 5: fairlog.archive.Catalog
-	(*metadatapb.Tenant)(nil),          // 6: fairlog.metadata.Tenant
-	(*metadatapb.DeletedName)(nil),     // 7: fairlog.metadata.DeletedName
-	(*metadatapb.ArchiveLocation)(nil), // 8: fairlog.metadata.ArchiveLocation
+	(*LogEnd)(nil),                     // 1: fairlog.archive.LogEnd
+	(*SequenceRange)(nil),              // 2: fairlog.archive.SequenceRange
+	(*Part)(nil),                       // 3: fairlog.archive.Part
+	(*Block)(nil),                      // 4: fairlog.archive.Block
+	(*Boundary)(nil),                   // 5: fairlog.archive.Boundary
+	(*Link)(nil),                       // 6: fairlog.archive.Link
+	(*Catalog)(nil),                    // 7: fairlog.archive.Catalog
+	(*metadatapb.Tenant)(nil),          // 8: fairlog.metadata.Tenant
+	(*metadatapb.DeletedName)(nil),     // 9: fairlog.metadata.DeletedName
+	(*metadatapb.ArchiveLocation)(nil), // 10: fairlog.metadata.ArchiveLocation
 }
 var file_internal_lifecycle_archive_archivepb_archive_proto_depIdxs = []int32{
-	1,  // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
-	4,  // 1: fairlog.archive.Manifest.links:type_name -> fairlog.archive.Link
-	5,  // 2: fairlog.archive.Manifest.catalog:type_name -> fairlog.archive.Catalog
-	2,  // 3: fairlog.archive.Part.append_blocks:type_name -> fairlog.archive.Block
-	2,  // 4: fairlog.archive.Part.key_blocks:type_name -> fairlog.archive.Block
-	3,  // 5: fairlog.archive.Block.start:type_name -> fairlog.archive.Boundary
-	3,  // 6: fairlog.archive.Block.end:type_name -> fairlog.archive.Boundary
-	3,  // 7: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
-	6,  // 8: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
-	7,  // 9: fairlog.archive.Catalog.deleted_names:type_name -> fairlog.metadata.DeletedName
-	8,  // 10: fairlog.archive.Catalog.location:type_name -> fairlog.metadata.ArchiveLocation
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
+	6,  // 1: fairlog.archive.Manifest.links:type_name -> fairlog.archive.Link
+	7,  // 2: fairlog.archive.Manifest.catalog:type_name -> fairlog.archive.Catalog
+	2,  // 3: fairlog.archive.Manifest.gap:type_name -> fairlog.archive.SequenceRange
+	1,  // 4: fairlog.archive.Manifest.log_ends:type_name -> fairlog.archive.LogEnd
+	4,  // 5: fairlog.archive.Part.append_blocks:type_name -> fairlog.archive.Block
+	4,  // 6: fairlog.archive.Part.key_blocks:type_name -> fairlog.archive.Block
+	5,  // 7: fairlog.archive.Block.start:type_name -> fairlog.archive.Boundary
+	5,  // 8: fairlog.archive.Block.end:type_name -> fairlog.archive.Boundary
+	5,  // 9: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
+	8,  // 10: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
+	9,  // 11: fairlog.archive.Catalog.deleted_names:type_name -> fairlog.metadata.DeletedName
+	10, // 12: fairlog.archive.Catalog.location:type_name -> fairlog.metadata.ArchiveLocation
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_lifecycle_archive_archivepb_archive_proto_init() }
@@ -689,14 +854,14 @@ func file_internal_lifecycle_archive_archivepb_archive_proto_init() {
 	if File_internal_lifecycle_archive_archivepb_archive_proto != nil {
 		return
 	}
-	file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc), len(file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

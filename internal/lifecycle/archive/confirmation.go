@@ -1,0 +1,107 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
+	"github.com/hollowmere/fairlog/internal/storage/objectstore"
+)
+
+// A confirmation shows that the bucket has a segment now, durably and with an intact manifest. It uses no cached manifest.
+
+// loadDurableSegment syncs the segment, which an operator can have copied into the bucket.
+func (a *Archive) loadDurableSegment(name string) (segment, error) {
+	s, err := a.loadSegment(name)
+	if err != nil {
+		return segment{}, err
+	}
+	return s, a.bucket.Sync(a.root + name)
+}
+
+// ConfirmSegment confirms the segment of link.
+func (c LogChain) ConfirmSegment(link *archivepb.Link) error {
+	_, err := c.Archive.withoutCachedManifests().loadDurableSegment(c.getChain().getName(getSegmentID(link)))
+	return err
+}
+
+// Confirmation is the result of a check of a chain.
+type Confirmation struct {
+	// LocalLinks starts with the first segment that has appends which the replicas store. Only that one is confirmed.
+	LocalLinks []*archivepb.Link
+	// RecordedGap is the gap in the head's manifest, or nil.
+	RecordedGap *archivepb.SequenceRange
+}
+
+// ConfirmChain confirms the head, the first segment with appends that the replicas store, and the needed segments in
+// each of ranges. It returns a *GapError for the first of them that is missing.
+func (c LogChain) ConfirmChain(ranges ...*archivepb.SequenceRange) (result Confirmation, err error) {
+	c.Archive = c.Archive.withoutCachedManifests()
+	head, err := c.findSegment(func(*archivepb.Link) bool { return false })
+	if err != nil {
+		return result, err
+	}
+	result.RecordedGap = head.gap
+	if offset := c.Log.GetLocalStart().Offset; offset < head.EndOffset {
+		first, err := c.confirmFirst(func(link *archivepb.Link) bool { return link.End.GetOffset() > offset })
+		if err != nil {
+			return result, err
+		}
+		result.LocalLinks = first.listNextLinks()
+	}
+	for _, sequences := range slices.DeleteFunc(slices.Clone(ranges), func(r *archivepb.SequenceRange) bool { return r == nil }) {
+		for sequence := sequences.First; sequence <= min(sequences.Last, head.getLink().Sequence); {
+			found, err := c.confirmFirst(func(link *archivepb.Link) bool { return link.Sequence >= sequence && isNeeded(link, c.Log) })
+			if err != nil {
+				return result, c.extendGap(err)
+			}
+			sequence = found.getLink().Sequence + 1
+		}
+	}
+	return result, nil
+}
+
+// extendGap adds the missing segments that directly follow those of err, so that a trim to its end offset succeeds.
+func (c LogChain) extendGap(err error) error {
+	gap, isGap := errors.AsType[*GapError](err)
+	for isGap {
+		_, nextErr := c.findSegment(func(link *archivepb.Link) bool { return link.End.GetOffset() > gap.EndOffset })
+		next, _ := errors.AsType[*GapError](nextErr)
+		if isGap = next != nil && next.StartOffset <= gap.EndOffset && next.EndOffset > gap.EndOffset; isGap {
+			gap.EndOffset, gap.last = next.EndOffset, next.last
+		}
+	}
+	return err
+}
+
+// FindUnlistedRanges lists one page of the tenant's segments above the base name after, and returns the sequence numbers
+// that it skips. A repair skips some too. nextAfter is "" after the last page.
+func (c LogChain) FindUnlistedRanges(after string) (ranges []*archivepb.SequenceRange, nextAfter string, err error) {
+	names, err := c.Archive.bucket.List(c.Archive.root+getTenantDirectory(c.Log.TenantID), after, objectstore.MaxPageSize)
+	if len(names) == objectstore.MaxPageSize {
+		nextAfter = names[len(names)-1]
+	}
+	var sequences []uint64
+	for _, name := range append(names, after) {
+		var epochComplement, complement uint64
+		if _, err := fmt.Sscanf(name, "%016x-%016x-", &epochComplement, &complement); err == nil && !isBackup(name) {
+			sequences = append(sequences, ^complement)
+		}
+	}
+	slices.Sort(sequences)
+	for index := 1; index < len(sequences); index++ {
+		if sequences[index]-sequences[index-1] > 1 {
+			ranges = append(ranges, &archivepb.SequenceRange{First: sequences[index-1] + 1, Last: sequences[index] - 1})
+		}
+	}
+	return ranges, nextAfter, err
+}
+
+func (c LogChain) confirmFirst(isReached func(*archivepb.Link) bool) (segment, error) {
+	found, err := c.findSegment(isReached)
+	if err != nil {
+		return segment{}, err
+	}
+	return found, c.Archive.bucket.Sync(c.Archive.root + found.ObjectName)
+}
