@@ -173,9 +173,18 @@ func (s *Store) recordBoot() error {
 	for index, epoch := range s.WAL.GetEpochs() {
 		boots[index].epoch = epoch
 	}
-	for len(boots) > minBootCount && boots[0].epoch.EndPosition <= max(s.durable.retainPosition, boots[0].epoch.StartPosition) {
-		boots = boots[1:]
+	var kept []bootRecord
+	writingCount := 0 // Failed starts must not displace the boots that have written, which reveal a rollback.
+	for index, boot := range slices.Backward(boots) {
+		hasWritten := boot.epoch.EndPosition > boot.epoch.StartPosition
+		if hasWritten {
+			writingCount++
+		}
+		if len(boots)-index <= minBootCount || hasWritten && (writingCount <= minBootCount || boot.epoch.EndPosition > s.durable.retainPosition) {
+			kept = append(kept, boot)
+		}
 	}
-	s.history.boots = boots
+	slices.Reverse(kept)
+	s.history.boots = kept
 	return s.directory.writeFile(bootsName, bootsMagic, s.history.encodeBody())
 }

@@ -69,8 +69,9 @@ type Options struct {
 
 // Boot is one Open of a directory.
 type Boot struct {
-	ID     uint64 // Random, never zero.
-	Number uint64 // Counts up from 1.
+	ID            uint64 // Random, never zero.
+	Number        uint64 // Counts up from 1.
+	StartPosition uint64 // In the WAL.
 	// EndPosition is the durable WAL end that the next boot recovered. For the current boot it is
 	// the durable position now.
 	EndPosition uint64
@@ -119,11 +120,11 @@ func (s *Store) GetIOScheduler() *ioscheduler.Scheduler { return s.ioScheduler }
 // GetDiskID returns the ID of the directory's content.
 func (s *Store) GetDiskID() uint64 { return s.identity.DiskID }
 
-// GetBoots returns at least the last 1,000 boots, oldest first and the current one last.
+// GetBoots returns at least the last 1,000 boots and the last 1,000 that have written, oldest first and the current one last.
 func (s *Store) GetBoots() []Boot {
 	boots := make([]Boot, len(s.history.boots))
 	for index, boot := range s.history.boots {
-		boots[index] = Boot{ID: boot.id, Number: boot.number, EndPosition: boot.epoch.EndPosition}
+		boots[index] = Boot{ID: boot.id, Number: boot.number, StartPosition: boot.epoch.StartPosition, EndPosition: boot.epoch.EndPosition}
 		boots[index].IsEmpty = index < len(boots)-1 && boot.epoch.EndPosition == boot.epoch.StartPosition
 	}
 	boots[len(boots)-1].EndPosition = s.WAL.GetDurablePosition()

@@ -67,8 +67,9 @@ func TestBootHistoryIsBoundedAndKeepsReplayedEpochs(t *testing.T) {
 		t.Fatalf("end offset = %d, expected 1", actual)
 	}
 	f.loop.Advance(3 * testInterval)
-	if f.restartStore(); len(f.GetBoots()) != minBootCount {
-		t.Fatalf("boot count = %d, expected %d", len(f.GetBoots()), minBootCount)
+	f.restartStore()
+	if boots := f.GetBoots(); len(boots) != minBootCount+1 || boots[0].IsEmpty || !boots[1].IsEmpty {
+		t.Fatalf("%d boots start with %+v, expected the one that has written and the last %d", len(boots), boots[:2], minBootCount)
 	}
 }
 

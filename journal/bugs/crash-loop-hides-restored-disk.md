@@ -12,8 +12,11 @@ whatever its position. It takes a copy whose checkpoint covers its whole WAL, su
 **Fix.** WAL positions never decrease within one history, so such a mark must not lie beyond the end of the oldest kept boot.
 Keeping every boot instead would let a crash loop grow the file without a bound.
 
-**Limits.** The rollback stays hidden if the forgotten boots have written as much WAL as the witness saw beyond the copy, without ever meeting it.
+**Second fix.** The rollback stayed hidden if a forgotten boot had written as much WAL as the witness saw beyond the copy, without ever meeting it. A disk now also keeps the last 1,000 boots that have written, so failed starts displace none of those.
+The mark of a boot that is forgotten between two kept ones must not lie beyond the start of the later one.
 
-**Cost.** None.
+**Limit.** It takes 1,000 boots that write, none of which meets the witness.
 
-**Test.** `TestMarkOfAForgottenBootIsComparedByPosition`.
+**Cost.** The file can have twice as many boots.
+
+**Tests.** `TestMarkOfAForgottenBootIsComparedByPosition`, `TestMarkOfABootBetweenTwoKeptOnesIsComparedByPosition` and `TestBootHistoryIsBoundedAndKeepsReplayedEpochs`.

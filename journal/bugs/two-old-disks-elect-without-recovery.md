@@ -11,3 +11,5 @@
 **Cost and limit.** An old disk waits while a rebooted voter cannot reach the third. Nodes of format version 2 do not send the field. Two old disks of which nobody can refute one are not detected, and are beyond guarantee 1.
 
 **Test.** `TestOldDiskWaitsUntilASecondOneHasMetItsWitnesses`.
+
+**Why no fix exists for those.** Two nodes whose disks are restored to one moment, and whose machines have rebooted, have exactly the state of two nodes that lost power at that moment. If the third has witnessed nothing later, so has it. The cluster must resume in the second case, and gets equal inputs in the first.

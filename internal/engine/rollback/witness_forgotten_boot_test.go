@@ -19,6 +19,17 @@ func TestMarkOfAForgottenBootIsComparedByPosition(t *testing.T) {
 	}
 }
 
+func TestMarkOfABootBetweenTwoKeptOnesIsComparedByPosition(t *testing.T) {
+	boots := []storage.Boot{{ID: 1, Number: 1, EndPosition: 100}, {ID: 2, Number: 5, StartPosition: 100, EndPosition: 300}, {ID: 3, Number: 6}}
+	for mark, expected := range map[WitnessMark]bool{
+		{BootID: 9, BootNumber: 3, Position: 100}: true, {BootID: 9, BootNumber: 3, Position: 101}: false, {BootID: 9, BootNumber: 5, Position: 100}: false,
+	} {
+		if actual := mark.IsWithin(boots); actual != expected {
+			t.Errorf("IsWithin of %+v = %t, expected %t", mark, actual, expected)
+		}
+	}
+}
+
 // Each shard passes the position of its own last record.
 func TestLowerPositionLeavesBothMarks(t *testing.T) {
 	n, continuity := startNode(1, 10), &ContinuityMark{words: make([]uint64, markWordCount)}

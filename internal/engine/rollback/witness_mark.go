@@ -33,6 +33,11 @@ func (m WitnessMark) IsWithin(boots []storage.Boot) bool {
 			return index == len(boots)-1 || m.Position <= boot.EndPosition
 		}
 	}
-	// Failed starts can displace any boot from boots. Positions never decrease within one history.
+	// Positions never decrease within one history. The boots that are forgotten between two others have written nothing.
+	for index := 1; index < len(boots); index++ {
+		if boots[index-1].Number < m.BootNumber && m.BootNumber < boots[index].Number {
+			return m.Position <= boots[index].StartPosition
+		}
+	}
 	return m.BootNumber < boots[0].Number && m.Position <= boots[0].EndPosition
 }
