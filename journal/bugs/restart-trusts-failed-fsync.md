@@ -11,6 +11,8 @@
 **Failed attempt.** The eviction alone (c27aeae) failed the finder's run, whose file system has its own cache. macOS has no such call either. The rewrite alone, which the finder proposed,
 is not enough after ENOSPC: it fails again, and a full node must start.
 
-**Cost and limit.** A start writes its last flushes again. A filesystem with its own cache that is still full at the restart is not covered.
+**A full disk.** The start at first ignored an `ENOSPC` of the rewrite, so a filesystem with its own cache that was still full kept unsynced frames. That error now makes the start release a reserve and try again, like any other write.
+
+**Cost.** A start writes its last flushes again. A copy-on-write filesystem that has no space for them even without the reserves keeps the node from starting.
 
 **Test.** `TestRestartMakesTheFramesOfAFailedSyncDurable`, and `TestFallbackFromDirectEvictsCleanPages`, which cannot run on tmpfs.

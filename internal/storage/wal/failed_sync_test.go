@@ -48,6 +48,16 @@ func TestRestartMakesTheFramesOfAFailedSyncDurable(t *testing.T) {
 
 	options := f.options
 	options.FS, options.Epochs, options.Salt = cachedFS{disk, f.disk}, f.savedEpochs, 1
+	disk.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if _, err := Open(options); !vfs.IsNoSpace(err) {
+		t.Fatalf("error = %v without space for the frames, expected ENOSPC", err)
+	}
+	disk.SetHook(nil)
 	restarted, err := Open(options)
 	disktest.Check(err)
 	if f.disk, f.savedEpochs = disk, restarted.GetEpochs(); f.savedEpochs[0].EndPosition != expectedEnd {

@@ -187,8 +187,8 @@ func (l layout) recoverEpoch(epoch *Epoch, numbers []uint64, syncedPosition uint
 	if epoch.EndPosition = frames.end; epoch.EndPosition == epoch.StartPosition {
 		return nil
 	}
-	// A full copy-on-write filesystem refuses the rewrite, and the node must start to free space.
-	if err := l.rewriteBlocks(window, syncedPosition, epoch.EndPosition); err != nil && !vfs.IsNoSpace(err) {
+	// A full copy-on-write filesystem refuses the rewrite. The caller then frees space, and opens the WAL again.
+	if err := l.rewriteBlocks(window, syncedPosition, epoch.EndPosition); err != nil {
 		return err
 	}
 	return l.syncSegments(l.getNumber(syncedPosition), l.getNumber(epoch.EndPosition))
