@@ -78,6 +78,10 @@ func runDev(command *cobra.Command, options localcluster.Options) error {
 	if err := localcluster.RecordDirectory(cluster.GetDirectory()); err != nil {
 		fmt.Fprintf(errorOutput, "other commands need --cluster-file, because the directory was not recorded: %v\n", err)
 	}
+	for _, nodeID := range cluster.GetUnconfirmedNodeIDs() {
+		fmt.Fprintf(errorOutput, "Node %d waits beside a lost disk, and its data directory may not be as the node left it. If it was not restored, "+
+			"run 'fairlog node confirm-disk %[1]d'. Otherwise add --accept-data-loss. 'fairlog status' names any other node that waits.\n", nodeID)
+	}
 	printDevCluster(command, cluster)
 	<-command.Context().Done()
 	return cluster.Stop()
@@ -96,6 +100,10 @@ func printDevCluster(command *cobra.Command, cluster *localcluster.Cluster) {
 	for _, node := range description.Nodes {
 		fmt.Fprintf(output, "node %d  zone %s  pid %d  gRPC %s  %s://%s\n", node.ID, node.Zone, node.PID, node.GRPCAddress, scheme, node.HTTPAddress)
 	}
-	fmt.Fprintf(output, "The cluster is ready. Its admin token is in %s. Press Ctrl-C to stop it.\n",
+	state := "is ready"
+	if len(cluster.GetUnconfirmedNodeIDs()) > 0 {
+		state = "waits for a confirmation"
+	}
+	fmt.Fprintf(output, "The cluster %s. Its admin token is in %s. Press Ctrl-C to stop it.\n", state,
 		filepath.Join(cluster.GetDirectory(), localcluster.DescriptionFileName))
 }

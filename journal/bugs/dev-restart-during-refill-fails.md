@@ -11,6 +11,6 @@
 A model that tested the core found the same failure after a node's directory had been deleted while the cluster was stopped. An empty directory cannot be registered without a quorum, so it does not yet count as lost.
 The start now confirms the others beside an unregistered member too. That failed at first, because such a node reported no problem until a registration had been refused. It now reports `node_unregistered` while it waits.
 
-**Cost.** In a `dev` cluster, a disk that was restored unnoticed beside a lost one votes, as it did before that rule.
+**Cost.** In a `dev` cluster, a disk that was restored unnoticed beside a lost one voted, [until the launcher compared the directories](dev-confirms-restored-disk.md).
 
 **Tests.** `TestLocalClusterRestartsDuringARefill`, `TestLocalClusterRestartsAfterADataDirectoryWasDeleted`.

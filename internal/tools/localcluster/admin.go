@@ -136,7 +136,12 @@ func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
 	}
 	if err := c.waitForStatus(ctx, Exit.isRemoval, func(status *fairlogv1.GetStatusResponse, nodeIDs []uint32) error {
 		members = status.GetNodes()
-		c.confirmDisksBesideLostVoters(ctx, members)
+		if unconfirmedIDs := c.confirmDisksBesideLostVoters(ctx, members); len(unconfirmedIDs) > 0 {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.unconfirmedIDs = unconfirmedIDs
+			return nil
+		}
 		return CheckReady(status, slices.DeleteFunc(nodeIDs, isRemoved))
 	}); err != nil {
 		return err
@@ -155,7 +160,8 @@ func (c *Cluster) waitUntilMembersReady(ctx context.Context) error {
 
 // confirmDisksBesideLostVoters resumes the groups that have lost a disk, before or after Stop deleted the continuity marks.
 // No answer can clear their voters, and no operator can reach them before the start ends. The caller repeats the call.
-func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*fairlogv1.NodeStatus) {
+// It skips and returns the nodes whose data directories can have been restored.
+func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*fairlogv1.NodeStatus) (unconfirmedIDs []uint32) {
 	hasEmptyMember := slices.ContainsFunc(members, func(member *fairlogv1.NodeStatus) bool {
 		return slices.ContainsFunc(member.GetReport().GetProblems(), func(problem *fairlogv1.Problem) bool { return problem.Kind == "node_unregistered" })
 	})
@@ -163,10 +169,15 @@ func (c *Cluster) confirmDisksBesideLostVoters(ctx context.Context, members []*f
 		return hasEmptyMember && problem.Kind == rollback.KindUnconfirmed || strings.Contains(problem.Message, lostVoterText)
 	}
 	for _, member := range members {
-		if service, err := c.GetClusterService(member.Id); err == nil && slices.ContainsFunc(member.GetReport().GetProblems(), isBesideLostVoter) {
-			_, _ = service.ConfirmDisk(ctx, &fairlogv1.ConfirmDiskRequest{NodeId: member.Id})
+		switch n, err := c.getNode(member.Id); {
+		case err != nil || !slices.ContainsFunc(member.GetReport().GetProblems(), isBesideLostVoter):
+		case n.isUnchanged:
+			_, _ = fairlogv1.NewClusterServiceClient(n.connection).ConfirmDisk(ctx, &fairlogv1.ConfirmDiskRequest{NodeId: member.Id})
+		default:
+			unconfirmedIDs = append(unconfirmedIDs, member.Id)
 		}
 	}
+	return unconfirmedIDs
 }
 
 // waitForStatus polls until check accepts the status and the IDs of the running nodes.

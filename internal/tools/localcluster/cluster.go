@@ -41,16 +41,17 @@ type Cluster struct {
 	lockFile   *os.File
 	watchdog   *watchdog
 
-	mutex       sync.Mutex
-	spec        metadata.Spec
-	nodes       []*node // In the order of spec.Nodes.
-	exits       []Exit
-	isDescribed bool // cluster.json has been written.
-	isStopped   bool
+	mutex          sync.Mutex
+	spec           metadata.Spec
+	nodes          []*node // In the order of spec.Nodes.
+	exits          []Exit
+	isDescribed    bool // cluster.json has been written.
+	isStopped      bool
+	unconfirmedIDs []uint32 // See GetUnconfirmedNodeIDs.
 }
 
 // Start creates or restarts a cluster. It returns when every node is ready and every group has
-// a leader, after it has written cluster.json. ctx applies to the start only; call Stop to end the cluster.
+// a leader, or GetUnconfirmedNodeIDs has a node, after it has written cluster.json. ctx applies to the start only; call Stop to end the cluster.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
@@ -132,6 +133,9 @@ func (c *Cluster) removeDescription() error {
 	}
 	return nil
 }
+
+// GetUnconfirmedNodeIDs returns the nodes whose disks the start has left to the operator. The cluster was then not ready.
+func (c *Cluster) GetUnconfirmedNodeIDs() []uint32 { return c.unconfirmedIDs }
 
 // GetDirectory returns the absolute path of the cluster's directory.
 func (c *Cluster) GetDirectory() string { return c.directory }

@@ -28,6 +28,7 @@ const logTailBytes = 4096
 const removalText = "was removed from the cluster"
 
 type node struct {
+	isUnchanged bool            // The result of isUnchangedSinceExit before its first start.
 	description NodeDescription // Immutable while the node runs; PID is 0.
 	connection  *grpc.ClientConn
 	process     *process // Protected by Cluster.mutex. nil while the node is down.
@@ -66,6 +67,7 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	isUnchanged := c.isUnchangedSinceExit(nodeSpec.ID)
 	// The directories move only together, so confirmDisksBesideLostVoters must succeed on any machine.
 	_ = os.Remove(filepath.Join(c.getDataDirectory(nodeSpec.ID), storage.MarkLocationFileName))
 	connection, err := newConnection(nodeSpec.GRPCAddress, c.GetAdminToken, c.clientTLS)
@@ -74,7 +76,7 @@ func (c *Cluster) registerNode(nodeSpec metadata.NodeSpec) (*node, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	n := &node{connection: connection, description: NodeDescription{
+	n := &node{connection: connection, isUnchanged: isUnchanged, description: NodeDescription{
 		ID:            nodeSpec.ID,
 		Zone:          nodeSpec.Zone,
 		GRPCAddress:   nodeSpec.GRPCAddress,
@@ -200,6 +202,9 @@ func (c *Cluster) waitForExit(n *node, p *process, command *exec.Cmd) {
 		LogTail: readLogTail(n.description.LogFile),
 	}
 	c.mutex.Lock()
+	if hasStarted := c.isDescribed && len(c.unconfirmedIDs) == 0; !c.options.Temporary && (n.isUnchanged || hasStarted) {
+		c.recordExit(n.description.ID)
+	}
 	n.process = nil
 	c.updateWatchdogLocked()
 	isUnexpected := !p.isStopping
