@@ -35,7 +35,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 - An eviction reads one or two manifests, and in a directory bucket syncs the segment and its directories. An append does nothing more.
 - Records stay on the disks until the newest one of their segment has the local age.
 - An hourly audit of each tenant: one listing, and two to four manifests. A tenant with a gap is audited every minute.
-- The metadata leader lists the catalogs every minute, and replaces a lost one.
+- The metadata leader lists the catalogs every minute. It replaces a lost one, and repeats the erasures that it remembers.
 
 ## What the simulator found
 

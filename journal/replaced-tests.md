@@ -751,3 +751,15 @@ A model that wrote none of them read these changes. It ran no mutation, and its 
 |---|---|
 | `TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting` | It required [a trim that nothing showed to be committed](bugs/recovery-applies-trim-after-hold.md). `TestRecoveryKeepsOrListsAnUnappliedTrim` requires it if the archive has it, and its listing otherwise |
 | The simulator's audit of the bucket | Stricter: it skipped every tenant that had been through a recovery. It now skips only a running recovery, and a tenant whose objects a script has damaged |
+
+## Chains that lack segments
+
+A leader now [uploads again](archive-gaps.md) the appends of a missing segment. No other model has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `TestDamagedChainStopsOnlyItsOwnTenant` | Truncates the head instead of deleting it. The assertions are the same, and `archive_loss_test.go` covers the deletion |
+| The users of `continueInDamagedCopy` | The segment is damaged from the start. It used to be missing for 5 s first, in which it is now replaced |
+| `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | Waits for the eviction of the record that the copy lacks. The assertions are the same |
+| `TestBootHistoryIsBoundedAndKeepsReplayedEpochs` | Expects one more boot: the one that has written |
+| The users of `expectNoCopyAtEraseTime` | The archive must confirm within the same 20 s, and the bucket is checked then too. `erase_time` gets 60 s more, because a node that has just erased a moved replica pauses by design. With the earlier archiver, that failed 5 of 30 script seeds |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -56,6 +57,7 @@ Retention is suspended until 'fairlog token accept-earlier'. So are earlier toke
 		if err != nil {
 			return err
 		}
+		printArchiveAge(command, results)
 		return printRestoreResults(command, source.ID, results)
 	})
 	return command
@@ -96,6 +98,19 @@ func runRestore(command *cobra.Command, run *restore.Restore) ([]restore.Result,
 		printNotice("The retention of restored tenants is suspended")
 	}
 	return results, err
+}
+
+// printArchiveAge lets the operator recognize an outdated bucket, which nothing in that bucket reveals.
+func printArchiveAge(command *cobra.Command, results []restore.Result) {
+	var newest time.Time
+	for _, result := range results {
+		if result.ChangeTime.After(newest) {
+			newest = result.ChangeTime
+		}
+	}
+	if !newest.IsZero() {
+		fmt.Fprintf(command.ErrOrStderr(), "The newest change of these tenants in this bucket is from %s (%s).\n", newest.UTC().Format(time.RFC3339), humanize.Time(newest))
+	}
 }
 
 func printRestoreResults(command *cobra.Command, archiveID string, results []restore.Result) error {

@@ -22,5 +22,5 @@ func TestRestoreRefusesACopyWithoutTheNewestObjects(t *testing.T) {
 	}
 	target := startRestoreTarget(t)
 	target.checkCommand("restore --archive-url "+address, "", exitFailure, "the bucket lacks the objects with its offsets 0 to 0")
-	target.checkCommand("restore --accept-unverified-copy --archive-url "+address, "", 0, "restored")
+	target.checkCommand("restore --accept-unverified-copy --archive-url "+address, "", 0, "in this bucket is from")
 }

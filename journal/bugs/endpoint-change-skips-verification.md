@@ -10,6 +10,6 @@
 
 **Cost.** Another name of the same server causes a verification, as it does in the URL.
 
-**Limit.** A DNS name, a mount or a symbolic link that leads to another copy under the same URL is not noticed.
+**Left at first.** A DNS name, a mount or a symbolic link that leads to another copy under the same URL [was not noticed](outdated-bucket-under-same-url-loses-records.md).
 
 **Test.** `TestEndpointFromTheEnvironmentIsPartOfTheArchiveURL`.

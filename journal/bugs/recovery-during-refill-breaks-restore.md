@@ -10,4 +10,4 @@
 
 **Tests.** `TestSkipKeepsItsBoundaryAcrossARestart`.
 
-**Cost.** None. An archive that already has such a log is not repaired.
+**Cost.** None. An archive that already has such a log is not repaired, and no repair was tried: the wrong byte positions are in the stored appends. Its restore fails with an error.

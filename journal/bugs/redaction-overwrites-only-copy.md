@@ -14,7 +14,7 @@
 
 **Failed attempt.** A backup with its own name in its manifest. It is listed first, so by its code the restore of release 77f9a9b would take it for the head and restore a short log.
 
-**Left.** A deposed leader's late upload can bring back expired appends until the next leader's first expiry. It has every retained one.
+**A late upload** of a deposed leader can bring back expired appends. It has every retained one. They stayed until the next leader's first expiry, and now leave with a daily full pass: `TestExpiredSegmentsThatALateUploadBringsBackLeaveTheBucketWithinADay`.
 
 ## A block that fit no encoding kept its expired appends
 

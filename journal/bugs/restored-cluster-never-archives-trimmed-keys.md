@@ -10,4 +10,7 @@
 
 **Tests.** `TestFirstExportOfARestoredLogHasEveryImportedKey`.
 
-**Cost.** None. An archive that already lacks those keys is not repaired.
+**Archives that already lacked those keys.** The [hourly audit](../archive-gaps.md) reads a chain's oldest segment. If a release before format version 3 has stored it, the leader exports all keys once more, and the next manifests record that. It needs format version 5.
+`TestKeysAreExportedOnceMoreForAChainFromBeforeFormatVersion3` shows it on rewritten segments, not on an archive of 77f9a9b.
+
+**Cost.** One export of the fences and trimmed keys of each such log.

@@ -6,6 +6,6 @@
 
 **Fix.** The names that AWS reserves for directory buckets are refused in the URL. From any other server, a listing whose keys descend is an error.
 
-**Limit.** A listing of one key cannot show its order. Such a server is noticed at a longer listing, such as that of a group's packs.
+**Left at first.** A listing of one key cannot show its order, so [a restore could take an old catalog](unordered-listing-restores-old-state.md).
 
 **Tests.** `TestOpenNamesTheMistakeOfAURL`, `TestUnorderedS3ListingIsAnError`.

@@ -15,3 +15,10 @@ Until the change, the cluster does not know of the copy.
 **Cost.** One listing of `deleted/` and one more sweep in each term of the metadata group, in a cluster whose URL has changed.
 
 **Test.** `TestTenantThatWasErasedAfterTheCopyLeavesTheNewBucket`.
+
+## Under the same URL
+
+A bucket that was rolled back brought erased tenants back too. Each metadata leader now repeats the remembered erasures whatever the URL, and again when the bucket has lost its catalog: `TestTenantThatARollbackOfTheBucketBringsBackIsErasedAgain`.
+
+Repeating all erasures instead of the last 1,000 was not built. The metadata would have to keep every deleted ID for good, because a tenant that it merely lacks can be one that a recovery has lost, whose objects must stay.
+A move copies `deleted/` from the old bucket, so the limit applies only if that is lost or rolled back, and over 1,000 tenants were erased since the copy.

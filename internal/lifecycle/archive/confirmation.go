@@ -32,6 +32,9 @@ type Confirmation struct {
 	LocalLinks []*archivepb.Link
 	// RecordedGap is the gap in the head's manifest, or nil.
 	RecordedGap *archivepb.SequenceRange
+	// MayLackKeys is set if a segment of the ranges is from before format version 3, and no export of all keys has
+	// followed. That release could omit the keys that a restore had imported.
+	MayLackKeys bool
 }
 
 // ConfirmChain confirms the head, the first segment with appends that the replicas store, and the needed segments in
@@ -56,6 +59,7 @@ func (c LogChain) ConfirmChain(ranges ...*archivepb.SequenceRange) (result Confi
 			if err != nil {
 				return result, c.extendGap(err)
 			}
+			result.MayLackKeys = result.MayLackKeys || found.PreviousKeyTime == nil && head.firstSequence == 0
 			sequence = found.getLink().Sequence + 1
 		}
 	}

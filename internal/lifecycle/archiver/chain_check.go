@@ -32,6 +32,7 @@ type chainState struct {
 	suspected, recorded *archivepb.SequenceRange
 	listedName          string            // The next audit lists the segments that follow it.
 	gap                 *archive.GapError // No repair can close it.
+	mayLackKeys         bool              // See archive.Confirmation.
 	// repair is valid while the log's head and local start are those of repaired.
 	repair   *archive.Repair
 	repaired groupstate.Archive
@@ -54,9 +55,10 @@ func (t *tracker) getRepair() *archive.Repair {
 	return t.chain.repair
 }
 
-// hasTrimmedGap reports whether the chain of an active log lacks only keys, which the key index has.
-func (s *Service) hasTrimmedGap(t *tracker) bool {
-	return t.chain.gap != nil && t.chain.gap.EndOffset <= t.log.Start.Offset && t.log.Phase == groupstate.Active && s.mayRepairChains()
+// needsKeyExport reports whether the chain of an active log can lack keys, which the key index has.
+func (s *Service) needsKeyExport(t *tracker) bool {
+	hasTrimmedGap := t.chain.gap != nil && t.chain.gap.EndOffset <= t.log.Start.Offset
+	return (hasTrimmedGap || t.chain.mayLackKeys) && t.log.Phase == groupstate.Active && s.mayRepairChains()
 }
 
 // mayRepairChains reports whether every replica lowers Archive.Uploaded with a repair, and every reader knows first_sequence.
@@ -73,16 +75,19 @@ func (s *Service) planSegment(t *tracker) (from groupstate.Progress, continuatio
 	if t.chain.gap != nil {
 		continuation.Gap = t.chain.gap.GetRange()
 	}
-	if s.hasTrimmedGap(t) {
+	if s.needsKeyExport(t) {
 		from.KeyTime = 0 // It exports all keys.
 	}
 	return from, continuation
 }
 
-// closeTrimmedGap lets the chain start after its gap, if p ends an export of all keys that has followed the gap's trim.
-func (p *part) closeTrimmedGap() {
-	gap := p.tracker.chain.gap
-	if p.upload.hasTrimmedGap(p.tracker) && p.from.KeyTime == 0 && !p.manifest.LacksKeys && p.log.Phase == groupstate.Active && gap.EndOffset <= p.log.Start.Offset {
+// markKeyExport records that p ends an export of all keys. The chain then starts after a gap whose trim has preceded it.
+func (p *part) markKeyExport() {
+	if !p.upload.needsKeyExport(p.tracker) || p.from.KeyTime != 0 || p.manifest.LacksKeys || p.log.Phase != groupstate.Active {
+		return
+	}
+	p.continuation.FirstSequence = 1
+	if gap := p.tracker.chain.gap; gap != nil && gap.EndOffset <= p.log.Start.Offset {
 		p.continuation.FirstSequence = gap.GetRange().Last + 1
 	}
 }
@@ -96,7 +101,8 @@ func (p *part) recordSegment() {
 	if p.continuation.Repair != nil {
 		t.coveredAt, t.locationCheck = [kindCount]int64{}, nil
 	}
-	if p.continuation.FirstSequence != 0 {
+	t.chain.mayLackKeys = t.chain.mayLackKeys && p.continuation.FirstSequence == 0
+	if p.continuation.FirstSequence > 1 {
 		t.chain.gap, t.locationCheck = nil, nil
 		t.chain.suspectSegments(nil)
 	}
@@ -213,6 +219,7 @@ func (g *Group) recordCheck(t *tracker, result archive.Confirmation, gap *archiv
 		}
 		return
 	case len(ranges) > 0:
+		c.mayLackKeys = c.mayLackKeys || result.MayLackKeys
 		if c.gap = gap; c.suspected == ranges[0] {
 			c.suspected = nil
 		}

@@ -92,7 +92,7 @@ func (c *coordinator) detectLostCatalog(a *archive.Archive) {
 		return err
 	}, func(err error) {
 		if err == nil && actual < expected {
-			c.catalogVersion, c.markedVersion, c.markedNonce = 0, 0, 0
+			c.catalogVersion = 0
 		}
 	})
 }
@@ -138,6 +138,9 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 		if err != nil || c.group.hasEnded {
 			c.isWriting = false
 			return
+		}
+		if c.catalogName != "" && !slices.Contains(earlierNames, c.catalogName) { // See detectLostCatalog.
+			c.markedVersion, c.markedNonce = 0, 0
 		}
 		c.group.term.ConfirmReads(func(failure *fairlogv1.Failure) {
 			if c.isWriting = failure == nil; c.isWriting {

@@ -50,12 +50,13 @@ func (c *coordinator) markDeletions(a *archive.Archive) {
 	}, func(error) { c.isMarking, c.markedVersion = false, markedVersion })
 }
 
-// markEarlierErasures repeats the erasures that the metadata remembers, because the bucket can be a copy from before them.
+// markEarlierErasures repeats the erasures that the metadata remembers, because the bucket can be a copy from before them,
+// also under the same URL.
 func (c *coordinator) markEarlierErasures(a *archive.Archive) {
 	state, nonce := c.config.Metadata, c.verifiedNonce
 	var tenantIDs []uint64
 	for _, deletion := range state.ListErased(metadata.ArchiveNodeID) {
-		if deletion.TenantId < state.GetArchiveLocation().GetNextId() && state.GetTenant(deletion.TenantId) == nil {
+		if state.GetTenant(deletion.TenantId) == nil {
 			tenantIDs = append(tenantIDs, deletion.TenantId)
 		}
 	}

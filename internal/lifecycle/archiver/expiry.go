@@ -9,24 +9,28 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 )
 
+// fullExpiryIntervals is a day at DefaultInterval.
+const fullExpiryIntervals = 24 * maxSegmentDelayIntervals
+
 // deleteExpiredSegments removes, once in maxSegmentDelayIntervals, what the logs' heads no longer need.
 func (g *Group) deleteExpiredSegments(now time.Duration) {
 	if now >= g.nextExpiryAt {
 		g.nextExpiryAt = math.MaxInt64
-		g.resetExpiryAfterURLChange()
+		g.resetExpiry(now)
 		g.expireLogs(g.state.ListLogIDs())
 	}
 }
 
-// resetExpiryAfterURLChange makes the next pass a full one for the logs that precede the location. The operator's copy
-// of the earlier bucket can restore their expired appends, and no node learns when that copy has ended.
-func (g *Group) resetExpiryAfterURLChange() {
-	location := g.service.config.Metadata.GetArchiveLocation()
-	if location.GetFollowsUpgrade() {
-		return
+// resetExpiry makes the next pass a full one for the logs that precede the location. The operator's copy of the earlier
+// bucket can restore their expired appends, and no node learns when that copy has ended. A late upload or a rollback
+// of the bucket can do so for any log, so it resets all of them once in fullExpiryIntervals.
+func (g *Group) resetExpiry(now time.Duration) {
+	location, isFull := g.service.config.Metadata.GetArchiveLocation(), now >= g.nextFullExpiryAt
+	if isFull {
+		g.nextFullExpiryAt = now + fullExpiryIntervals*g.service.config.Interval
 	}
 	for _, t := range g.trackers {
-		if t.log.TenantID < location.GetNextId() {
+		if isFull || t.log.TenantID < location.GetNextId() && !location.FollowsUpgrade {
 			t.expired = groupstate.Progress{}
 		}
 	}

@@ -39,10 +39,11 @@ type Group struct {
 	startedAt  time.Duration
 	hasEnded   bool
 
-	trackers     map[uint64]*tracker // By log ID.
-	nextScanAt   time.Duration
-	nextRoundAt  time.Duration
-	nextExpiryAt time.Duration
+	trackers         map[uint64]*tracker // By log ID.
+	nextScanAt       time.Duration
+	nextRoundAt      time.Duration
+	nextExpiryAt     time.Duration
+	nextFullExpiryAt time.Duration
 	// nextRollbackAt bounds the frequency of suspectRollback.
 	nextRollbackAt time.Duration
 	listedNonces   map[uint64]uint64 // By tenant ID, the last location at which recordUnarchivedTenants has listed it.
@@ -238,7 +239,7 @@ func (g *Group) lacksEpoch(log *groupstate.Log) bool {
 
 // needsNewHead reports whether a log needs a segment even if that is empty.
 func (g *Group) needsNewHead(t *tracker) bool {
-	return g.lacksEpoch(t.log) || t.getRepair() != nil || g.service.hasTrimmedGap(t) ||
+	return g.lacksEpoch(t.log) || t.getRepair() != nil || g.service.needsKeyExport(t) ||
 		t.log.Phase == groupstate.Active && g.service.needsLocationSegment(t)
 }
 

@@ -203,7 +203,7 @@ func (u *upload) storeObject() {
 	}
 	if u.kind == kindSegment {
 		u.markLocation(&id, first)
-		first.closeTrimmedGap()
+		first.markKeyExport()
 		chain.Continuation = first.continuation
 	}
 	var sizeBytes int

@@ -55,6 +55,8 @@ type Result struct {
 	ArchivedTenantID uint64 `json:"archivedTenantId,string"`
 	EndOffset        uint64 `json:"endOffset,string"`
 	Error            string `json:"error,omitempty"`
+	// ChangeTime is that of the newest append, fence or catalog of the selected state, or zero.
+	ChangeTime time.Time `json:"-"`
 }
 
 // Run restores the tenants of Source. The failure of a tenant does not stop the others. A Result without an Error means
@@ -187,6 +189,8 @@ func (t *tenantRestore) selectState(ctx context.Context) error {
 		return fmt.Errorf("an object is missing: the others end at offset %d, expected at least %d", endOffset, t.foundOffset)
 	}
 	t.result.ArchivedTenantID, t.foundOffset = state.entry.Id, state.history.Log.EndOffset
+	log := &state.history.Log
+	t.result.ChangeTime = time.Unix(0, max(state.catalog.Time, log.Timeline.Cuts.FindDate(log.LastTime)))
 	for _, catalog := range []*indexedCatalog{t.firstCatalog, state.catalog} {
 		if err := t.clusterState.sendCatalog(ctx, t.Client.Cluster(), t.Source.ID, catalog); err != nil {
 			return err

@@ -13,12 +13,17 @@ import (
 
 // continueInCopy restarts all nodes with another URL, whose bucket lacks the object with name. It returns that object.
 func (s *script) continueInCopy(name string) []byte {
+	return s.continueInChangedCopy(name, func([]byte) { mustSucceed(s.bucket.Delete(name)) })
+}
+
+// continueInChangedCopy is continueInCopy with a call of change in place of the deletion.
+func (s *script) continueInChangedCopy(name string, change func(object []byte)) []byte {
 	for _, m := range s.machines {
 		m.stopNode(false)
 	}
 	object, err := s.bucket.GetSuffix(name, 1<<20)
 	mustSucceed(err)
-	mustSucceed(s.bucket.Delete(name))
+	change(slices.Clone(object))
 	s.settings.archive.URL, s.tenant.hasDamagedArchive = "copy", true // The audit would report the missing object.
 	for _, m := range s.machines {
 		m.restartNode()
@@ -92,8 +97,7 @@ func TestSegmentThatACopyOfTheBucketLacksStopsUploadsOnlyUntilItsExpiry(t *testi
 // continueInDamagedCopy is continueInCopy with the result of damage in place of the tenant's segment at index, from the newest.
 func (s *script) continueInDamagedCopy(index int, damage func(object []byte) []byte) (repair func()) {
 	name := fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, s.listSegments(s.tenant)[index])
-	object := s.continueInCopy(name)
-	mustSucceed(s.bucket.Memory.Put(name, damage(slices.Clone(object))))
+	object := s.continueInChangedCopy(name, func(object []byte) { mustSucceed(s.bucket.Memory.Put(name, damage(object))) })
 	s.advance(5 * time.Second)
 	return func() { mustSucceed(s.bucket.Memory.Put(name, object)) }
 }

@@ -90,7 +90,7 @@ func (s *script) removeRandomObjects(objects map[string][]byte) map[string][]byt
 
 // replaceBucket gives the bucket exactly objects. It returns those that it has lost.
 func (s *script) replaceBucket(objects map[string][]byte) (lost map[string][]byte) {
-	lost, s.tenant.hasLostAppends = s.snapshotBucket(), true // The audit would report the missing objects.
+	lost, s.tenant.hasDamagedArchive = s.snapshotBucket(), true // The audit would report the missing objects.
 	mustSucceed(s.bucket.Delete(slices.Collect(maps.Keys(lost))...))
 	putMissingObjects(&s.bucket.Memory, objects)
 	maps.DeleteFunc(lost, func(name string, _ []byte) bool { return objects[name] != nil })
@@ -131,7 +131,7 @@ func TestRestoreFromABucketThatLacksObjectsIsCompleteOrFails(t *testing.T) {
 				}
 			}
 			s.replaceBucket(complete)
-			s.tenant.hasLostAppends = false
+			s.tenant.hasDamagedArchive = false
 		}
 	})
 }
@@ -286,6 +286,76 @@ func TestRecoveryFromASurvivorWhoseHeadIsMissingContinuesTheArchive(t *testing.T
 		s.store(s.newWrite(s.tenant, 1, objectBytes))
 		s.expectCompleteRestore()
 		s.expectReadable(0, s.tenant.endOffset)
+	})
+}
+
+func TestTenantThatARollbackOfTheBucketBringsBackIsErasedAgain(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.waitForArchive()
+		outdated := s.snapshotBucket()
+		s.deleteTenant(s.tenant, nil)
+		s.waitFor("the erasure", func() bool { return len(s.listSegments(s.tenant)) == 0 && !s.metadata.IsErasurePending(s.tenant.id) })
+		s.replaceBucket(outdated)
+		s.advance(20 * archiveInterval)
+		catalog, err := s.openBucketView().archive.ReadCatalog()
+		s.assertTrue(err == nil && len(catalog.Tenants) == 0 && len(s.listSegments(s.tenant)) == 0,
+			"catalog = {%v}, error = %v, segments = %v, expected no tenant and no segment", catalog, err, s.listSegments(s.tenant))
+	})
+}
+
+func TestExpiredSegmentsThatALateUploadBringsBackLeaveTheBucketWithinADay(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(3)
+		name := s.getSegmentName(2)
+		late := map[string][]byte{name: s.snapshotBucket()[name]}
+		s.trimAndExpireKeys(s.tenant.endOffset)
+		s.assertTrue(putMissingObjects(&s.bucket.Memory, late) == 1, "segment %s has not expired", name)
+		s.advance(25 * 240 * archiveInterval)
+		s.assertTrue(s.snapshotBucket()[name] == nil, "the bucket has the expired segment %s", name)
+	})
+}
+
+func TestKeysAreExportedOnceMoreForAChainFromBeforeFormatVersion3(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		fenced := s.newPayment()
+		s.sendKeyQuery(routeTo(s.a), s.tenant, fenced.key, true,
+			func(response *fairlogv1.KeyResponse, _ *fairlogv1.Failure) {
+				fenced.fenceToken = response.GetFenceToken()
+			})
+		s.waitFor("the fence", func() bool { return fenced.fenceToken != 0 })
+		s.advance(2 * time.Second)
+		s.archiveSegments(2)
+		s.advance(260 * archiveInterval)
+		a := s.openBucketView().archive
+		for _, baseName := range s.listSegments(s.tenant) { // As 77f9a9b could store them.
+			manifest, err := a.ReadManifest(fmt.Sprintf("tenants/%d/%s", s.tenant.id, baseName))
+			mustSucceed(err)
+			var builder archive.Builder
+			part := manifest.Parts[0]
+			blocks := archive.Part{Part: part, ObjectName: manifest.Name}.ListAppendBlocks()
+			part.PreviousKeyTime, part.KeyBlocks, part.AppendBlocks = nil, nil, nil
+			for _, block := range blocks {
+				data, _, err := a.ReadAppends(block)
+				mustSucceed(err)
+				_, err = builder.AddAppends(part, archive.DecodeBoundary(block.Start), data)
+				mustSucceed(err)
+			}
+			builder.FlushAppends(part)
+			_, err = a.PutObject(&builder, manifest)
+			mustSucceed(err)
+		}
+		hasFence := func() bool {
+			_, keys := s.openBucketView().restoreTenant(s.tenant)
+			return keys[s.tenant.hashKey(fenced.key)].CommitTime != 0
+		}
+		s.assertTrue(!hasFence(), "the rewritten archive has the fence")
+		s.advance(260 * archiveInterval)
+		segmentCount := len(s.listSegments(s.tenant))
+		s.restartAllNodes()
+		s.advance(260 * archiveInterval)
+		s.assertTrue(hasFence() && len(s.listSegments(s.tenant)) == segmentCount,
+			"a restore has the fence: %t, and there are %d segments, expected true and %d", hasFence(), len(s.listSegments(s.tenant)), segmentCount)
 	})
 }
 

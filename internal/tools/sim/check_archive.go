@@ -141,6 +141,8 @@ func (s *simulation) auditArchive() {
 	}
 	v := s.openBucketView()
 	v.checkRestorableAppends()
+	ends, err := v.archive.ReadLogEnds()
+	v.requireReadable(err)
 	for _, t := range s.listLiveTenants() {
 		record := s.metadata.GetTenant(t.id)
 		logs := s.listReplicaLogs(record)
@@ -149,6 +151,7 @@ func (s *simulation) auditArchive() {
 			continue
 		}
 		restored, _ := v.restoreTenant(t)
+		v.requireReadable(v.findHistory(t).CheckEnds(ends[t.id]))
 		v.compareArchivedStreams(t)
 		for _, log := range logs {
 			s.checkArchivedConsumers(t, restored.Consumers, log.GetArchive().Uploaded.KeyTime)

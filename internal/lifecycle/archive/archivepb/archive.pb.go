@@ -33,7 +33,7 @@ type Manifest struct {
 	Links   []*Link  `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	Catalog *Catalog `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// Of a segment: the chain needs no segment with a lower sequence number. Their appends are trimmed, and later
-	// segments have their keys.
+	// segments have their keys. It is 0 until a leader has exported all keys again.
 	FirstSequence uint64 `protobuf:"varint,5,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// Of a segment: the last segments of its chain that a leader has found missing. They can have returned since.
 	Gap           *SequenceRange `protobuf:"bytes,6,opt,name=gap,proto3" json:"gap,omitempty"`
