@@ -73,6 +73,14 @@ func (r *Replica) startLoadUpTo(follower *Follower, lastIndex uint64) Load {
 	return load
 }
 
+// CountPayloadBytes returns the size of the entries.
+func (l Load) CountPayloadBytes() (sum int) {
+	for _, sizeBytes := range l.payloadSizes {
+		sum += sizeBytes
+	}
+	return sum
+}
+
 // ReadRecords reads Locations through the Host, and calls SetRecords.
 func (l Load) ReadRecords() { l.host.ReadRecords(l.Locations, l.SetRecords) }
 

@@ -33,6 +33,11 @@ func (m *catchUpMeter) isLimitedByDisk(now time.Duration) bool {
 	return m.readingTicks.Get(now) > float64(TicksPerSecond)/2
 }
 
+// IsCatchUpLimitedByDisk implements logcopy.Host.
+func (s *Shard) IsCatchUpLimitedByDisk(nodeID uint32) bool {
+	return s.catchUpMeters[nodeID] != nil && s.catchUpMeters[nodeID].isLimitedByDisk(s.loop.Now())
+}
+
 func (s *Shard) getCatchUpCounts(nodeID uint32) *catchUpCounts {
 	if s.catchUpCounts[nodeID] == nil {
 		s.catchUpCounts[nodeID] = &catchUpCounts{}

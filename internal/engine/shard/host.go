@@ -25,6 +25,7 @@ type WAL interface {
 	Flush()
 	ReadCached(location wal.Location, destination []byte) bool
 	ReadRecords(locations []wal.Location, isUrgent bool, done func(records [][]byte, err error))
+	ScanRecords(locations []wal.Location, isUrgent bool, done func(records [][]byte, err error))
 	GetFirstPosition() uint64
 	GetCacheStart() uint64
 	GetDurablePosition() uint64

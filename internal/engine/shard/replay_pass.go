@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -25,34 +26,37 @@ type replay struct {
 	position   uint64 // Of its first unloaded entry, or noPosition.
 	isBusy     bool   // It cannot start a load.
 	isUrgent   bool   // Its group cannot commit until it has caught up.
-	// soloCostBytes estimates the disk reads of an urgent replay that shares none.
-	soloCostBytes uint64
+	// Of its unsent entries that have left memory.
+	entryCount, payloadBytes int
+}
+
+// estimateSoloCost returns the cost in bytes of the replay's disk reads, if it shares none.
+func (r replay) estimateSoloCost() uint64 {
+	return uint64(r.payloadBytes + r.entryCount*ioscheduler.OperationCostBytes)
 }
 
 func (g *Group) describeReplay(follower *replica.Follower, cacheStart uint64) replay {
-	r := replay{
+	entryCount, payloadBytes := g.Replica.DescribeReplay(follower, cacheStart)
+	return replay{
 		group: g, follower: follower, shardIndex: g.Shard.index,
 		position: g.Replica.GetLoadPosition(follower, cacheStart), isBusy: !follower.CanStartLoad(), isUrgent: !g.hasCurrentQuorum(),
+		entryCount: entryCount, payloadBytes: payloadBytes,
 	}
-	if r.isUrgent {
-		entryCount, sizeBytes := g.Replica.DescribeReplay(follower, cacheStart)
-		r.soloCostBytes = uint64(sizeBytes + entryCount*ioscheduler.OperationCostBytes)
-	}
-	return r
 }
 
 // replayRound is one range of a pass. Each shard adds the loads of its members in its next batch.
 type replayRound struct {
-	members     []replay // Of the shards that have not done so.
-	endPosition uint64
-	isUrgent    bool
-	loads       []shardLoad
+	members             []replay // Of the shards that have not done so.
+	endPosition         uint64
+	isUrgent, spansGaps bool
+	loads               []shardLoad
 }
 
 // replayPass is the replays for one peer.
 type replayPass struct {
-	replays []replay
-	round   *replayRound // Nil unless loads are being added.
+	replays  []replay
+	round    *replayRound // Nil unless loads are being added.
+	selector strategySelector
 }
 
 // replayPasses is shared by the shards of a node.
@@ -88,7 +92,7 @@ func (n *replayPasses) advancePass(s *Shard, nodeID uint32, replays []replay) (c
 	pass, isOwn := n.passes[nodeID], func(r replay) bool { return r.shardIndex == s.index }
 	pass.replays = append(slices.DeleteFunc(pass.replays, isOwn), replays...)
 	if pass.round == nil {
-		if pass.round = planRound(selectReplays(pass.replays, s.wal.GetCacheStart()), s.getReplayRangeBytes()); pass.round == nil {
+		if pass.round = pass.planRound(s, nodeID); pass.round == nil {
 			return nil
 		}
 		for _, other := range n.shards {
@@ -108,6 +112,11 @@ func (n *replayPasses) advancePass(s *Shard, nodeID uint32, replays []replay) (c
 	if round.members = slices.DeleteFunc(round.members, isOwn); len(round.members) > 0 {
 		return nil
 	}
+	payloadBytes := 0
+	for _, load := range round.loads {
+		payloadBytes += load.CountPayloadBytes()
+	}
+	pass.selector.recordRound(int(s.getReplayRangeBytes()), payloadBytes)
 	pass.round = nil
 	return round
 }
@@ -120,7 +129,7 @@ func selectReplays(replays []replay, cacheStart uint64) []replay {
 		return replays
 	}
 	partBytes := (cacheStart - min(findStartPosition(urgent), cacheStart)) / uint64(len(urgent))
-	if short := filterReplays(urgent, func(r replay) bool { return r.soloCostBytes < partBytes }); short != nil {
+	if short := filterReplays(urgent, func(r replay) bool { return r.estimateSoloCost() < partBytes }); short != nil {
 		return short
 	}
 	return urgent
@@ -149,12 +158,31 @@ func findStartPosition(replays []replay) uint64 {
 
 // planRound returns the range from the lowest position that one of replays needs, or nil. It is at most one range ahead
 // of the one that is being sent, so that they advance together.
-func planRound(replays []replay, rangeBytes uint64) *replayRound {
-	startPosition := findStartPosition(replays)
-	if startPosition == noPosition || slices.ContainsFunc(replays, func(r replay) bool { return r.isBusy }) {
+func (p *replayPass) planRound(s *Shard, nodeID uint32) *replayRound {
+	cacheStart := s.wal.GetCacheStart()
+	eligible := selectReplays(p.replays, cacheStart)
+	if findStartPosition(eligible) == noPosition || slices.ContainsFunc(p.applyStrategy(eligible), func(r replay) bool { return r.isBusy }) {
 		return nil
 	}
-	endPosition := startPosition + rangeBytes
-	members := filterReplays(replays, func(r replay) bool { return r.position < endPosition })
-	return &replayRound{members: members, endPosition: endPosition, isUrgent: members[0].isUrgent}
+	if !s.IsCatchUpLimitedByDisk(nodeID) {
+		p.selector = strategySelector{}
+	}
+	backlog := replayBacklog{spanBytes: cacheStart - min(findStartPosition(eligible), cacheStart)}
+	for _, r := range eligible {
+		backlog.payloadBytes += r.payloadBytes
+	}
+	p.selector.updateStrategy(s.loop.Now(), s.wal.GetEndPosition(), backlog)
+	served := p.applyStrategy(eligible)
+	endPosition := findStartPosition(served) + s.getReplayRangeBytes()
+	members := filterReplays(served, func(r replay) bool { return r.position < endPosition })
+	return &replayRound{members: members, endPosition: endPosition, isUrgent: members[0].isUrgent, spansGaps: p.selector.strategy == densePass}
+}
+
+// applyStrategy returns those of eligible that take part in the next round. One of them must need a disk read.
+func (p *replayPass) applyStrategy(eligible []replay) []replay {
+	if p.selector.strategy != serialReplays {
+		return eligible
+	}
+	onDisk := filterReplays(eligible, func(r replay) bool { return r.position != noPosition })
+	return []replay{slices.MinFunc(onDisk, func(a, b replay) int { return cmp.Compare(a.estimateSoloCost(), b.estimateSoloCost()) })}
 }

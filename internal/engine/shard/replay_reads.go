@@ -35,7 +35,7 @@ func (s *Shard) advanceReplays(replays map[*peers.Peer][]replay) {
 			continue
 		}
 		if round := s.replayPasses.advancePass(s, p.ID, replays[p]); round != nil && len(round.loads) > 0 {
-			s.readMergedLoads(round.loads, round.isUrgent)
+			s.readRound(round)
 		}
 	}
 	s.lastReplays = replays
@@ -44,8 +44,12 @@ func (s *Shard) advanceReplays(replays map[*peers.Peer][]replay) {
 // CountReplays implements logcopy.Host.
 func (s *Shard) CountReplays(nodeID uint32) int { return s.replayPasses.countReplays(nodeID) }
 
-// readMergedLoads reads the records of loads in the order of the WAL, so that adjacent ones share a disk read.
-func (s *Shard) readMergedLoads(loads []shardLoad, isUrgent bool) {
+// readRound reads the records of round in the order of the WAL, so that adjacent ones share a disk read.
+func (s *Shard) readRound(round *replayRound) {
+	loads, readRecords := round.loads, s.wal.ReadRecords
+	if round.spansGaps {
+		readRecords = s.wal.ScanRecords
+	}
 	var locations []wal.Location
 	for _, load := range loads {
 		locations = append(locations, load.Locations...)
@@ -53,7 +57,7 @@ func (s *Shard) readMergedLoads(loads []shardLoad, isUrgent bool) {
 	slices.SortFunc(locations, func(a, b wal.Location) int { return cmp.Compare(a.Position, b.Position) })
 	recordsByPosition, pendingCount := make(map[uint64][]byte, len(locations)), len(locations)
 	for part := range slices.Chunk(locations, (len(locations)+replayJobCount-1)/replayJobCount) {
-		s.wal.ReadRecords(part, isUrgent, func(records [][]byte, err error) {
+		readRecords(part, round.isUrgent, func(records [][]byte, err error) {
 			_ = s.CheckStorageError(err) // finishLoad handles the missing records.
 			for index, record := range records {
 				recordsByPosition[part[index].Position] = record

@@ -36,6 +36,8 @@ type Host interface {
 	IsNodeInContact(nodeID uint32) bool
 	// CountReplays returns the number of the node's groups that share their disk reads of entries for nodeID.
 	CountReplays(nodeID uint32) int
+	// IsCatchUpLimitedByDisk reports whether the catch-up of nodeID, in all groups, mostly waits for this node's disk.
+	IsCatchUpLimitedByDisk(nodeID uint32) bool
 	// AppendCopiedData adds a record that ends with data, and that a replay ignores, to the WAL.
 	AppendCopiedData(data []byte) wal.Location
 	// CheckStorageError stops the node if err reports damage, and returns err.

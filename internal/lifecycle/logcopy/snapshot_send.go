@@ -46,7 +46,8 @@ func (g *Group) AbandonLongReplays() {
 		}
 		maxBytes := math.MaxInt
 		// If this disk limits the replay, a snapshot takes more reads.
-		if !follower.IsLive() && (!follower.IsLoading() || !g.hasUnsortedAppendsOnDisk()) {
+		isLimitedByDisk := follower.IsLoading() || g.Host.IsCatchUpLimitedByDisk(metadata.GetNodeID(follower.ID))
+		if !follower.IsLive() && (!isLimitedByDisk || !g.hasUnsortedAppendsOnDisk()) {
 			// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
 			maxBytes = int(g.member.GetState().CountRetainedBytes() + g.Store.WAL.GetSegmentBytes()/4)
 		}

@@ -21,6 +21,7 @@ type Reader struct {
 	numbers     []uint64
 	buffers     bufferList // Those with records that were not durable.
 	endPosition uint64
+	maxGapBytes uint64
 }
 
 // NewReader returns a Reader. Until its Release, no segment that it can read is recycled.
@@ -33,6 +34,7 @@ func (w *WAL) NewReader() *Reader {
 		numbers:     w.segments.numbers,
 		buffers:     w.cache.acquireView(w.durablePosition.Load()).buffers,
 		endPosition: w.endPosition.Load(),
+		maxGapBytes: MaxGapBytes,
 	}
 	reader.generation.readerCount++
 	return reader
@@ -88,7 +90,7 @@ func (r *Reader) readRanges(locations []Location, getDestination func(index int)
 		}
 		for position := location.Position; position < location.End(); {
 			if position < stepStart || position >= stepEnd {
-				stepStart, stepEnd = planRead(position, locations[index:], disk.layout.getNextStart(position))
+				stepStart, stepEnd = planRead(position, locations[index:], disk.layout.getNextStart(position), r.maxGapBytes)
 				if len(r.buffers) > 0 {
 					stepEnd = min(stepEnd, r.buffers[0].position)
 				}
@@ -120,11 +122,11 @@ func (r *Reader) checkLocation(location Location) error {
 
 // planRead returns the aligned range of one disk read that starts with position, which lies in
 // locations[0], and includes as many of the next locations as is worthwhile.
-func planRead(position uint64, locations []Location, segmentEnd uint64) (start, end uint64) {
+func planRead(position uint64, locations []Location, segmentEnd, maxGapBytes uint64) (start, end uint64) {
 	start, end = vfs.AlignDown(position), locations[0].End()
 	limit := min(start+ReadStepBytes, segmentEnd)
 	for _, next := range locations[1:] {
-		if next.Position < start || next.Position > end+MaxGapBytes || next.End() > limit {
+		if next.Position < start || next.Position > end+maxGapBytes || next.End() > limit {
 			break
 		}
 		end = max(end, next.End())
@@ -136,6 +138,15 @@ func planRead(position uint64, locations []Location, segmentEnd uint64) (start, 
 // that Append or Replay returned. Records from the disk are verified, and a mismatch gives
 // ErrDamagedRecord. A missing or truncated segment also calls OnFatal. An urgent read is not paced.
 func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records [][]byte, err error)) {
+	w.readRecords(locations, MaxGapBytes, isUrgent, done)
+}
+
+// ScanRecords is ReadRecords with the fewest disk operations: a read spans a gap of any size.
+func (w *WAL) ScanRecords(locations []Location, isUrgent bool, done func(records [][]byte, err error)) {
+	w.readRecords(locations, ReadStepBytes, isUrgent, done)
+}
+
+func (w *WAL) readRecords(locations []Location, maxGapBytes uint64, isUrgent bool, done func(records [][]byte, err error)) {
 	totalBytes := 0
 	for _, location := range locations {
 		totalBytes += recordHeaderBytes + int(location.Length)
@@ -157,6 +168,7 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 		return
 	}
 	reader := w.NewReader()
+	reader.maxGapBytes = maxGapBytes
 	var err error
 	read := func() { err = reader.readStoredRecords(coldRanges, coldRecords) }
 	finish := func() {
@@ -170,19 +182,19 @@ func (w *WAL) ReadRecords(locations []Location, isUrgent bool, done func(records
 		done(records, err)
 	}
 	if isUrgent {
-		w.scheduler.ChargeUrgent(w.getReadCost(coldRanges))
+		w.scheduler.ChargeUrgent(reader.getReadCost(coldRanges))
 		w.callerLoop.Go(read, finish)
 	} else {
-		w.scheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: w.getReadCost(coldRanges), Work: read, Done: finish})
+		w.scheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: reader.getReadCost(coldRanges), Work: read, Done: finish})
 	}
 }
 
-// getReadCost returns the disk reads that a Reader takes for the ascending locations.
-func (w *sharedLog) getReadCost(locations []Location) (cost ioscheduler.Cost) {
+// getReadCost returns the disk reads that r takes for the ascending locations.
+func (r *Reader) getReadCost(locations []Location) (cost ioscheduler.Cost) {
 	var start, end uint64
 	for index, location := range locations {
 		for position := max(location.Position, end); position < location.End(); position = end {
-			start, end = planRead(position, locations[index:], w.layout.getNextStart(position))
+			start, end = planRead(position, locations[index:], r.wal.layout.getNextStart(position), r.maxGapBytes)
 			cost.Bytes += int(end - start)
 			cost.OperationCount++
 		}

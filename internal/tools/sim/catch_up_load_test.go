@@ -151,3 +151,22 @@ func TestImportsDoNotPauseForAFollowerThatCannotKeepUp(t *testing.T) {
 		s.c.disk.isStalled = false
 	})
 }
+
+// The disks read less than the groups write, and a snapshot would be stale at its end.
+func TestCatchUpEndsOnDisksThatPaymentsMostlyUse(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 2, bandwidth: 20e6}, func(s *script) {
+		s.startSpreadPayments(12.5e6, 16_000, 3*time.Second)
+		s.restartAfterOutage(5 * time.Second)
+		s.expectCatchUp(25 * time.Second)
+		s.assertTrue(s.counts[copiedSnapshotLog] <= 12, "snapshot count = %d, expected at most one for each group", s.counts[copiedSnapshotLog])
+	})
+}
+
+// A read that ends at each gap of over 16 KiB between the entries of a leader cannot keep up with their log.
+func TestCatchUpReadsTheGapsBetweenEntriesOnDisksThatLackOperations(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 2, bandwidth: 40e6, readsPerSecond: 80}, func(s *script) {
+		s.startSpreadPayments(4e6, 4000, 30*time.Second)
+		s.restartAfterOutage(5 * time.Second)
+		s.expectCatchUp(15 * time.Second)
+	})
+}
