@@ -40,7 +40,8 @@ type Follower struct {
 	assumedIndex uint64
 
 	isReplayAbandoned bool
-	unsentBytes       int // At the last AbandonLongReplay, or 0 if the state has changed since.
+	hasUsedSnapshot   bool // Since it was last live.
+	unsentBytes       int  // At the last AbandonLongReplay, or 0 if the state has changed since.
 
 	fedFromDisk   bool    // Its last entries came from disk.
 	loading       bool    // A disk read is running.
@@ -71,6 +72,9 @@ func (f *Follower) IsAwaitingSnapshot() bool { return f.state == awaitingSnapsho
 
 // IsReplayAbandoned reports whether the follower awaits a snapshot because of AbandonLongReplay.
 func (f *Follower) IsReplayAbandoned() bool { return f.isReplayAbandoned }
+
+// HasUsedSnapshot reports whether the follower has installed a snapshot, and has not caught up since.
+func (f *Follower) HasUsedSnapshot() bool { return f.hasUsedSnapshot }
 
 // NeedsSnapshot reports whether the follower waits for OfferSnapshot.
 func (f *Follower) NeedsSnapshot() bool { return f.state == awaitingSnapshot && f.snapshot == nil }
@@ -203,7 +207,7 @@ func (r *Replica) handleAcknowledgment(follower *Follower, index uint64) {
 	snapshotEnded := follower.snapshot != nil && index >= follower.snapshot.Index
 	if probeSucceeded || snapshotEnded {
 		follower.changeState(streaming)
-		follower.nextIndex = follower.matchIndex + 1
+		follower.nextIndex, follower.hasUsedSnapshot = follower.matchIndex+1, follower.hasUsedSnapshot || snapshotEnded
 	}
 }
 

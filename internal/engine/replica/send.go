@@ -59,7 +59,7 @@ func (r *Replica) SendEntries(follower *Follower, budgetBytes int, mayReadDisk b
 		r.sendAppend(follower, entries)
 	}
 	follower.behind = follower.nextIndex <= r.log.getLastIndex()
-	follower.fedFromDisk = follower.fedFromDisk && follower.behind
+	follower.fedFromDisk, follower.hasUsedSnapshot = follower.fedFromDisk && follower.behind, follower.hasUsedSnapshot && follower.behind
 	return sentBytes
 }
 

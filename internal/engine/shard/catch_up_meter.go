@@ -33,8 +33,7 @@ func (m *catchUpMeter) isLimitedByDisk(now time.Duration) bool {
 	return m.readingTicks.Get(now) > float64(TicksPerSecond)/2
 }
 
-// IsCatchUpLimitedByDisk implements logcopy.Host.
-func (s *Shard) IsCatchUpLimitedByDisk(nodeID uint32) bool {
+func (s *Shard) isCatchUpLimitedByDisk(nodeID uint32) bool {
 	return s.catchUpMeters[nodeID] != nil && s.catchUpMeters[nodeID].isLimitedByDisk(s.loop.Now())
 }
 

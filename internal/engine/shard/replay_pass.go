@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
@@ -22,10 +23,11 @@ type replay struct {
 	group    *Group
 	follower *replica.Follower
 
-	shardIndex int
-	position   uint64 // Of its first unloaded entry, or noPosition.
-	isBusy     bool   // It cannot start a load.
-	isUrgent   bool   // Its group cannot commit until it has caught up.
+	shardIndex         int
+	position           uint64 // Of its first unloaded entry, or noPosition.
+	isBusy             bool   // It cannot start a load.
+	isUrgent           bool   // Its group cannot commit until it has caught up.
+	isAwaitingSnapshot bool
 	// Of its unsent entries that have left memory.
 	entryCount, payloadBytes int
 }
@@ -40,7 +42,7 @@ func (g *Group) describeReplay(follower *replica.Follower, cacheStart uint64) re
 	return replay{
 		group: g, follower: follower, shardIndex: g.Shard.index,
 		position: g.Replica.GetLoadPosition(follower, cacheStart), isBusy: !follower.CanStartLoad(), isUrgent: !g.hasCurrentQuorum(),
-		entryCount: entryCount, payloadBytes: payloadBytes,
+		entryCount: entryCount, payloadBytes: payloadBytes, isAwaitingSnapshot: follower.IsAwaitingSnapshot(),
 	}
 }
 
@@ -67,18 +69,21 @@ type replayPasses struct {
 	passes map[uint32]*replayPass // By node ID.
 }
 
-// countReplays returns the number of groups that read entries from disk for nodeID.
-func (n *replayPasses) countReplays(nodeID uint32) (count int) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if pass := n.passes[nodeID]; pass != nil {
+// DescribeCatchUp implements logcopy.Host.
+func (s *Shard) DescribeCatchUp(nodeID uint32) logcopy.CatchUp {
+	s.replayPasses.mutex.Lock()
+	defer s.replayPasses.mutex.Unlock()
+	catchUp := logcopy.CatchUp{IsLimitedByDisk: s.isCatchUpLimitedByDisk(nodeID)}
+	if pass := s.replayPasses.passes[nodeID]; pass != nil {
+		catchUp.IsSerial = pass.selector.prefersSerialReplays(s.loop.Now())
 		for _, r := range pass.replays {
+			catchUp.HasSnapshot = catchUp.HasSnapshot || r.isAwaitingSnapshot
 			if r.position != noPosition {
-				count++
+				catchUp.ReplayCount++
 			}
 		}
 	}
-	return count
+	return catchUp
 }
 
 // advancePass replaces the shard's replays for nodeID, and does its part of the pass. It returns a round whose loads
@@ -164,7 +169,7 @@ func (p *replayPass) planRound(s *Shard, nodeID uint32) *replayRound {
 	if findStartPosition(eligible) == noPosition || slices.ContainsFunc(p.applyStrategy(eligible), func(r replay) bool { return r.isBusy }) {
 		return nil
 	}
-	if !s.IsCatchUpLimitedByDisk(nodeID) {
+	if !s.isCatchUpLimitedByDisk(nodeID) {
 		p.selector = strategySelector{}
 	}
 	backlog := replayBacklog{spanBytes: cacheStart - min(findStartPosition(eligible), cacheStart)}

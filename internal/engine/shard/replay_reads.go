@@ -41,9 +41,6 @@ func (s *Shard) advanceReplays(replays map[*peers.Peer][]replay) {
 	s.lastReplays = replays
 }
 
-// CountReplays implements logcopy.Host.
-func (s *Shard) CountReplays(nodeID uint32) int { return s.replayPasses.countReplays(nodeID) }
-
 // readRound reads the records of round in the order of the WAL, so that adjacent ones share a disk read.
 func (s *Shard) readRound(round *replayRound) {
 	loads, readRecords := round.loads, s.wal.ReadRecords

@@ -49,6 +49,11 @@ type strategySelector struct {
 	readBytes   int
 }
 
+// prefersSerialReplays reports whether serialReplays is in use, and not as a trial.
+func (c *strategySelector) prefersSerialReplays(now time.Duration) bool {
+	return c.strategy == serialReplays && now < c.expiresAt[serialReplays]
+}
+
 // recordRound counts a round that has covered spanBytes of the WAL.
 func (c *strategySelector) recordRound(spanBytes, payloadBytes int) {
 	if c.strategy == serialReplays {

@@ -34,14 +34,19 @@ type Host interface {
 	// GetNodeSpaceLevel returns the last known level of a node, which may be this one.
 	GetNodeSpaceLevel(nodeID uint32) storage.SpaceLevel
 	IsNodeInContact(nodeID uint32) bool
-	// CountReplays returns the number of the node's groups that share their disk reads of entries for nodeID.
-	CountReplays(nodeID uint32) int
-	// IsCatchUpLimitedByDisk reports whether the catch-up of nodeID, in all groups, mostly waits for this node's disk.
-	IsCatchUpLimitedByDisk(nodeID uint32) bool
+	DescribeCatchUp(nodeID uint32) CatchUp
 	// AppendCopiedData adds a record that ends with data, and that a replay ignores, to the WAL.
 	AppendCopiedData(data []byte) wal.Location
 	// CheckStorageError stops the node if err reports damage, and returns err.
 	CheckStorageError(err error) error
+}
+
+// CatchUp describes the catch-up of one peer in all groups that this node leads.
+type CatchUp struct {
+	ReplayCount     int  // The groups whose entries are read from disk.
+	IsLimitedByDisk bool // It mostly waits for this node's disk.
+	IsSerial        bool // The replays share no disk reads, because that is faster.
+	HasSnapshot     bool // The peer awaits a snapshot.
 }
 
 // Member is this node's replica of a group.

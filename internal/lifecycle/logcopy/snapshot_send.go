@@ -45,9 +45,7 @@ func (g *Group) AbandonLongReplays() {
 			continue
 		}
 		maxBytes := math.MaxInt
-		// If this disk limits the replay, a snapshot takes more reads.
-		isLimitedByDisk := follower.IsLoading() || g.Host.IsCatchUpLimitedByDisk(metadata.GetNodeID(follower.ID))
-		if !follower.IsLive() && (!isLimitedByDisk || !g.hasUnsortedAppendsOnDisk()) {
+		if !follower.IsLive() && g.hasDiskForSnapshot(follower) {
 			// A quarter of a segment stands for a snapshot's fixed cost, which is a checkpoint on each side.
 			maxBytes = int(g.member.GetState().CountRetainedBytes() + g.Store.WAL.GetSegmentBytes()/4)
 		}
@@ -55,6 +53,14 @@ func (g *Group) AbandonLongReplays() {
 			g.Logger.Info("a follower's lag is growing, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 		}
 	}
+}
+
+// hasDiskForSnapshot reports whether this disk can afford a snapshot instead of follower's replay. If it limits the
+// catch-up, a group gets one snapshot, and the peer one at a time, so that the replay after each can end. Unsorted records
+// take more reads than a pass that the replays share.
+func (g *Group) hasDiskForSnapshot(follower *replica.Follower) bool {
+	catchUp := g.Host.DescribeCatchUp(metadata.GetNodeID(follower.ID))
+	return !catchUp.IsLimitedByDisk || !follower.HasUsedSnapshot() && !catchUp.HasSnapshot && (catchUp.IsSerial || !g.hasUnsortedAppendsOnDisk())
 }
 
 // prefersReplay reports whether a snapshot could take far longer than the retained bytes suggest. It needs a checkpoint,
@@ -106,7 +112,7 @@ func (g *Group) estimateScatteredReads(follower *replica.Follower) int {
 	if sizeBytes >= entryCount*ioscheduler.OperationCostBytes {
 		return 0
 	}
-	groupCount := max(g.Host.CountReplays(metadata.GetNodeID(follower.ID)), 1)
+	groupCount := max(g.Host.DescribeCatchUp(metadata.GetNodeID(follower.ID)).ReplayCount, 1)
 	spanBytes := cacheStart - min(leader.GetLoadPosition(follower, cacheStart), cacheStart)
 	return min(entryCount, int(spanBytes/wal.MaxGapBytes)) / groupCount
 }

@@ -152,13 +152,14 @@ func TestImportsDoNotPauseForAFollowerThatCannotKeepUp(t *testing.T) {
 	})
 }
 
-// The disks read less than the groups write, and a snapshot would be stale at its end.
+// The disks read less than the groups write, so a pass for all of them loses ground. Replays alone would take 25 s.
 func TestCatchUpEndsOnDisksThatPaymentsMostlyUse(t *testing.T) {
-	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 2, bandwidth: 20e6}, func(s *script) {
-		s.startSpreadPayments(12.5e6, 16_000, 3*time.Second)
-		s.restartAfterOutage(5 * time.Second)
-		s.expectCatchUp(25 * time.Second)
-		s.assertTrue(s.counts[copiedSnapshotLog] <= 12, "snapshot count = %d, expected at most one for each group", s.counts[copiedSnapshotLog])
+	const groupCount = 12
+	runLimitedDiskScript(t, limitedDisks{groupCount: groupCount, shardCount: 2, bandwidth: 20e6}, func(s *script) {
+		s.startSpreadPayments(12.5e6, 16_000, 2*time.Second)
+		s.restartAfterOutage(10 * time.Second)
+		s.expectCatchUp(18 * time.Second)
+		s.assertTrue(s.counts[copiedSnapshotLog] <= groupCount, "snapshot count = %d, expected at most one for each group", s.counts[copiedSnapshotLog])
 	})
 }
 
