@@ -8,6 +8,7 @@ package shard
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
@@ -189,6 +190,7 @@ func (s *Shard) Tick(now time.Duration) {
 	s.limitLogMemory()
 	s.TickUploads(now)
 	s.publishMoveCount()
+	s.Indexes.Logs.SetCopiesUrgent(slices.ContainsFunc(s.groups, (*Group).needsSnapshotToCommit))
 	s.Copies.Tick()
 	s.Archiver.Tick(now)
 	s.tickScheduler(now)

@@ -73,6 +73,11 @@ func (g *Group) IsStartedAs(replicaID uint64) bool {
 	return g.Replica.GetID() == replicaID && g.Replica.IsStarted() && !g.hasUnsavedKeys
 }
 
+// needsSnapshotToCommit reports whether the replica leads, has no current quorum, and offers a follower a snapshot.
+func (g *Group) needsSnapshotToCommit() bool {
+	return slices.ContainsFunc(g.Replica.GetFollowers(), (*replica.Follower).IsAwaitingSnapshot) && !g.hasCurrentQuorum()
+}
+
 // GetState implements logcopy.Member.
 func (g *Group) GetState() *groupstate.State { return g.State }
 

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
@@ -61,14 +62,15 @@ func (h *logHeap) Pop() any {
 // writes the table that indexes the copy.
 type compaction struct {
 	dataWriter
-	sources    []*table
-	inputs     []tableInput
-	isOpened   bool
-	logs       logHeap // Those with entries left. In a run they are in log order, and no heap.
-	isRun      bool    // The sources are memtables, and most of their appends are in view.
-	isPartial  bool    // inputs lacks some logs of the sources.
-	isOptional bool
-	isStopping bool // The compaction ends after the current window.
+	sources       []*table
+	inputs        []tableInput
+	isOpened      bool
+	logs          logHeap // Those with entries left. In a run they are in log order, and no heap.
+	isRun         bool    // The sources are memtables, and most of their appends are in view.
+	isPartial     bool    // inputs lacks some logs of the sources.
+	isOptional    bool
+	yieldsToSorts bool
+	isStopping    bool // The compaction ends after the current window.
 	// overdueTime is maintenancePlan.overdueTime of a compaction at the lowest priority, which then stops for a new plan.
 	overdueTime int64
 
@@ -147,6 +149,15 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 		s.options.WAL.ReleaseView(&c.view)
 		return ioscheduler.GetSequentialCost(stepBytes)
 	}
+}
+
+// getStepDelay implements delayedTask.
+func (c *compaction) getStepDelay(s *Store) time.Duration {
+	const yieldTime = 50 * time.Millisecond // Sorts that never end still leave it about 5 MB/s.
+	if c.yieldsToSorts && !s.maintenance.hasUrgentCopies && s.ioScheduler.HasJobs(ioscheduler.Sort) {
+		return yieldTime
+	}
+	return 0
 }
 
 func (c *compaction) releaseWALReader() {

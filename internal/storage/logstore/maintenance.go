@@ -14,12 +14,14 @@ import (
 type maintenanceState struct {
 	isStarted           bool
 	isSpaceLow          bool
+	hasUrgentCopies     bool
 	isPunchingRequested bool
 	writtenBytes        uint64
 	unsortedBytes       uint64 // As of the last plan.
 	// unsortedReadCount counts the disk operations of reads in the WAL since the last plan. The last one began at readPosition.
 	unsortedReadCount int
 	readPosition      uint64
+	demand            sortDemand
 	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
 	timerCount        uint64
 	outputChangeCount uint64 // Store.changeCount after the last merge or compaction.
@@ -107,6 +109,9 @@ func (s *Store) planMaintenance() {
 	if state.unsortedReadCount >= roundOperationCount {
 		rules.readPosition = state.readPosition
 	}
+	if rules.loopTime < state.demand.expiresAt {
+		rules.awaitedPosition, rules.isAwaitedUrgently = state.demand.position, state.hasUrgentCopies
+	}
 	if s.erasure != nil && s.erasure.isOverdue {
 		rules.retiredPosition = s.erasure.walPosition
 	}
@@ -116,6 +121,7 @@ func (s *Store) planMaintenance() {
 	tables := s.tables.current
 	if len(tables) == 0 {
 		state.unsortedBytes, state.backlogAt = 0, 0
+		state.demand.refuseDemand(rules.loopTime)
 		s.options.Siblings.publishDensities(s, nil)
 		s.eraseOrWait()
 		return
@@ -148,6 +154,9 @@ func (s *Store) planMaintenance() {
 	}, func() {
 		state.unsortedBytes, state.backlogAt = unsortedBytes, backlogAt
 		s.options.Siblings.publishDensities(s, densities)
+		if rules.awaitedPosition != 0 && !plan.isForReaders {
+			state.demand.refuseDemand(s.loop.Now())
+		}
 		state.isPunchingRequested = state.isPunchingRequested && (!mayPunch || punching != nil)
 		switch {
 		case s.isClosed:
@@ -180,7 +189,7 @@ func (s *Store) startMerge(sources []*table, inputs []tableInput) {
 
 func (s *Store) startCompaction(sources []*table, inputs []tableInput, plan maintenancePlan) {
 	task, priority := s.newCompaction(sources, inputs), ioscheduler.Maintenance
-	if task.isOptional = plan.isOptional; plan.isForReaders || s.isOverdue(plan.overdueTime) {
+	if task.isOptional, task.yieldsToSorts = plan.isOptional, plan.yieldsToSorts; plan.isForReaders || s.isOverdue(plan.overdueTime) {
 		priority = ioscheduler.OverdueMerge
 	} else {
 		task.overdueTime = plan.overdueTime
@@ -216,6 +225,7 @@ func (s *Store) postponeTables(sources []*table, err error) {
 
 func (s *Store) continueMaintenance(lastError error) {
 	if lastError != nil {
+		s.maintenance.demand.refuseDemand(s.loop.Now())
 		s.scheduleMaintenance()
 	} else {
 		s.loop.Post(s.planMaintenance)

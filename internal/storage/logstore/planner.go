@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,15 +32,18 @@ const (
 
 // policy holds the inputs of maintenance decisions other than the tables and logs.
 type policy struct {
-	now             int64
-	loopTime        time.Duration
-	compactionAge   time.Duration
-	segmentBytes    uint64
-	walEnd          uint64
-	readPosition    uint64 // If not 0, where readers are in unsorted appends.
-	retiredPosition uint64 // All appends must leave the WAL below it.
-	isDiskBusy      bool
-	isSpaceLow      bool
+	now           int64
+	loopTime      time.Duration
+	compactionAge time.Duration
+	segmentBytes  uint64
+	walEnd        uint64
+	readPosition  uint64 // If not 0, where readers are in unsorted appends.
+	// awaitedPosition, if not 0, is where reads wait for a compaction. See sortDemand.
+	awaitedPosition   uint64
+	isAwaitedUrgently bool
+	retiredPosition   uint64 // All appends must leave the WAL below it.
+	isDiskBusy        bool
+	isSpaceLow        bool
 	// isAwaitingFlush says that the disk is nearly full, and that the last task frees its space only after a checkpoint.
 	isAwaitingFlush  bool
 	siblingDensities [][]walDensity
@@ -129,6 +133,8 @@ type maintenancePlan struct {
 	isOptional bool
 	// isForReaders marks one that costs a busy disk less than the scattered reads that it ends.
 	isForReaders bool
+	// yieldsToSorts marks one that uploads wait for. Each run that it kept from being sorted would add to their backlog.
+	yieldsToSorts bool
 	// overdueTime, if not 0, is the wall clock from which the WAL segments that a compaction frees count as a backlog.
 	overdueTime int64
 }
@@ -308,14 +314,17 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 	return plan, found
 }
 
-// chooseCompactionForReaders sorts the first table that readers have not passed, unless it is about to expire.
+// chooseCompactionForReaders sorts the first table that readers have not passed, unless it is about to expire and
+// none of them is urgent.
 func (p *planner) chooseCompactionForReaders() (maintenancePlan, bool) {
+	position := cmp.Or(p.awaitedPosition, p.readPosition)
 	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
-		isAhead := usage.isInWAL() && usage.walRanges[len(usage.walRanges)-1].end > p.readPosition
-		return isAhead && !isExcluded(usage) && usage.liveBytes > 0 && !p.isWorthWaiting(&usage)
+		isAhead := usage.isInWAL() && usage.walRanges[len(usage.walRanges)-1].end > position
+		return isAhead && !isExcluded(usage) && usage.liveBytes > 0 && (p.isAwaitedUrgently || !p.isWorthWaiting(&usage))
 	})
-	found := p.readPosition != 0 && !p.isSpaceLow && index >= 0
-	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true}, found
+	found := position != 0 && !p.isSpaceLow && index >= 0
+	yieldsToSorts := p.readPosition == 0 && !p.isAwaitedUrgently
+	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true, yieldsToSorts: yieldsToSorts}, found
 }
 
 // chooseRetiredCompaction frees the WAL segments that an overdue erasure waits for, and the data files that it cannot overwrite.

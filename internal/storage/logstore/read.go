@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
@@ -34,6 +35,7 @@ type readRequest struct {
 	weight            uint32
 	isScrub           bool // The read bypasses the caches.
 	isUnverified      bool // Of a ReadUnverified.
+	isUpload          bool // Of a ReadForUpload.
 	done              func([]byte, error)
 	onPlanned         func() // If set, it is called once plan is final and the read is active.
 
@@ -47,6 +49,7 @@ type readRequest struct {
 	pinnedPosition uint64        // The first unflushed position when the read became active.
 	scan           scanView      // Likewise.
 	hasJoinedScan  bool
+	sortDeadline   time.Duration // 0 until it has waited for a compaction.
 	batches        []batch
 	jobCount       int
 	plan           readPlan
@@ -97,9 +100,11 @@ func (s *Store) ReadUnverified(logID, offset uint64, done func(data []byte, err 
 }
 
 // ReadForUpload is ReadForCopy with a maxBytes of len(destination). data is in destination unless it is one larger append.
+// It waits for the compaction of scattered appends, unless they are about to expire.
 func (s *Store) ReadForUpload(logID, offset, endOffset uint64, destination []byte, done func(data []byte, err error)) {
 	s.copies.startRead(&readRequest{
-		log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: len(destination), destination: destination, done: done,
+		log: s.logsByID.Get(logID), offset: offset, endOffset: endOffset, maxBytes: len(destination), destination: destination,
+		isUpload: true, done: done,
 	})
 }
 

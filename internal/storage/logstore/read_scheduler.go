@@ -201,7 +201,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 		s.ioScheduler.Charge(r.getPriority(request), files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
-		if !s.joinScan(request, func() { r.planRead(request) }) {
+		if !r.awaitSort(request) && !s.joinScan(request, func() { r.planRead(request) }) {
 			s.recordUnsortedRead(batches)
 			r.startPlannedRead(request)
 			r.activateReads()

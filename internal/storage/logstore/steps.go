@@ -1,6 +1,10 @@
 package logstore
 
-import "github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+import (
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
+)
 
 // steppedTask is background work that is divided into jobs.
 type steppedTask interface {
@@ -8,6 +12,11 @@ type steppedTask interface {
 	prepareStep(s *Store) ioscheduler.Cost
 	runStep() (isDone bool, err error)
 	closeFiles()
+}
+
+// delayedTask is a steppedTask that can pause between two steps.
+type delayedTask interface {
+	getStepDelay(s *Store) time.Duration
 }
 
 // runSteps runs the steps of task through the I/O scheduler, one at a time, until it is done or fails.
@@ -23,11 +32,13 @@ func (s *Store) runSteps(priority ioscheduler.Priority, task steppedTask, done f
 			err = s.directory.syncNames()
 		}
 	}, Done: func() {
-		switch {
+		switch delayed, canPause := task.(delayedTask); {
 		case isDone || err != nil:
 			done(err)
 		case s.isClosed:
 			s.loop.Go(task.closeFiles, func() { done(errClosed) })
+		case canPause && delayed.getStepDelay(s) > 0:
+			s.loop.After(delayed.getStepDelay(s), func() { s.runSteps(priority, task, done) })
 		default:
 			s.runSteps(priority, task, done)
 		}

@@ -1,0 +1,76 @@
+package logstore
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+)
+
+const scatteredLogCount, scatteredRoundCount = 50, 100
+
+// newScatteredHarness returns a store whose appends are only in the WAL on disk.
+func newScatteredHarness(t *testing.T, retentionAge time.Duration) *harness {
+	h := newHarness(t, 1, 1<<20, scatteredLogCount, 0)
+	h.setRetention(time.Second)
+	h.writeSteadily(scatteredRoundCount, 1000)
+	h.crashAndRestart()
+	h.setRetention(retentionAge)
+	h.store.sorting.behindUntil = math.MaxInt64 // No optional compaction starts.
+	return h
+}
+
+// readForUpload reads each log to its end, one after another, and returns the number of disk reads of the WAL.
+func (h *harness) readForUpload() (readCount int) {
+	return h.countReads(".wal", func() {
+		for logID, log := range h.logs {
+			for offset := uint64(0); offset < log.end.Offset; {
+				var data []byte
+				h.store.ReadForUpload(uint64(logID), offset, math.MaxUint64, make([]byte, 1<<20), func(result []byte, err error) {
+					h.requireNoError(err)
+					data = result
+				})
+				h.waitUntil(func() bool { return data != nil })
+				var isCorrect bool
+				if offset, isCorrect = log.matchRead(data, offset, math.MaxUint64, 1<<20); !isCorrect {
+					h.t.Fatalf("log %d: the read returned other appends than were stored", logID)
+				}
+			}
+		}
+	})
+}
+
+func TestUploadWaitsForTheCompactionOfScatteredAppends(t *testing.T) {
+	if actual, limit := newScatteredHarness(t, 0).readForUpload(), scatteredLogCount*scatteredRoundCount/20; actual > limit {
+		t.Errorf("disk reads of the WAL = %d, expected at most %d", actual, limit)
+	}
+}
+
+func TestUploadOfExpiringAppendsCausesNoCompaction(t *testing.T) {
+	h := newScatteredHarness(t, time.Second)
+	startTime := h.loop.Now()
+	h.readForUpload()
+	if writtenBytes, elapsed := h.store.GetStats().CompactedBytes, h.loop.Now()-startTime; writtenBytes > 0 || elapsed > 2*time.Second {
+		t.Errorf("compacted bytes = %d after %v, expected 0 within 2 s", writtenBytes, elapsed)
+	}
+}
+
+func TestUrgentCopyHasExpiringAppendsCompacted(t *testing.T) {
+	h := newScatteredHarness(t, time.Second)
+	h.store.SetCopiesUrgent(true)
+	readCount := h.countReads(".wal", func() {
+		for logID, log := range h.logs {
+			var data []byte
+			h.store.ReadInterleaved([]Range{{LogID: uint64(logID), EndOffset: math.MaxUint64}}, 1<<20, func(result []byte, _ []int, err error) {
+				h.requireNoError(err)
+				data = result
+			})
+			if h.waitUntil(func() bool { return data != nil }); !bytes.Equal(data, log.readAppends(0, math.MaxUint64, 1<<20)) {
+				t.Fatalf("log %d: the read returned other appends than were stored", logID)
+			}
+		}
+	})
+	if limit := scatteredLogCount * scatteredRoundCount / 20; readCount > limit {
+		t.Errorf("disk reads of the WAL = %d, expected at most %d", readCount, limit)
+	}
+}
