@@ -19,8 +19,10 @@ const (
 	pageTimeout = 10 * time.Second
 	// Only one large append makes a page of records exceed largePageBytes. Smaller pages never wait for a slow receiver.
 	largePageBytes = 2 << 20
-	// maxPartBytes leaves room in a frame for the other fields of a response.
-	maxPartBytes = transport.MaxFrameBytes / 2
+	// maxPartBytes is small beside the half of a send queue that HasBacklog leaves, so that no part makes the queue drop frames.
+	maxPartBytes = 1 << 20
+	// maxUnpacedBytes leaves room in a frame for the other fields of a response.
+	maxUnpacedBytes = transport.MaxFrameBytes / 2
 	// largePageRetryDelay is long, because each attempt reads the append again.
 	largePageRetryDelay = 250 * time.Millisecond
 )
@@ -40,7 +42,7 @@ func isFetch(method peerpb.Request_Method) bool {
 
 // needsParts exempts metadata that fits a frame from the pacing, because votes and new leaders can wait for it.
 func needsParts(request *peerpb.Request, response *peerpb.Response) bool {
-	isExempt := request.Method == peerpb.Request_GET_METADATA && len(response.Data) <= maxPartBytes
+	isExempt := request.Method == peerpb.Request_GET_METADATA && len(response.Data) <= maxUnpacedBytes
 	return request.AcceptsParts && len(response.Data) > 0 && !isExempt
 }
 

@@ -41,6 +41,8 @@ type testNode struct {
 	sentFrames [][]byte
 	payloads   []string
 	hasBacklog bool
+	// maxQueueBytes, unless 0, is the size of a send queue that holds sentFrames.
+	maxQueueBytes int
 	// respond answers each request. Without it, none is answered.
 	respond func(Responder)
 }
@@ -83,7 +85,16 @@ func (n *testNode) Send(nodeID uint32, _ transport.Class, parts [][]byte, _ ...*
 	n.network.loop.Post(func() { n.network.nodes[nodeID].receiveFrame(n.id, frame) })
 }
 
-func (n *testNode) HasBacklog(uint32, transport.Class) bool { return n.hasBacklog }
+func (n *testNode) HasBacklog(uint32, transport.Class) bool {
+	return n.hasBacklog || n.maxQueueBytes > 0 && n.countSentBytes() >= n.maxQueueBytes/2
+}
+
+func (n *testNode) countSentBytes() (sum int) {
+	for _, frame := range n.sentFrames {
+		sum += len(frame)
+	}
+	return sum
+}
 
 func (n *testNode) receiveFrame(nodeID uint32, data []byte) {
 	frame := bufferpool.Wrap(data)
@@ -266,6 +277,21 @@ func TestPageWaitsForTheBacklogOfItsConnection(t *testing.T) {
 		if network.loop.Advance(time.Millisecond); isReceived == source.hasBacklog {
 			t.Fatalf("isReceived = %t with hasBacklog = %t, expected the opposite", isReceived, source.hasBacklog)
 		}
+	}
+}
+
+// A full queue would drop the next request or refusal, whose caller then waits for its timeout.
+func TestLargePageLeavesRoomInTheSendQueue(t *testing.T) {
+	network := startNetwork(t)
+	network.connectNodes(1, 2)
+	source := network.nodes[2]
+	source.respond = func(respond Responder) { respond(&peerpb.Response{Data: make([]byte, fairlogv1.MaxPayloadBytes)}, nil) }
+	network.nodes[1].set.Call(2, &peerpb.Request{Method: peerpb.Request_FETCH_RECORDS}, time.Second, func(*peerpb.Response) {})
+	network.loop.Advance(time.Millisecond)
+	source.set.GetPeer(1).Link.sizeBytes, source.maxQueueBytes = 2*transport.MaxFrameBytes, 16<<20
+	source.set.SendPages(1)
+	if actual := source.countSentBytes(); actual < source.maxQueueBytes/2 || actual >= source.maxQueueBytes {
+		t.Fatalf("queued bytes = %d, expected half of maxQueueBytes = %d or more, and less than all", actual, source.maxQueueBytes)
 	}
 }
 
