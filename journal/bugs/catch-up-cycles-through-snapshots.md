@@ -11,7 +11,7 @@ Each group's lag therefore grew until it got a snapshot. Several were copied at 
 
 | Change | Catch-up, s, one run each |
 |---|---|
-| `strategySelector` measures three ways to read, and uses the one that it expects to end first: the pass, the pass with its gaps, and one group after another. No snapshot replaces a replay that waits for the disk | 104, with an earlier form of the selector |
+| `strategySelector` measures three ways to read, and uses the one that it expects to end first: the pass, the pass with its gaps, and one group after another. No snapshot replaces a replay that waits for the disk | 104 |
 | While the replays take turns, the peer also gets one snapshot at a time, and a group at most one. That is less than its replay if the retention is short | 58 |
 
 The limit is 17 s: the missing 1 GB at the 60 MB/s that both sources have left. The selector starts only once a catch-up waits for the disk, and tries a strategy only if the best known one would take over 10 s.

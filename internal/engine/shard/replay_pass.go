@@ -170,7 +170,7 @@ func (p *replayPass) planRound(s *Shard, nodeID uint32) *replayRound {
 		return nil
 	}
 	if !s.isCatchUpLimitedByDisk(nodeID) {
-		p.selector = strategySelector{}
+		p.selector = strategySelector{strategy: sparsePass}
 	}
 	backlog := replayBacklog{spanBytes: cacheStart - min(findStartPosition(eligible), cacheStart)}
 	for _, r := range eligible {
