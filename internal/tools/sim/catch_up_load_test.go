@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // limitedDisks describes a cluster whose disks limit its catch-ups.
@@ -184,5 +185,28 @@ func TestSnapshotsThatQuorumsWaitForShareTheirDiskReads(t *testing.T) {
 		s.advance(300 * time.Millisecond)
 		s.measureOutages(probes, 12*time.Second)
 		s.assertTrue(s.counts[copiedSnapshotLog] >= len(probes), "snapshot count = %d, expected one for each group", s.counts[copiedSnapshotLog])
+	})
+}
+
+// The WAL takes 60% of a disk, and one group's entries take twice its reads. No payment gives way.
+func TestCatchUpGainsOnDisksThatLackBandwidthAndOperations(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 1, bandwidth: 14e6, readsPerSecond: 40}, func(s *script) {
+		s.startSpreadPayments(4e6, 4000, 30*time.Second)
+		s.restartAfterOutage(5 * time.Second)
+		measureLag := func() (lagBytes uint64) {
+			for _, m := range []*machine{s.a, s.b} {
+				for _, report := range m.process.engine.GetReport().Replicas {
+					for _, progress := range report.Progress {
+						lagBytes += progress.LagBytes
+					}
+				}
+			}
+			return lagBytes
+		}
+		s.advance(5 * time.Second)
+		previousBytes := measureLag()
+		s.advance(10 * time.Second)
+		actual := measureLag()
+		knownissue.ExpectFailure(s.t, "catch-up-cycles-through-snapshots", actual > previousBytes, "lag = %d bytes, expected under %d", actual, previousBytes)
 	})
 }
