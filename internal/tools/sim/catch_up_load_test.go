@@ -188,10 +188,10 @@ func TestSnapshotsThatQuorumsWaitForShareTheirDiskReads(t *testing.T) {
 	})
 }
 
-// The WAL takes 60% of a disk, and one group's entries take twice its reads. No payment gives way.
+// The WAL takes over 60% of a disk, and the entries of one group take three times its reads. No payment gives way.
 func TestCatchUpGainsOnDisksThatLackBandwidthAndOperations(t *testing.T) {
-	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 1, bandwidth: 14e6, readsPerSecond: 40}, func(s *script) {
-		s.startSpreadPayments(4e6, 4000, 30*time.Second)
+	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 1, bandwidth: 20e6, readsPerSecond: 20}, func(s *script) {
+		s.startSpreadPayments(12e6, 16_000, 30*time.Second)
 		s.restartAfterOutage(5 * time.Second)
 		measureLag := func() (lagBytes uint64) {
 			for _, m := range []*machine{s.a, s.b} {
