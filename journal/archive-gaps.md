@@ -13,6 +13,7 @@ Three reports had that one cause: [an outdated bucket under the same URL](bugs/o
 | The last copy is not evicted | Evictions drop whole segments, each directly after an uncached read of its manifest and a sync |
 | Intact records stay readable | A search that meets a missing or damaged manifest lists the tenant's directory, and continues below it |
 | The leader uploads what it has | The next segment continues the last one below the gap. `AddSegment` always accepted any progress, so there is no new command. A lower progress now lowers `Uploaded` too, so the lag is true and a new leader continues |
+| Lost packs are replaced | The collector's listing must have the packs that the term knows of. Otherwise every log of the group gets a segment |
 | A gap can close | The chain keeps a link to the missing segment. Nothing records the loss as final |
 | A gap can be given up | After its trim, the leader exports all keys, and the manifest's `first_sequence` ends the chain above it |
 
@@ -50,6 +51,6 @@ Only the chosen one was built. The others were rejected by reasoning.
 
 - A loss between a confirmation and the commit of its eviction, a few milliseconds, still costs the records.
 - A confirmation reads no block, so damage within a segment after its upload goes unnoticed.
-- A bucket that has lost only packs is noticed by a restore, not by the leader. The tenants' next segments replace them within an hour.
+- A new leader looks only for each log's last part in a pack, and not for those of moved tenants. A restore notices any other lost pack, which the next segment replaces within an hour.
 - A missing segment with only keys, between retained records, keeps failing restores until it is copied or the log is trimmed beyond it.
 - A search uses neither a failed upload with the missing segment's sequence number, nor a segment that an earlier repair has superseded.

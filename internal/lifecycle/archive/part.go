@@ -89,11 +89,15 @@ func GetPackName(groupID uint32, term, nonce uint64) string {
 	return fmt.Sprintf("%s%d-%016x", getPackDirectory(groupID), term, nonce)
 }
 
-// MayBeInPack reports whether the pack with name can have a part of tenant. A tenant that has never moved has the log
-// ID that was allocated after its own.
+// HasMoved reports whether the packs of another group can have a part of tenant, which may be nil. A tenant that has never
+// moved has the log ID that was allocated after its own.
+func HasMoved(tenant *metadatapb.Tenant) bool {
+	return tenant.GetLogId() != tenant.GetId()+1 || tenant.GetTargetGroupId() != 0
+}
+
+// MayBeInPack reports whether the pack with name can have a part of tenant.
 func MayBeInPack(tenant *metadatapb.Tenant, name string) bool {
-	hasMoved := tenant.LogId != tenant.Id+1 || tenant.TargetGroupId != 0
-	return hasMoved || strings.HasPrefix(name, getPackDirectory(tenant.GroupId))
+	return HasMoved(tenant) || strings.HasPrefix(name, getPackDirectory(tenant.GroupId))
 }
 
 // listDirectory returns the names of a directory's entries within the archive.

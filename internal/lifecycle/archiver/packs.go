@@ -22,6 +22,8 @@ type packCollector struct {
 	nextRedactionAt time.Duration
 	// keepers has one part that keeps each known pack, so that its manifest is not read in every round.
 	keepers map[string]archive.Part
+	// committedNames has the packs that entries have named since the start of the last pass.
+	committedNames []string
 	// tenantIDs has the tenants of the known packs.
 	tenantIDs map[uint64]bool
 	// committed has, by tenant ID, what the leaders of other groups reported of their chains after the last pass.
@@ -56,7 +58,11 @@ func (g *Group) collectPacks(now time.Duration) {
 	c.isRunning, c.mayExist, c.listedAt = true, false, now
 	pass := g.newCollectionPass(isErasurePending)
 	pass.isRedacting = now >= c.nextRedactionAt
+	pass.expectedNames, c.committedNames = slices.AppendSeq(c.committedNames, maps.Keys(c.keepers)), nil
 	s.runJob(pass.deletePacks, func(err error) {
+		if pass.isComplete && pass.hasLostPack() && !g.hasEnded {
+			g.suspectRollback()
+		}
 		if pass.isRedacting && pass.isComplete {
 			c.nextRedactionAt = now + maxSegmentDelayIntervals*s.config.Interval
 		}
@@ -77,15 +83,21 @@ func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
 		archive: s.archive.WithRetries(archive.ScanAttemptCount), metadata: s.config.Metadata,
 		local: map[uint64]groupstate.Progress{}, moved: map[uint64]groupstate.Progress{},
 		isDeleted: map[uint64]bool{}, keepers: map[string]archive.Part{}, tenantIDs: map[uint64]bool{},
-		committed: c.committed, groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
+		expectedParts: map[uint64]groupstate.Progress{},
+		committed:     c.committed, groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
 	}
 	if !readsAllPacks {
 		pass.knownKeepers = c.keepers
 		maps.Copy(pass.tenantIDs, c.tenantIDs)
 	}
 	for _, log := range g.state.Logs {
-		if log.Phase == groupstate.Active && !s.lacksLocation(log) {
-			pass.local[log.TenantID] = log.GetArchive().Chained
+		if log.Phase != groupstate.Active || s.lacksLocation(log) {
+			continue
+		}
+		state := log.GetArchive()
+		pass.local[log.TenantID] = state.Chained
+		if c.keepers == nil && !state.Chained.Includes(state.Uploaded) && !archive.HasMoved(s.config.Metadata.GetTenant(log.TenantID)) {
+			pass.expectedParts[log.TenantID] = state.Uploaded
 		}
 	}
 	for name, foundAt := range c.damagedAt {
@@ -138,10 +150,18 @@ type collectionPass struct {
 	obsoleteDamagedNames, damagedNames []string
 	isRedacting, hasCopied, isComplete bool
 
+	// The pass removes what it finds from these: the packs that the term knows of, or in its first pass, by tenant ID,
+	// the progress of the last part that no segment has replaced.
+	expectedNames []string
+	expectedParts map[uint64]groupstate.Progress
+
 	// The name of the next copy of a pack:
 	groupID           uint32
 	termNumber, nonce uint64
 }
+
+// hasLostPack follows a complete pass.
+func (p *collectionPass) hasLostPack() bool { return len(p.expectedNames)+len(p.expectedParts) > 0 }
 
 // deletePacks continues after a damaged object, and then returns that error.
 func (p *collectionPass) deletePacks() error {
@@ -149,6 +169,10 @@ func (p *collectionPass) deletePacks() error {
 	if err != nil {
 		return err
 	}
+	p.expectedNames = slices.DeleteFunc(p.expectedNames, func(name string) bool {
+		_, isListed := slices.BinarySearch(names, name)
+		return isListed
+	})
 	var obsoleteNames []string
 	var damage error
 	for _, name := range names {
@@ -182,6 +206,9 @@ func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	}
 	for _, part := range parts {
 		p.tenantIDs[part.TenantId] = true
+		if expected, isExpected := p.expectedParts[part.TenantId]; isExpected && part.EndOffset == expected.End.Offset && part.DecodeLog().LastTime >= expected.KeyTime {
+			delete(p.expectedParts, part.TenantId)
+		}
 	}
 	var kept []archive.Part
 	for _, part := range parts {

@@ -255,6 +255,9 @@ func (u *upload) commitObject(id groupstate.SegmentID) {
 	u.group.term.AddCommands(commands, func(failure *fairlogv1.Failure) {
 		first := parts[0].tracker
 		isCommitted := failure == nil && (u.kind == kindPack || first.log.GetArchive().Head == id)
+		if c := &u.group.packs; isCommitted && u.kind == kindPack {
+			c.committedNames = append(c.committedNames, archive.GetPackName(u.group.id, id.Term, id.Nonce))
+		}
 		for _, p := range parts {
 			if isCommitted {
 				p.recordCommit()

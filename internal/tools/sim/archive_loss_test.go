@@ -237,7 +237,9 @@ func TestBucketThatLosesObjectsCostsNoRecordWithAnotherCopy(t *testing.T) {
 			lost := s.replaceBucket(remaining)
 			s.advance(archiveInterval / 2) // An eviction can follow a confirmation that preceded the loss.
 			isLost := s.findLostOffsets(unusedNames...)
+			s.bucket.faultChance = drawElement(s.random, 0, 0.1)
 			s.changeLogRandomly(10)
+			s.bucket.faultChance = 0
 			if s.expectOnlyLostOffsets(isLost); s.drawChance(0.5) {
 				putMissingObjects(&s.bucket.Memory, lost)
 			} else {
@@ -260,6 +262,47 @@ func TestReplicasUploadTheirAppendsAgainAfterARollbackOfTheBucket(t *testing.T) 
 		s.waitForEviction()
 		s.expectCompleteRestore()
 		s.expectReadable(0, s.tenant.endOffset)
+	})
+}
+
+func TestSegmentsReplaceThePacksThatARollbackOfTheBucketHasLost(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.waitForArchive()
+				outdated := s.snapshotBucket()
+				s.appendRecords(1)
+				s.waitForArchive()
+				if s.replaceBucket(outdated); isRestarted {
+					s.restartAllNodes()
+				}
+				s.advance(12 * archiveInterval)
+				s.expectCompleteRestore()
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsTheRecordsAroundAGap(t *testing.T) {
+	runLossSeeds(t, func(s *script) {
+		for range 5 + s.random.IntN(30) {
+			s.store(s.newWrite(s.tenant, 1, objectBytes))
+		}
+		s.waitForArchive()
+		unusedNames := s.listUnusedSegments()
+		lost := s.replaceBucket(s.removeRandomObjects(s.snapshotBucket()))
+		s.advance(archiveInterval / 2)
+		isLost := s.findLostOffsets(unusedNames...)
+		s.store(s.newWrite(s.tenant, 1, objectBytes))
+		s.advance(s.drawDuration(0, 10*archiveInterval))
+		s.waitForRest()
+		endOffset := s.tenant.endOffset
+		s.loseAllButC()
+		s.expectOnlyLostOffsets(isLost)
+		putMissingObjects(&s.bucket.Memory, lost)
+		s.expectCompleteRestore()
+		s.expectReadable(0, endOffset)
 	})
 }
 
