@@ -290,6 +290,6 @@ func (g *Group) describeGaps() error {
 	if first == nil {
 		return nil
 	}
-	return fmt.Errorf("%w. It is one of %d such tenants in group %d, whose restores fail: copy the missing objects, or trim it to offset %d",
-		first.chain.gap, gapCount, g.id, first.chain.gap.EndOffset)
+	return fmt.Errorf("restores fail for %d of the tenants in group %d. For the first, copy the missing objects, or trim it to offset %d: %w",
+		gapCount, g.id, first.chain.gap.EndOffset, first.chain.gap)
 }
