@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
@@ -17,8 +18,9 @@ import (
 // counts as a copy. That is the bucket's time of an object which is stored once no current object has the tenant.
 
 // getSweepName includes the location, because a move copies the object into a bucket that can still have the tenant.
-func getSweepName(locationNonce, tenantID uint64) string {
-	return fmt.Sprintf("swept/%016x-%016x", tenantID, locationNonce)
+// It includes the deletion's version, because a recovery can bring a swept tenant back.
+func getSweepName(locationNonce uint64, deletion *metadatapb.Erasures_Deletion) string {
+	return fmt.Sprintf("swept/%016x-%016x-%016x", deletion.TenantId, locationNonce, deletion.Version)
 }
 
 // RetainedVersionError reports a version that can have records of a deleted tenant.
@@ -44,18 +46,22 @@ type VersionScan struct {
 	after        string
 }
 
-// CountErased returns the length of a prefix of tenantIDs of which no version is left. If that is 0, it returns an
+// CountErased returns the length of a prefix of deletions of whose tenants no version is left. If that is 0, it returns an
 // error, which is a *RetainedVersionError unless a request has failed. No current object may have one of the tenants.
 // A call continues the listing of the previous one, so that a wait of weeks lists each version once.
-func (s *VersionScan) CountErased(a *Archive, tenantIDs []uint64) (int, error) {
+func (s *VersionScan) CountErased(a *Archive, deletions []*metadatapb.Erasures_Deletion) (int, error) {
 	listsVersions, err := a.bucket.ListsVersions(a.root + markerName)
 	if err != nil {
 		return 0, err
 	} else if !listsVersions {
-		return len(tenantIDs), nil
+		return len(deletions), nil
 	}
-	if err := s.loadSweepTimes(a, tenantIDs); err != nil {
+	if err := s.loadSweepTimes(a, deletions); err != nil {
 		return 0, err
+	}
+	var tenantIDs []uint64
+	for _, deletion := range deletions {
+		tenantIDs = append(tenantIDs, deletion.TenantId)
 	}
 	if count := len(s.candidateIDs); count == 0 || count > len(tenantIDs) || !slices.Equal(s.candidateIDs, tenantIDs[:count]) {
 		s.candidateIDs, s.after = tenantIDs, ""
@@ -77,18 +83,18 @@ func (s *VersionScan) CountErased(a *Archive, tenantIDs []uint64) (int, error) {
 	return len(s.candidateIDs), nil
 }
 
-// loadSweepTimes sets sweepTimes to those of tenantIDs, and stores the objects that are missing.
-func (s *VersionScan) loadSweepTimes(a *Archive, tenantIDs []uint64) error {
+// loadSweepTimes sets sweepTimes to those of deletions, and stores the objects that are missing.
+func (s *VersionScan) loadSweepTimes(a *Archive, deletions []*metadatapb.Erasures_Deletion) error {
 	known := s.sweepTimes
 	s.sweepTimes = map[uint64]time.Time{}
-	for _, tenantID := range tenantIDs {
-		s.sweepTimes[tenantID] = known[tenantID]
+	for _, deletion := range deletions {
+		s.sweepTimes[deletion.TenantId] = known[deletion.TenantId]
 	}
-	for _, tenantID := range tenantIDs {
-		if !s.sweepTimes[tenantID].IsZero() {
+	for _, deletion := range deletions {
+		if !s.sweepTimes[deletion.TenantId].IsZero() {
 			continue
 		}
-		name, isCurrent := getSweepName(s.LocationNonce, tenantID), func(version objectstore.Version) bool { return version.IsCurrent }
+		name, isCurrent := getSweepName(s.LocationNonce, deletion), func(version objectstore.Version) bool { return version.IsCurrent }
 		version, err := a.bucket.FindVersion(a.root+name, "", isCurrent)
 		if version == nil && err == nil {
 			if _, err = a.PutObject(new(Builder), &archivepb.Manifest{Name: name}); err == nil {
@@ -98,7 +104,7 @@ func (s *VersionScan) loadSweepTimes(a *Archive, tenantIDs []uint64) error {
 		if version == nil || version.PutTime.IsZero() {
 			return cmp.Or(err, fmt.Errorf("the bucket's listing of versions lacks the time of %s%s", a.root, name))
 		}
-		s.sweepTimes[tenantID] = version.PutTime
+		s.sweepTimes[deletion.TenantId] = version.PutTime
 	}
 	return nil
 }

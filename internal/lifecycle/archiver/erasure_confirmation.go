@@ -3,6 +3,7 @@ package archiver
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -27,19 +28,14 @@ func (c *coordinator) confirmErasures(now time.Duration, a *archive.Archive) {
 	if confirmation.isRunning || now < confirmation.nextScanAt {
 		return
 	}
-	var tenantIDs []uint64
-	for _, deletion := range deletions {
-		if deletion.Version <= confirmation.sweptVersion {
-			tenantIDs = append(tenantIDs, deletion.TenantId)
-		}
-	}
-	if confirmation.isRunning = len(tenantIDs) > 0; !confirmation.isRunning {
+	deletions = deletions[:sort.Search(len(deletions), func(index int) bool { return deletions[index].Version > confirmation.sweptVersion })]
+	if confirmation.isRunning = len(deletions) > 0; !confirmation.isRunning {
 		confirmation.err = nil
 		return
 	}
 	var erasedCount int
 	var err error
-	c.config.Loop.Go(func() { erasedCount, err = confirmation.scan.CountErased(a, tenantIDs) }, func() {
+	c.config.Loop.Go(func() { erasedCount, err = confirmation.scan.CountErased(a, deletions) }, func() {
 		confirmation.err = err
 		if err != nil || confirmation.scan.LocationNonce != c.config.Metadata.GetArchiveLocation().GetNonce() {
 			confirmation.isRunning, confirmation.nextScanAt = false, now+c.config.Interval
