@@ -40,6 +40,7 @@ type mockCluster struct {
 	intercept     func(request *fairlogv1.AppendRequest) fault
 	requests      []*fairlogv1.AppendRequest // That reached a leader.
 	eventCounts   map[string]int
+	blocksLookups bool
 	streamFailure *fairlogv1.Failure // Refuses new append streams.
 	unaryHook     unaryHook
 	issuedTokens  sync.Map // The valid tokens other than mockToken. It needs no mutex.
@@ -324,8 +325,11 @@ func (n *mockNode) findTenant(name string, tenantID uint64) (*mockTenant, *fairl
 	return tenant, nil
 }
 
-func (n *mockNode) GetRoutes(_ context.Context, request *fairlogv1.GetRoutesRequest) (*fairlogv1.GetRoutesResponse, error) {
+func (n *mockNode) GetRoutes(ctx context.Context, request *fairlogv1.GetRoutesRequest) (*fairlogv1.GetRoutesResponse, error) {
 	m, response := n.cluster, &fairlogv1.GetRoutesResponse{}
+	if err := m.awaitState(ctx, func() bool { return !m.blocksLookups }); err != nil {
+		return nil, err
+	}
 	m.update(func() {
 		m.eventCounts["GetRoutes"]++
 		for _, node := range m.nodes[1:] {

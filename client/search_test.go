@@ -103,9 +103,9 @@ func TestAppendReturnsToARestartedLeaderWithoutALookup(t *testing.T) {
 		requireAppend(t, c, "a", fmt.Sprint("during-", round))
 		restarted.startServer(listenLocally(t, restarted.address))
 		cluster.setLeader(1, 1)
-		lookupCount := cluster.getEventCount("GetRoutes")
+		cluster.update(func() { cluster.blocksLookups = true }) // A count would include late lookups of the previous search.
 		requireAppend(t, c, "a", fmt.Sprint("after-", round))
-		requireEqual(t, "lookups", cluster.getEventCount("GetRoutes"), lookupCount)
+		cluster.update(func() { cluster.blocksLookups = false })
 	}
 }
 

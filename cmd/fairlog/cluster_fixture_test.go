@@ -9,6 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/grpc"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
 )
@@ -41,10 +44,31 @@ func (r *commandRunner) startNodes(options localcluster.Options) *localcluster.C
 }
 
 func (c *processCluster) connectSDK() {
-	sdk, err := client.New(c.newContext(), client.Config{Endpoints: c.GetEndpoints(), Token: c.GetAdminToken()})
-	c.requireNoError(err)
-	c.t.Cleanup(func() { _ = sdk.Close() })
-	c.sdk = sdk
+	c.sdk = c.newAdminClient(c.Cluster)
+}
+
+func (r *commandRunner) newAdminClient(cluster *localcluster.Cluster) *client.Client {
+	sdk, err := client.New(r.newContext(), client.Config{
+		Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(repeatInterruptedChange)},
+	})
+	r.requireNoError(err)
+	r.t.Cleanup(func() { _ = sdk.Close() })
+	return sdk
+}
+
+// repeatInterruptedChange does for an SDK's change of the metadata what checkCommand does for a command.
+func repeatInterruptedChange(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := invoke(ctx, method, request, response, connection, options...)
+	for strings.Contains(fmt.Sprint(err), metadataElectionText) {
+		err = invoke(ctx, method, request, response, connection, options...)
+		if reason := client.GetFailure(err).GetReason(); reason == fairlogv1.Reason_ALREADY_EXISTS || reason == fairlogv1.Reason_TENANT_NOT_FOUND {
+			if creation, isCreation := request.(*fairlogv1.CreateTenantRequest); isCreation {
+				return invoke(ctx, fairlogv1.ClusterService_GetTenant_FullMethodName, &fairlogv1.GetTenantRequest{Name: creation.Name}, response, connection, options...)
+			}
+			return nil
+		}
+	}
+	return err
 }
 
 func (c *processCluster) describeNode(nodeID uint32) localcluster.NodeDescription {

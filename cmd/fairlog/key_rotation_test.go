@@ -277,6 +277,27 @@ func TestNodeThatWasDownDuringAKeyRotationReturnsWithTheCurrentFile(t *testing.T
 	c.checkCommand("read payments", "", 0, "record")
 }
 
+func TestRecoveryWithTheCurrentKeyFileKeepsARetirement(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})
+	c.requireNoError(c.Terminate(3))
+	r := c.addKey()
+	r.installKey("1,2")
+	c.checkCommand("key activate "+r.newID+" --down-nodes 3", "", 0, "")
+	c.checkCommand(r.formatRetirement("--force --down-nodes 3"), "", 0, "")
+	c.applyToNodes(c.Kill, 1, 2)
+	r.restartWithKeyFile(3, c.GetKeyPath())
+	c.waitForOutput("status", "run 'fairlog node recover 3'")
+	c.checkNodeCommand("node recover 3 --accept-data-loss", 0, "")
+	c.checkCommand("token accept-earlier", "", 0, "")
+	for _, nodeID := range []uint32{1, 2} {
+		c.requireNoError(c.Wipe(nodeID))
+		r.restartWithKeyFile(nodeID, r.bothPath)
+	}
+	c.requireNoError(c.WaitUntilReady(c.newContext()))
+	r.checkTokenIsRefused(1, r.mintOldToken())
+}
+
 func TestRecoveryThatLosesARetirementSuspendsTheKey(t *testing.T) {
 	t.Parallel()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 3, GroupCount: 1})

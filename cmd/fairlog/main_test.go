@@ -90,13 +90,19 @@ type commandResult struct {
 }
 
 // checkCommand runs commandLine, checks its exit code and that stdout or stderr has expectedText, and returns stdout.
-// A command that has unexpectedly not connected in time has sent nothing, and is repeated.
+// It repeats a command that has unexpectedly not connected in time, or whose change has met an election of the metadata group.
 func (r *commandRunner) checkCommand(commandLine, input string, expectedCode int, expectedText string) string {
 	r.t.Helper()
 	return r.checkRepeatedCommand(commandLine, input, expectedCode, expectedText, func(result commandResult) bool {
-		return connectTimeoutPattern.MatchString(result.stderr)
+		return connectTimeoutPattern.MatchString(result.stderr) || strings.Contains(result.stderr, metadataElectionText)
 	})
 }
+
+// metadataElectionText is in the failure of a change that may have been committed.
+const metadataElectionText = "lost the leadership of group 0 before the commit"
+
+// repeatedChangePattern matches the refusals of a creation and of a deletion that have been committed already.
+var repeatedChangePattern = regexp.MustCompile("ALREADY_EXISTS|TENANT_NOT_FOUND")
 
 var connectTimeoutPattern = regexp.MustCompile(`connect to \S+: (TIMEOUT|UNAVAILABLE)`)
 
@@ -110,6 +116,7 @@ func (r *commandRunner) checkNodeCommand(commandLine string, expectedCode int, e
 // checkRepeatedCommand repeats commandLine for up to a minute while its result is unexpected and lacksPrecondition.
 func (r *commandRunner) checkRepeatedCommand(commandLine, input string, expectedCode int, expectedText string, lacksPrecondition func(commandResult) bool) string {
 	r.t.Helper()
+	mayBeCommitted := false
 	for ctx := r.newContext(); ; time.Sleep(100 * time.Millisecond) {
 		var stdout, stderr strings.Builder
 		process := r.newProcess(commandLine)
@@ -119,6 +126,10 @@ func (r *commandRunner) checkRepeatedCommand(commandLine, input string, expected
 		if result.exitCode == expectedCode && strings.Contains(result.stdout+result.stderr, expectedText) {
 			return result.stdout
 		}
+		if mayBeCommitted && expectedCode == 0 && expectedText == "" && repeatedChangePattern.MatchString(result.stderr) {
+			return result.stdout
+		}
+		mayBeCommitted = mayBeCommitted || strings.Contains(result.stderr, metadataElectionText)
 		if !lacksPrecondition(result) || ctx.Err() != nil {
 			r.t.Errorf("fairlog %s: error %v, stdout %q, stderr %q, expected exit code %d and %q", commandLine, err, &stdout, &stderr, expectedCode, expectedText)
 			return result.stdout

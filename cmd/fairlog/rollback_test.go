@@ -36,10 +36,7 @@ func startRollbackTest(t *testing.T) *rollbackTest {
 	cluster := startLocalCluster(t)
 	runner := newCommandRunner(t, "FAIRLOG_TOKEN="+cluster.GetAdminToken(), "FAIRLOG_ENDPOINTS="+cluster.GetEndpoints()[isolatedNodeID-1])
 	r := &rollbackTest{commandRunner: runner, ctx: runner.newContext(), cluster: cluster}
-	var err error
-	r.sdk, err = client.New(r.ctx, client.Config{Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken()})
-	r.requireNoError(err)
-	t.Cleanup(func() { _ = r.sdk.Close() })
+	r.sdk = r.newAdminClient(cluster)
 	for index, name := range []string{"payments", "load"} {
 		_, err := r.sdk.Cluster().CreateTenant(r.ctx, &fairlogv1.CreateTenantRequest{Name: name, GroupId: uint32(index + 1)})
 		r.requireNoError(err)

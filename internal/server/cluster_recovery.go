@@ -99,6 +99,7 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 	}
 	plan.Command.TokenSuspension = s.newTokenSuspension(ctx)
 	if plan.Command.Groups[0].Id == metadata.GroupID {
+		plan.Command.RetiredKeyIds = s.options.Keys.GetRing().ListRetiredIDs()
 		if plan.Command.TokenSuspension.KeyIds, failure = s.listDoubtfulKeys(ctx, view); failure != nil {
 			return nil, failure
 		}

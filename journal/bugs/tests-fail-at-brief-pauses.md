@@ -8,5 +8,6 @@
 | One request needed every node to answer within 750 ms | `node remove` was refused while a voter was paused | `checkNodeCommand` repeats an unexpected failure. A check of `status` polls |
 | A leader was assumed to stay | A test killed the node to which it had transferred a group, which no longer led it | `runInOneTerm` repeats a step until one term has covered it |
 | A short `--timeout` also limits the connection | `read --timeout 1s` failed before its request | `checkCommand` repeats a command that has not connected |
+| A change of the metadata met an election, so its outcome was unknown | `tenant create` in a test's setup exited with 3 | The command and the tests' SDK repeat it, and accept that it has been committed |
 
 Two failures were defects of the product: a page was released before its fields were cleared, and [a diverged node listed lost tenants](diverged-node-lists-lost-tenants.md).

@@ -1498,7 +1498,7 @@ type TailRequest struct {
 	// a tenant_id, log_epoch or offset for it. Tail does not change the consumer.
 	Consumer string `protobuf:"bytes,4,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	// Also follows each tenant of the token whose name starts with this, including new ones, up to 10,000. The empty prefix
-	// selects all. It is the default with consumer or part_count, if positions is empty.
+	// selects all. part_count needs it, and so does consumer if positions is empty.
 	TenantPrefix *string `protobuf:"bytes,5,opt,name=tenant_prefix,json=tenantPrefix,proto3,oneof" json:"tenant_prefix,omitempty"`
 	// Selects one part of those tenants, as in GetConsumerLagRequest.
 	PartIndex uint32 `protobuf:"varint,6,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -39,6 +40,23 @@ func (s *State) retireKey(keyID, version uint64) *fairlogv1.Failure {
 	}
 	retiredIDs := append(slices.Clip(states.GetRetiredIds()), keyID)
 	return s.setKeyStates(&metadatapb.KeyStates{ActiveId: states.GetActiveId(), RetiredIds: retiredIDs}, version)
+}
+
+// recoverRetirements adds the retirements that a key file proves. If the active key is among them, each node signs with its oldest other one.
+func (s *State) recoverRetirements(keyIDs []uint64, version uint64) {
+	states := cmp.Or(s.GetKeyStates().CloneVT(), &metadatapb.KeyStates{})
+	for _, keyID := range keyIDs {
+		if !slices.Contains(states.RetiredIds, keyID) {
+			states.RetiredIds = append(states.RetiredIds, keyID)
+			if states.ActiveId == keyID {
+				states.ActiveId = 0
+			}
+			s.revocationVersion.Store(version)
+		}
+	}
+	if len(keyIDs) > 0 {
+		s.keyStates.Store(states)
+	}
 }
 
 // setKeyStates counts as a revocation, so each node saves it at once.

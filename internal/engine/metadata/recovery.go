@@ -91,6 +91,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.startRenumberedEpochs()
 		s.mayHaveLostTenants = true
 		s.suspendTokens(request.TokenSuspension)
+		s.recoverRetirements(request.RetiredKeyIds, version)
 	} else if s.hasRule(ruleIDSkips) {
 		s.nextID += searchedIDCount // A recovery of the metadata group can lose the epochs of this one.
 	}

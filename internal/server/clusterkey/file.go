@@ -153,6 +153,14 @@ func (f *File) findIndex(id ID) int {
 	return slices.IndexFunc(f.keys, func(key Key) bool { return key.id == id })
 }
 
+// ListRetiredIDs returns the IDs of the keys that RetireKey has removed.
+func (f *File) ListRetiredIDs() (ids []uint64) {
+	for _, id := range f.retiredIDs {
+		ids = append(ids, uint64(id))
+	}
+	return ids
+}
+
 // HasRetired reports whether RetireKey has removed the key with id.
 func (f *File) HasRetired(id ID) bool { return slices.Contains(f.retiredIDs, id) }
 

@@ -2966,7 +2966,9 @@ type RecoverGroups struct {
 	// Does not affect the metadata. Node node_id records it in its checkpoint.
 	AllowSingleVoter bool `protobuf:"varint,7,opt,name=allow_single_voter,json=allowSingleVoter,proto3" json:"allow_single_voter,omitempty"`
 	// Applies like token_suspension. The activated targets of moves out of groups without a quorum, by ascending log ID.
-	MoveTargets   []*FoundLog `protobuf:"bytes,8,rep,name=move_targets,json=moveTargets,proto3" json:"move_targets,omitempty"`
+	MoveTargets []*FoundLog `protobuf:"bytes,8,rep,name=move_targets,json=moveTargets,proto3" json:"move_targets,omitempty"`
+	// Applies like token_suspension. The keys that the file of node node_id has retired.
+	RetiredKeyIds []uint64 `protobuf:"fixed64,20,rep,packed,name=retired_key_ids,json=retiredKeyIds,proto3" json:"retired_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3053,6 +3055,13 @@ func (x *RecoverGroups) GetAllowSingleVoter() bool {
 func (x *RecoverGroups) GetMoveTargets() []*FoundLog {
 	if x != nil {
 		return x.MoveTargets
+	}
+	return nil
+}
+
+func (x *RecoverGroups) GetRetiredKeyIds() []uint64 {
+	if x != nil {
+		return x.RetiredKeyIds
 	}
 	return nil
 }
@@ -5084,7 +5093,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\x9a\x05\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xc2\x05\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
@@ -5095,7 +5104,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x12\"\n" +
 	"\rdown_node_ids\x18\x06 \x03(\rR\vdownNodeIds\x12,\n" +
 	"\x12allow_single_voter\x18\a \x01(\bR\x10allowSingleVoter\x12=\n" +
-	"\fmove_targets\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\vmoveTargets\x1a3\n" +
+	"\fmove_targets\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\vmoveTargets\x12&\n" +
+	"\x0fretired_key_ids\x18\x14 \x03(\x06R\rretiredKeyIds\x1a3\n" +
 	"\bLostNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x1a\xb1\x01\n" +
