@@ -42,6 +42,13 @@ func (b *Builder) Reserve(sizeBytes int) (scratch []byte) {
 	return b.allocateBuffer(min(sizeBytes, BlockBytes))
 }
 
+// Grow lets the object reach sizeBytes of incompressible content without another allocation.
+func (b *Builder) Grow(sizeBytes int) {
+	if capacity := sizeBytes + suffixBytes; cap(b.data) < capacity {
+		b.data = append(make([]byte, 0, capacity), b.data...)
+	}
+}
+
 // Release empties b, and lets other builders use its memory.
 func (b *Builder) Release() {
 	bufferpool.ReleaseAll(b.buffers)
@@ -67,17 +74,26 @@ func (b *Builder) AddAppends(part *archivepb.Part, start logstore.Boundary, data
 	if len(b.pending) == 0 {
 		b.start = start
 	}
-	b.pending, b.end = append(b.pending, data...), end
+	if b.end = end; len(data) > BlockBytes {
+		b.addAppendBlock(part, data)
+	} else {
+		b.pending = append(b.pending, data...)
+	}
 	return end, nil
 }
 
 // FlushAppends must follow the last AddAppends of part.
 func (b *Builder) FlushAppends(part *archivepb.Part) {
 	if len(b.pending) > 0 {
-		block := b.addBlock(b.pending)
-		block.Start, block.End = encodeBoundary(b.start), encodeBoundary(b.end)
-		part.AppendBlocks, b.pending = append(part.AppendBlocks, block), b.pending[:0]
+		b.addAppendBlock(part, b.pending)
+		b.pending = b.pending[:0]
 	}
+}
+
+func (b *Builder) addAppendBlock(part *archivepb.Part, appends []byte) {
+	block := b.addBlock(appends)
+	block.Start, block.End = encodeBoundary(b.start), encodeBoundary(b.end)
+	part.AppendBlocks = append(part.AppendBlocks, block)
 }
 
 // AddKeys adds a page of keys, whose highest commit time is lastTime, to part.

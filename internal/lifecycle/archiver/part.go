@@ -113,11 +113,17 @@ func (p *part) copyAppends() {
 		p.finish(nil)
 		return
 	}
-	destination := u.readBuffer[:min(len(u.readBuffer), u.getFreeBytes())]
-	u.config.Store.Logs.ReadForUpload(p.tracker.logID, start.Offset, p.log.EndOffset, destination, func(data []byte, err error) {
-		switch {
+	p.readAppends(u.readBuffer[:min(len(u.readBuffer), u.getFreeBytes())])
+}
+
+func (p *part) readAppends(destination []byte) {
+	u := p.upload
+	u.config.Store.Logs.ReadForUpload(p.tracker.logID, p.progress.End.Offset, p.log.EndOffset, destination, func(data []byte, err error) {
+		switch sizeErr, isTooLarge := errors.AsType[*logstore.AppendSizeError](err); {
+		case isTooLarge:
+			p.copyLargeAppend(sizeErr.SizeBytes)
 		case errors.Is(err, logstore.ErrBusy):
-			u.config.Loop.After(busyRetryDelay, p.copyAppends)
+			u.config.Loop.After(busyRetryDelay, func() { p.readAppends(destination) })
 		case len(data) == 0:
 			p.finish(err)
 		default:

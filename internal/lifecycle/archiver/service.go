@@ -23,6 +23,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/platform/memorybudget"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 )
@@ -130,6 +131,8 @@ type Service struct {
 	failedAt          time.Duration
 	lastError         error
 
+	largeAppendBudget *memorybudget.Budget // Of all shards.
+
 	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
 }
 
@@ -137,7 +140,9 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	s := &Service{config: config, shardLink: shardLink{uploadDivisor: 1, readDivisor: 1}}
+	s.largeAppendBudget = memorybudget.New(config.MemoryBytes / 2)
 	if config.First != nil {
+		s.largeAppendBudget = config.First.largeAppendBudget
 		config.First.others = append(config.First.others, s)
 	}
 	return s

@@ -49,6 +49,7 @@ type upload struct {
 	contentBytes  int // Before compression.
 	builder       archive.Builder
 	readBuffer    []byte // Belongs to builder.
+	large         largeAppends
 	parts         []*part
 	startedCount  int // Of parts.
 }
@@ -163,7 +164,12 @@ func (u *upload) getLimitBytes() int {
 	return u.getObjectBytes()
 }
 
-func (u *upload) getFreeBytes() int { return u.getLimitBytes() - u.contentBytes }
+func (u *upload) getFreeBytes() int {
+	if u.large.endsObject {
+		return 0
+	}
+	return u.getLimitBytes() - u.contentBytes
+}
 
 func (u *upload) startNextPart() {
 	switch {
@@ -270,6 +276,8 @@ func (u *upload) commitObject(id groupstate.SegmentID) {
 // finish frees the upload's memory, and queues what it has left out. After a failure, a later scan does that.
 func (u *upload) finish(isCommitted bool) {
 	u.builder.Release()
+	u.large.buffer = nil
+	u.largeAppendBudget.Release(u.large.reservedBytes)
 	u.uploads.runningCount--
 	u.uploads.reservedBytes -= u.reservedBytes
 	var remaining []*tracker

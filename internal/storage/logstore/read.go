@@ -41,6 +41,7 @@ type readRequest struct {
 
 	flow           *logReads
 	reservedBytes  int
+	grantedBytes   int // Of readScheduler.budget.
 	tables         []*table
 	snapshot       logView       // Of log when the read became active.
 	view           wal.CacheView // While the read is planned.
@@ -100,6 +101,7 @@ func (s *Store) ReadUnverified(logID, offset uint64, done func(data []byte, err 
 }
 
 // ReadForUpload is ReadForCopy with a maxBytes of len(destination). data is in destination unless it is one larger append.
+// Above MaxUnreservedUploadBytes, such an append is an *AppendSizeError.
 // It waits for the compaction of scattered appends, unless they are about to expire.
 func (s *Store) ReadForUpload(logID, offset, endOffset uint64, destination []byte, done func(data []byte, err error)) {
 	s.copies.startRead(&readRequest{

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/platform/memorybudget"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
@@ -44,6 +45,10 @@ type readScheduler struct {
 	store            *Store
 	priority         ioscheduler.Priority
 	maxReservedBytes int // Bounds the result buffers of the active reads.
+	// budget has the memory of an append that exceeds both its read's maxBytes and maxReservedBytes.
+	budget       *memorybudget.Budget
+	grantedBytes int // Of budget, and of no read yet.
+	awaitsGrant  bool
 
 	queued, active []*readRequest
 	reservedBytes  int
@@ -104,12 +109,14 @@ func (r *readScheduler) enqueueRead(request *readRequest) bool {
 	return true
 }
 
-// canReserve permits a reservation above the limit beside small ones, which would otherwise starve it.
-func (r *readScheduler) canReserve(sizeBytes int) bool {
+// tryReserve permits a reservation above the limit beside small ones, which would otherwise starve it.
+func (r *readScheduler) tryReserve(request *readRequest) bool {
+	sizeBytes := request.reservedBytes
 	if sizeBytes <= smallReservationBytes || r.reservedBytes+sizeBytes <= r.maxReservedBytes {
 		return true
 	}
-	return !slices.ContainsFunc(r.active, func(active *readRequest) bool { return active.reservedBytes > smallReservationBytes })
+	isAlone := !slices.ContainsFunc(r.active, func(active *readRequest) bool { return active.reservedBytes > smallReservationBytes })
+	return isAlone && (sizeBytes <= max(request.maxBytes, maxUnreservedAppendBytes) || r.takeGrant(request))
 }
 
 // PauseReads keeps a log's reads that need a job queued for delay, unless they are paused already.
@@ -129,7 +136,7 @@ func (r *readScheduler) activateReads() {
 	s := r.store
 	for len(r.active) < maxActiveReadCount && !s.isClosed {
 		index := selectRead(r.queued, (*readRequest).canActivate)
-		if index >= 0 && !r.canReserve(r.queued[index].reservedBytes) { // Only small reservations pass it, so it cannot starve.
+		if index >= 0 && !r.tryReserve(r.queued[index]) { // Only small reservations pass it, so it cannot starve.
 			index = selectRead(r.queued, func(queued *readRequest) bool {
 				return queued.canActivate() && queued.reservedBytes <= smallReservationBytes
 			})
@@ -142,6 +149,7 @@ func (r *readScheduler) activateReads() {
 		r.queued = slices.Delete(r.queued, index, index+1)
 		request.flow.queuedCount--
 		if request.log.isDropped || request.offset < request.log.startOffset {
+			r.releaseGrant(request)
 			request.err = ErrTrimmed
 			s.loop.Post(func() { s.answerRead(request) })
 			continue
@@ -162,6 +170,7 @@ func (r *readScheduler) activateReads() {
 func (r *readScheduler) deactivateRead(request *readRequest) {
 	s, index := r.store, slices.Index(r.active, request)
 	r.active = slices.Delete(r.active, index, index+1)
+	r.releaseGrant(request)
 	r.reservedBytes -= request.reservedBytes
 	request.flow.activeCount--
 	s.hasReleasedSegments = s.hasReleasedSegments || request.pinnedPosition < s.memtable.positions.start
@@ -211,6 +220,9 @@ func (r *readScheduler) planRead(request *readRequest) {
 
 func (r *readScheduler) startPlannedRead(request *readRequest) {
 	sizeBytes := request.plan.getSizeBytes()
+	if request.err == nil && request.isUpload && sizeBytes > max(len(request.destination), MaxUnreservedUploadBytes) {
+		request.err = &AppendSizeError{sizeBytes}
+	}
 	if request.err != nil || sizeBytes == 0 {
 		r.finishRead(request)
 		return

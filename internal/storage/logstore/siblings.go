@@ -8,7 +8,8 @@ import (
 // Siblings is what the stores of one WAL share. They divide Options.CacheBytes, and a segment stays while any of them
 // needs it. It is safe for concurrent use.
 type Siblings struct {
-	count int
+	count   int
+	budgets appendBudgets // Set by the first Open.
 
 	mutex     sync.Mutex
 	densities map[*Store][]walDensity // Each list is immutable.

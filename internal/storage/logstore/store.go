@@ -127,6 +127,7 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 	}
 	options.Siblings = cmp.Or(options.Siblings, NewSiblings(1))
 	totalCacheBytes := cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.Siblings.budgets = cmp.Or(options.Siblings.budgets, newAppendBudgets(totalCacheBytes))
 	options.CacheBytes = totalCacheBytes / options.Siblings.count
 	options.MemtableBytes = cmp.Or(options.MemtableBytes, options.CacheBytes/16)
 	options.CompactionAge = cmp.Or(options.CompactionAge, defaultCompactionAge)
@@ -139,8 +140,8 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 		logs:      snapshotlist.New(func(log *openLog) logState { return log.logState }),
 		memtable:  newMemtable(),
 	}
-	s.reads = readScheduler{store: s, priority: ioscheduler.Read, maxReservedBytes: options.CacheBytes / 16}
-	s.copies = readScheduler{store: s, priority: ioscheduler.CatchUp, maxReservedBytes: options.CacheBytes / 16}
+	s.reads = readScheduler{store: s, priority: ioscheduler.Read, maxReservedBytes: options.CacheBytes / 16, budget: options.Siblings.budgets.reads}
+	s.copies = readScheduler{store: s, priority: ioscheduler.CatchUp, maxReservedBytes: options.CacheBytes / 16, budget: options.Siblings.budgets.copies}
 	s.sorting.isAllExpiring = manifest == nil // The retention of recovered logs is not known yet.
 	s.initializeSorting(totalCacheBytes)
 	if err := fs.MakeDirectory(directory); err != nil {

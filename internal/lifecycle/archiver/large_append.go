@@ -1,0 +1,37 @@
+package archiver
+
+// An object holds at least one whole append, which can exceed the memory that its upload has. The upload then reserves
+// the rest, once, from a budget of all shards. See journal/bugs/archive-uploads-exceed-memory-limit.md.
+
+// copyLargeAppend continues p with its next append, of sizeBytes, or else ends the object before it.
+func (p *part) copyLargeAppend(sizeBytes int) {
+	u := p.upload
+	objectBytes := u.contentBytes + sizeBytes
+	switch {
+	case u.contentBytes > 0 && sizeBytes > u.getFreeBytes(), u.large.reservedBytes > 0 && sizeBytes > len(u.large.buffer):
+		u.large.endsObject = true
+		p.finish(nil)
+	case u.large.reservedBytes > 0:
+		p.readAppends(u.large.buffer[:sizeBytes])
+	default:
+		bufferBytes := sizeBytes + sizeBytes/16 // The appends of an import differ a little.
+		reservedBytes := bufferBytes
+		if objectBytes > u.reservedBytes {
+			reservedBytes += objectBytes
+		}
+		u.largeAppendBudget.Reserve(u.config.Loop, reservedBytes, func() {
+			u.large.reservedBytes = reservedBytes
+			u.config.Loop.Go(func() {
+				u.builder.Grow(objectBytes)
+				u.large.buffer = make([]byte, bufferBytes)
+			}, func() { p.copyLargeAppend(sizeBytes) })
+		})
+	}
+}
+
+// largeAppends is an upload's state for them.
+type largeAppends struct {
+	reservedBytes int // Of Service.largeAppendBudget.
+	buffer        []byte
+	endsObject    bool // The next append does not fit.
+}

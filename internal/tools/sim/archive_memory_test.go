@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
+)
+
+// Each append exceeds the memory of all uploads of a node.
+func TestNodeUploadsOneOversizedAppendAtATime(t *testing.T) {
+	for _, shardCount := range []int{1, 16} {
+		t.Run(fmt.Sprint("shards=", shardCount), func(t *testing.T) { testOversizedUploads(t, shardCount) })
+	}
+}
+
+func testOversizedUploads(t *testing.T, shardCount int) {
+	const groupCount, putDelay = 12, 3 * time.Second
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.shardCounts = groupCount, []int{shardCount}
+	sizes.archive = archiver.Options{Interval: archiveInterval, MemoryBytes: 4 << 20}
+	runScriptWith(t, sizes, func(s *script) {
+		var writers []*tenant
+		for groupID := range uint32(groupCount) {
+			writers = append(writers, s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 1 + groupID}))
+		}
+		s.waitForArchive()
+		s.bucket.isDown = true
+		for _, writer := range writers {
+			s.store(s.newWrite(writer, 3, 1<<20))
+			s.store(s.newWrite(writer, 1, 100))
+		}
+		s.bucket.isDown, s.bucket.putDelay, s.bucket.delayedNamePart = false, putDelay, "tenants/"
+		s.advance(putDelay)
+		actual := s.bucket.delayedPutCount
+		s.bucket.putDelay = 0
+		s.assertTrue(actual > 0 && actual <= sizes.nodeCount, "concurrent uploads with %d shards = %d, expected 1 to %d", shardCount, actual, sizes.nodeCount)
+		s.waitForArchive()
+	})
+}
