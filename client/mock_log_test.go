@@ -54,9 +54,12 @@ func (t *mockTenant) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.Ap
 	key, afterKey := request.IdempotencyKey+string(request.BinaryIdempotencyKey), request.AfterKey+string(request.BinaryAfterKey)
 	endOffset, recordCount := uint64(len(t.records)), uint32(len(request.Records))
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_REASON_UNSPECIFIED, "refused by the mock")
+	epochEndOffset, isEarlierEpoch := t.epochEndOffsets[request.AfterLogEpoch]
 	switch original := t.appends[key]; {
+	case isEarlierEpoch && request.AfterOffset > epochEndOffset:
+		failure.Reason, failure.EndOffset, failure.LogEpoch = fairlogv1.Reason_POSITION_DISCARDED, epochEndOffset, t.logEpoch
 	case original != nil && slices.EqualFunc(original.records, request.Records, bytes.Equal):
-		return &fairlogv1.AppendResult{FirstOffset: original.firstOffset, RecordCount: recordCount, Duplicate: true}
+		return &fairlogv1.AppendResult{FirstOffset: original.firstOffset, RecordCount: recordCount, Duplicate: true, LogEpoch: t.logEpoch}
 	case original != nil:
 		failure.Reason, failure.FirstOffset, failure.RecordCount = fairlogv1.Reason_KEY_CONFLICT, original.firstOffset, uint32(len(original.records))
 	case t.fences[key] != request.FenceToken:
@@ -74,7 +77,7 @@ func (t *mockTenant) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.Ap
 				AppendFirstOffset: endOffset, AppendRecordCount: recordCount,
 			})
 		}
-		return &fairlogv1.AppendResult{FirstOffset: endOffset, RecordCount: recordCount}
+		return &fairlogv1.AppendResult{FirstOffset: endOffset, RecordCount: recordCount, LogEpoch: t.logEpoch}
 	}
 	return &fairlogv1.AppendResult{Failure: failure}
 }
@@ -253,6 +256,12 @@ func (n *mockNode) queryKey(ctx context.Context, request *fairlogv1.KeyRequest, 
 func (n *mockNode) Tail(request *fairlogv1.TailRequest, stream fairlogv1.LogService_TailServer) error {
 	m, positions := n.cluster, request.Positions
 	n.checkNoForward(stream.Context())
+	var hook func(*fairlogv1.TailRequest, fairlogv1.LogService_TailServer) error
+	if m.update(func() { hook = m.tailHook }); hook != nil {
+		if err := hook(request, stream); err != nil {
+			return err
+		}
+	}
 	counter := fmt.Sprintf("open tails of node %d", n.id)
 	if len(positions) > fairlogv1.MaxTailPositions {
 		return newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "positions has %d elements", len(positions)))

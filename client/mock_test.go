@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
@@ -43,7 +44,10 @@ type mockCluster struct {
 	blocksLookups bool
 	streamFailure *fairlogv1.Failure // Refuses new append streams.
 	unaryHook     unaryHook
-	issuedTokens  sync.Map // The valid tokens other than mockToken. It needs no mutex.
+	// tailHook, if set, runs before each Tail, without the mutex, and can end it.
+	tailHook       func(*fairlogv1.TailRequest, fairlogv1.LogService_TailServer) error
+	replicaNodeIDs []uint32 // Of every group.
+	issuedTokens   sync.Map // The valid tokens other than mockToken. It needs no mutex.
 }
 
 // unaryHook runs before each unary call, without the mutex, and can fail it.
@@ -61,12 +65,15 @@ type fault struct {
 }
 
 type mockTenant struct {
-	id          uint64
-	groupID     uint32
-	startOffset uint64
-	records     []*fairlogv1.Record
-	appends     map[string]*mockAppend
-	fences      map[string]uint64
+	id              uint64
+	groupID         uint32
+	startOffset     uint64
+	records         []*fairlogv1.Record
+	appends         map[string]*mockAppend
+	fences          map[string]uint64
+	logEpoch        uint64
+	epochEndOffsets map[uint64]uint64   // Of the earlier epochs.
+	consumer        *fairlogv1.Consumer // The only one, or nil.
 }
 
 type mockAppend struct {
@@ -114,7 +121,7 @@ func startMemoryCluster(t testing.TB) (*mockCluster, client.Config) {
 func startClusterOn(t testing.TB, openListener func() (_ net.Listener, address string)) *mockCluster {
 	m := &mockCluster{
 		t: t, leaders: map[uint32]uint32{1: 1, 2: 2}, tenants: map[string]*mockTenant{},
-		changed: make(chan struct{}), eventCounts: map[string]int{},
+		changed: make(chan struct{}), eventCounts: map[string]int{}, replicaNodeIDs: []uint32{1, 2, 3},
 	}
 	m.createTenant("a", 1)
 	m.createTenant("b", 2)
@@ -149,7 +156,8 @@ func reservePort(t testing.TB, listener net.Listener) {
 }
 
 func (n *mockNode) startServer(listener net.Listener) {
-	server := grpc.NewServer(grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.UnaryInterceptor(n.interceptUnary))
+	server := grpc.NewServer(grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.UnaryInterceptor(n.interceptUnary),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
 	fairlogv1.RegisterLogServiceServer(server, n)
 	fairlogv1.RegisterClusterServiceServer(server, n)
 	n.server = server
@@ -339,7 +347,7 @@ func (n *mockNode) GetRoutes(ctx context.Context, request *fairlogv1.GetRoutesRe
 			if n.omitsLeaders {
 				leader = 0
 			}
-			response.Groups = append(response.Groups, &fairlogv1.GetRoutesResponse_Group{Id: groupID, LeaderNodeId: leader, ReplicaNodeIds: []uint32{1, 2, 3}})
+			response.Groups = append(response.Groups, &fairlogv1.GetRoutesResponse_Group{Id: groupID, LeaderNodeId: leader, ReplicaNodeIds: m.replicaNodeIDs})
 		}
 		tenants := m.tenants
 		if n.frozenTenants != nil {

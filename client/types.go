@@ -333,8 +333,8 @@ const NoForwardHeader = sdk.NoForwardHeader
 //		// Lag is the number of records from Position to EndOffset.
 //		Lag                    uint64
 //		StartOffset, EndOffset uint64 // Of the log.
-//		// DiscardedOffset is set if a recovery or a restore has discarded the records from that offset to Position.
-//		// A read at Position then fails with a *PositionDiscardedError, and Lag counts from that offset.
+//		// DiscardedOffset is set from a recovery or a restore until the next put: records that a worker has handled from that
+//		// offset on can have been discarded. Consume and Tail then get a *PositionDiscardedError, and Lag counts from that offset.
 //		DiscardedOffset *uint64
 //	}
 type Consumer = sdk.Consumer

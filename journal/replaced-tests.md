@@ -713,6 +713,13 @@ Its refusal starts just before the source is sealed, so the fault can now come t
 |---|---|
 | `TestWriterChecksThePositionOfExpectedVersionsAndItsOwn` became `TestWriterChecksTheCallersPositionAndItsOwn`, and likewise in Python and TypeScript | It keeps its cases, and adds those without `expected_versions` and those in which both positions have survived |
 
+## A restored consumer needs a put
+
+| Test | Change |
+|---|---|
+| `TestConsumersOfAnIdleTenantAreRestoredAndErased` | It required no `discarded_offset` after a restore, which was [the bug](bugs/consumer-misses-discarded-records.md). It checks the same offsets, generations and lags, and now requires the mark and three refused tails |
+| `TestConsumeFindsRestoredTenantsAndIgnoresMoves`, `TestTailsFollowATenantWhoseDeletionARecoveryHasLost` | Their worker continued from a restored or recovered consumer. The tenants now have no consumer, so the worker must find them as before, and deliver all of their records |
+
 ## A late upload slows nobody
 
 | Test | Change |

@@ -97,6 +97,7 @@ func TestTailsFollowATenantWhoseDeletionARecoveryHasLost(t *testing.T) {
 	run := c.startConsume(client.ConsumeRequest{OnTenantError: func(_ string, err error) error { ended <- err; return nil }})
 	run.expectRecords(t, "a:0")
 	c.waitForOutput("consumer get a projector --json", `"lag":"0"`)
+	c.checkCommand("consumer delete a projector", "", 0, "") // It would need a put after the recovery.
 	c.applyToNodes(c.Terminate, 1)
 	c.checkCommand("resolve a barrier", "", 0, "") // Its commit needs node 3.
 	c.applyToNodes(c.Restart, 1)
@@ -110,7 +111,7 @@ func TestTailsFollowATenantWhoseDeletionARecoveryHasLost(t *testing.T) {
 	c.applyToNodes(c.Restart, 3)
 	c.waitForOutput("node recover 3 --accept-data-loss --allow-single-voter", "may have lost writes")
 	c.appendToStreams("a", 1, "x")
-	run.expectRecords(t, "a:1")
+	run.expectRecords(t, "a:0", "a:1")
 }
 
 // Each put expects the generation of the previous one, so it gets a mismatch if its batch overtakes another.

@@ -312,14 +312,13 @@ func TestConsumeFindsRestoredTenantsAndIgnoresMoves(t *testing.T) {
 	for _, tenant := range []string{"a", "b"} {
 		source.createTenants(tenant)
 		source.appendToStreams(tenant, 1, "x", "x")
-		source.checkCommand("consumer put "+tenant+" projector 1", "", 0, "")
 	}
 	source.waitForUploads()
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 2})
 	run := c.startConsume(client.ConsumeRequest{})
 	for _, tenant := range []string{"b", "a"} {
 		c.checkCommand("restore --archive-url "+archiveURL+" "+tenant, "", 0, "")
-		run.expectRecords(t, tenant+":1")
+		run.expectRecords(t, tenant+":0", tenant+":1")
 	}
 	moved, err := c.sdk.Cluster().GetTenant(c.newContext(), &fairlogv1.GetTenantRequest{Name: "a"})
 	c.requireNoError(err)

@@ -172,8 +172,20 @@ func TestConsumersOfAnIdleTenantAreRestoredAndErased(t *testing.T) {
 
 	restored := startProcessCluster(t, localcluster.Options{NodeCount: 1})
 	restored.checkCommand("restore --archive-url "+archiveURL, "", 0, "")
-	restored.checkConsumer("shop", formatName(99), 2, 1, 1)
-	restored.checkConsumer("empty", "projector", 0, 1, 0)
+	// A worker can have handled records that the archive lacks, so it starts only after a put.
+	restored.checkCommand("consumer get shop "+formatName(99)+" --json", "", 0, `"offset":"2","generation":"1","lag":"1","startOffset":"0","endOffset":"3","discardedOffset":"2"`)
+	restored.checkCommand("consumer get empty projector --json", "", 0, `"offset":"0","generation":"1","lag":"0","startOffset":"0","endOffset":"0","discardedOffset":"0"`)
+	for _, flags := range []string{"", " --commit"} {
+		restored.checkCommand("tail empty --consumer projector"+flags, "", 1, "can have discarded records")
+	}
+	connection, err := restored.sdk.ConnectNode(c.newContext(), 1)
+	c.requireNoError(err)
+	stream, err := fairlogv1.NewLogServiceClient(connection).Tail(c.newContext(),
+		&fairlogv1.TailRequest{Consumer: "projector", Positions: []*fairlogv1.TailPosition{{Tenant: "empty"}}})
+	c.requireNoError(err)
+	if response, err := stream.Recv(); response.GetFailure().GetReason() != fairlogv1.Reason_POSITION_DISCARDED {
+		t.Errorf("Tail from the restored consumer = %v, error = %v, expected POSITION_DISCARDED", response, err)
+	}
 	// The archived cluster can have issued generation 2.
 	if consumer, err := restored.sdk.PutConsumer(c.newContext(), client.PutConsumerRequest{Tenant: "shop", Name: formatName(0), ExpectedGeneration: 1}); consumer.Generation < 1e12 {
 		t.Errorf("generation after the restore = %d, error = %v, expected one above all that can be lost", consumer.Generation, err)

@@ -1,7 +1,8 @@
 // Command projector consumes the entries of the ledger example, in all tenants with a prefix, and keeps account balances.
 //
 // The cluster stores its positions, so a batch can arrive twice after a crash. Each account remembers the version of its
-// last entry, which makes the repeat harmless. 'fairlog consumer lag projector' shows how far behind it is.
+// last entry, which makes the repeat harmless. A recovery can discard records and reuse their versions, so the state also
+// has its own position in each log, and checks it. 'fairlog consumer lag projector' shows how far behind it is.
 package main
 
 import (
@@ -34,8 +35,9 @@ type account struct {
 }
 
 type projection struct {
-	Accounts      map[string]account `json:"accounts"` // By TENANT/ACCOUNT.
-	TransferCount int                `json:"transferCount"`
+	Accounts      map[string]account         `json:"accounts"`  // By TENANT/ACCOUNT.
+	Positions     map[string]client.Position `json:"positions"` // By tenant: after the last applied record.
+	TransferCount int                        `json:"transferCount"`
 }
 
 var errLimitReached = errors.New("transfer limit reached")
@@ -72,7 +74,20 @@ func runProjector(ctx context.Context, request client.ConsumeRequest, statePath 
 	}
 	defer func() { _ = fairlog.Close() }()
 
+	for tenant := range state.Positions {
+		if err := state.checkPosition(ctx, fairlog, tenant); err != nil {
+			return err
+		}
+	}
+	if err := confirmPositions(ctx, fairlog, request); err != nil {
+		return err
+	}
 	return fairlog.Consume(ctx, request, func(batch client.TailBatch) error {
+		if saved, exists := state.Positions[batch.Tenant]; exists && saved.LogEpoch != batch.NextPosition.LogEpoch {
+			if err := state.checkPosition(ctx, fairlog, batch.Tenant); err != nil {
+				return err
+			}
+		}
 		if err := state.applyBatch(batch); err != nil {
 			return fmt.Errorf("tenant %q: %w", batch.Tenant, err)
 		}
@@ -82,6 +97,30 @@ func runProjector(ctx context.Context, request client.ConsumeRequest, statePath 
 		}
 		return &client.PartialBatchError{HandledCount: len(batch.Records), Err: errLimitReached}
 	})
+}
+
+// checkPosition fails if a recovery or a restore has discarded an applied record. The consumer only shows that one may have,
+// because its commits are lost together with the records.
+func (p *projection) checkPosition(ctx context.Context, fairlog *client.Client, tenant string) error {
+	_, err := fairlog.Read(ctx, client.ReadRequest{Tenant: tenant, Position: p.Positions[tenant], MaxBytes: 1})
+	if _, isTrimmed := errors.AsType[*client.OffsetTrimmedError](err); err == nil || isTrimmed || errors.Is(err, client.ErrTenantNotFound) {
+		return nil
+	}
+	return fmt.Errorf("tenant %q: check the state's position %v: %w", tenant, p.Positions[tenant], err)
+}
+
+// confirmPositions lets Consume start after a recovery or a restore. It requires that the state has no discarded record.
+func confirmPositions(ctx context.Context, fairlog *client.Client, request client.ConsumeRequest) error {
+	lag, err := fairlog.GetConsumerLag(ctx, client.ConsumerLagRequest{Name: request.Consumer, Tenants: request.Tenants, TenantPrefix: request.TenantPrefix})
+	for _, consumer := range lag.Consumers {
+		if err == nil && consumer.DiscardedOffset != nil {
+			_, err = fairlog.PutConsumer(ctx, client.PutConsumerRequest{
+				Tenant: consumer.Tenant, Name: consumer.Name, ExpectedGeneration: consumer.Generation,
+				Position: consumer.Position.WithOffset(*consumer.DiscardedOffset),
+			})
+		}
+	}
+	return err
 }
 
 func (p *projection) applyBatch(batch client.TailBatch) error {
@@ -105,13 +144,13 @@ func (p *projection) applyBatch(batch client.TailBatch) error {
 			current.BalanceCents += decoded.AmountCents
 		}
 		current.TenantID, current.Version = batch.NextPosition.TenantID, record.StreamVersion
-		p.Accounts[name] = current
+		p.Accounts[name], p.Positions[batch.Tenant] = current, batch.NextPosition
 	}
 	return nil
 }
 
 func loadProjection(path string) (*projection, error) {
-	state := &projection{Accounts: map[string]account{}}
+	state := &projection{Accounts: map[string]account{}, Positions: map[string]client.Position{}}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil

@@ -80,6 +80,17 @@ func TestProjectorDoesNotResumeInARecreatedTenant(t *testing.T) {
 		}
 	}()
 	checkProjection(repeatContext, 4, context.Canceled)
+	// The cluster has no later epoch, so it takes this position for one that a restore has discarded.
+	state, err := loadProjection(statePath)
+	requireNoError(t, err)
+	position, discardedPath := state.Positions["west"], filepath.Join(t.TempDir(), "discarded.json")
+	position.LogEpoch++
+	state.Positions["west"] = position
+	requireNoError(t, state.saveFile(discardedPath))
+	err = runProjector(ctx, client.ConsumeRequest{Consumer: "projector"}, discardedPath, 4)
+	if _, isDiscarded := errors.AsType[*client.PositionDiscardedError](err); !isDiscarded {
+		t.Fatalf("error with the position %v = %v, expected a PositionDiscardedError", position, err)
+	}
 	_, err = fairlog.Cluster().DeleteTenant(ctx, &fairlogv1.DeleteTenantRequest{Name: "west"})
 	requireNoError(t, err)
 	createTenant(5)

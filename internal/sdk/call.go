@@ -108,7 +108,8 @@ type call struct {
 	redirectCount      int
 	sendCount          int
 	tokenRedirectCount int
-	isUnknown          bool // Some attempt may have had an effect.
+	refusedNodeCount   uint32 // The endpoints that have refused a call for any node.
+	isUnknown          bool   // Some attempt may have had an effect.
 	lastFailure        *fairlogv1.Failure
 	lastRefusal        *fairlogv1.Failure // The last failure that has started a hold, or a node's last UNAVAILABLE.
 

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// the tenants of a group without a leader do not stop the commits of the others.
 	maxPutCount     = 128
 	maxPutCountTime = time.Second
+	// maxCheckedClaimCount is the number of claims that are read to tell whether another worker has replaced this one.
+	maxCheckedClaimCount = 16
 )
 
 // ConsumeRequest selects what Consume processes. By default that is every tenant of the token, including new ones.
@@ -111,7 +114,10 @@ type consumeWorker struct {
 	batcher       *putBatcher
 	putSlots      chan struct{}
 	goroutines    sync.WaitGroup
-	claims        map[string]*tenantClaim // Only the tail's goroutine uses it.
+
+	// Only the tail's goroutine uses these.
+	claims       map[string]*tenantClaim
+	latestClaims []*tenantClaim // Including ended ones. Its elements are never overwritten.
 
 	mutex      sync.Mutex
 	finalError error // Of the first commit that has failed after the tail's end.
@@ -119,7 +125,9 @@ type consumeWorker struct {
 
 // tenantClaim is a tenant that the worker has taken over.
 type tenantClaim struct {
-	// The result of the last put, and its time. Only the running commitPositions uses them.
+	tenant string
+	// The result of the last put, and its time. Only the running commitPositions changes them, and holds putMutex for its put.
+	putMutex   sync.Mutex
 	committed  Consumer
 	commitTime time.Time
 
@@ -151,9 +159,18 @@ func (w *consumeWorker) putPosition(ctx context.Context, current Consumer, posit
 }
 
 // takeOver stores the consumer's own position, which gives it a generation that no other worker has.
-func (w *consumeWorker) takeOver(found Consumer) (taken Consumer, isNew bool, err error) {
+// It leaves the tenant to another worker that has taken one of the earlier claims over.
+func (w *consumeWorker) takeOver(found Consumer, claims []*tenantClaim) (taken Consumer, isNew bool, err error) {
 	ctx := w.tail.ctx
 	for {
+		if failure := found.checkStart(); failure != nil {
+			return Consumer{}, false, NewError(failure)
+		}
+		if found.Generation != 0 && w.hasLostClaim(claims) {
+			failure := fairlogv1.NewRefusal(fairlogv1.Reason_GENERATION_MISMATCH, "consumer %q belongs to the worker that has replaced this one", found.Name)
+			failure.CurrentGeneration = &found.Generation
+			return Consumer{}, false, NewError(failure)
+		}
 		taken, err = w.putPosition(ctx, found, found.Position)
 		if _, isMismatch := errors.AsType[*GenerationMismatchError](err); !isMismatch {
 			return taken, found.Generation == 0, err
@@ -166,11 +183,33 @@ func (w *consumeWorker) takeOver(found Consumer) (taken Consumer, isNew bool, er
 	}
 }
 
+// hasLostClaim reports whether another writer has changed one of claims. An idle worker does not notice that otherwise.
+func (w *consumeWorker) hasLostClaim(claims []*tenantClaim) bool {
+	if len(claims) == 0 {
+		return false
+	}
+	request := ConsumerLagRequest{Name: w.request.Consumer}
+	for _, claim := range claims {
+		request.Tenants = append(request.Tenants, claim.tenant)
+	}
+	request.Tenants = slices.Compact(slices.Sorted(slices.Values(request.Tenants)))
+	result, _ := w.client.GetConsumerLag(w.tail.ctx, request)
+	return slices.ContainsFunc(result.Consumers, func(current Consumer) bool {
+		return slices.ContainsFunc(claims, func(claim *tenantClaim) bool { return claim.tenant == current.Tenant && claim.isOlderThan(current) })
+	})
+}
+
+func (c *tenantClaim) isOlderThan(current Consumer) bool {
+	c.putMutex.Lock() // The generation can be that of this worker's unanswered put.
+	defer c.putMutex.Unlock()
+	return c.committed.Position.TenantID == current.Position.TenantID && c.committed.Generation < current.Generation
+}
+
 func (w *consumeWorker) startTenant(found Consumer) error {
-	t := w.tail
+	t, claims := w.tail, w.latestClaims
 	t.backgroundCount++
 	w.goroutines.Go(func() {
-		taken, isNew, err := w.takeOver(found)
+		taken, isNew, err := w.takeOver(found, claims)
 		t.postAction(func() error {
 			if knownID := t.discovery.knownIDs[found.Tenant]; err == nil && knownID != 0 && knownID != found.Position.TenantID {
 				err = newRecreationError(found.Tenant) // The takeover of the later tenant can have ended first.
@@ -182,7 +221,9 @@ func (w *consumeWorker) startTenant(found Consumer) error {
 			if err := t.addCursor(taken, isNew); err != nil {
 				return err
 			}
-			w.claims[taken.Tenant] = &tenantClaim{committed: taken, commitTime: time.Now(), handled: taken.Position}
+			claim := &tenantClaim{tenant: taken.Tenant, committed: taken, commitTime: time.Now(), handled: taken.Position}
+			w.claims[taken.Tenant] = claim
+			w.latestClaims = append(w.latestClaims[max(len(w.latestClaims)+1-maxCheckedClaimCount, 0):], claim)
 			return nil
 		})
 	})
@@ -237,11 +278,14 @@ func (w *consumeWorker) commitPositions(claim *tenantClaim) {
 		w.mutex.Lock()
 		position := claim.handled
 		w.mutex.Unlock()
+		claim.putMutex.Lock()
 		committed, err := w.putPosition(w.commitContext, claim.committed, position)
-		w.mutex.Lock()
-		if claim.err = err; err == nil {
+		if err == nil {
 			claim.committed, claim.commitTime = committed, time.Now()
 		}
+		claim.putMutex.Unlock()
+		w.mutex.Lock()
+		claim.err = err
 		isBehind := err == nil && claim.handled != position
 		claim.isCommitting = isBehind
 		w.mutex.Unlock()
@@ -255,7 +299,7 @@ func (w *consumeWorker) commitPositions(claim *tenantClaim) {
 }
 
 func (w *consumeWorker) reportCommitError(claim *tenantClaim, err error) {
-	t, tenant := w.tail, claim.committed.Tenant
+	t, tenant := w.tail, claim.tenant
 	select {
 	case t.actions <- func() error {
 		if w.claims[tenant] != claim {

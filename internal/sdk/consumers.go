@@ -23,8 +23,8 @@ type Consumer struct {
 	// Lag is the number of records from Position to EndOffset.
 	Lag                    uint64
 	StartOffset, EndOffset uint64 // Of the log.
-	// DiscardedOffset is set if a recovery or a restore has discarded the records from that offset to Position.
-	// A read at Position then fails with a *PositionDiscardedError, and Lag counts from that offset.
+	// DiscardedOffset is set from a recovery or a restore until the next put: records that a worker has handled from that
+	// offset on can have been discarded. Consume and Tail then get a *PositionDiscardedError, and Lag counts from that offset.
 	DiscardedOffset *uint64
 }
 
@@ -73,6 +73,26 @@ type ConsumerLagResult struct {
 	Consumers []Consumer
 	// Errors has, by name, the selected tenants that could not be read, such as those of a group without a leader.
 	Errors map[string]error
+}
+
+// CheckConsumerStart refuses to start from a consumer whose position has survived a recovery or a restore, until a put
+// confirms it. The node itself refuses a position that has not survived.
+func CheckConsumerStart(c *fairlogv1.Consumer) *fairlogv1.Failure {
+	if c == nil {
+		return nil
+	}
+	return convertConsumer(c).checkStart()
+}
+
+func (c Consumer) checkStart() *fairlogv1.Failure {
+	if c.DiscardedOffset == nil || *c.DiscardedOffset != c.Position.Offset {
+		return nil
+	}
+	failure := fairlogv1.NewRefusal(fairlogv1.Reason_POSITION_DISCARDED,
+		"a recovery or a restore can have discarded records that consumer %q had handled: undo their effects from offset %d on, and put the position %v",
+		c.Name, c.Position.Offset, c.Position)
+	failure.EndOffset, failure.LogEpoch = c.Position.Offset, c.Position.LogEpoch
+	return failure
 }
 
 func convertConsumer(c *fairlogv1.Consumer) Consumer {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -34,6 +35,10 @@ type framedStream struct {
 	echoes  chan struct{}
 	pinging chan struct{} // Has an element while a Ping is being written.
 	payload []byte        // Of the last frame.
+
+	unechoedCount atomic.Int32 // The Pings that the node has not echoed.
+	// arrivalTime is that of the last Ping that was no echo, since processStartTime. The node sends those while a message arrives.
+	arrivalTime atomic.Int64
 }
 
 // openFramedStream returns a stream that the node has accepted, and that is closed when ctx ends. Its
@@ -90,7 +95,10 @@ func (s *framedStream) exchangeOpenFrames(token string, nodeID uint32) error {
 func (s *framedStream) readFrame(expectedKind framed.Kind) ([]byte, error) {
 	kind, sizeBytes, err := s.ReadHeader()
 	for ; err == nil && kind == framed.Ping && sizeBytes == 0; kind, sizeBytes, err = s.ReadHeader() {
-		signalChannel(s.echoes)
+		if signalChannel(s.echoes); s.unechoedCount.Add(-1) < 0 {
+			s.unechoedCount.Add(1)
+			s.arrivalTime.Store(int64(time.Since(processStartTime)))
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -134,6 +142,7 @@ func (s *framedStream) pingNode(ctx context.Context) error {
 	default:
 	}
 	if signalChannel(s.pinging) {
+		s.unechoedCount.Add(1)
 		go func() {
 			_ = s.WriteFrame(framed.Ping, nil) // The stream's receiver reports a broken connection.
 			<-s.pinging

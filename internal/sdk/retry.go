@@ -54,6 +54,14 @@ func (c *Client) handleFailure(call *call, failure *fairlogv1.Failure) {
 		if isRedirect = call.writer != nil && call.request.AfterKey != ""; isRedirect {
 			call.refusedSendCount = call.predecessorSendCount
 		}
+	case fairlogv1.Reason_UNAUTHENTICATED, fairlogv1.Reason_INVALID_ARGUMENT:
+		// Until the client can name its cluster, another server can have an endpoint's address. Only a node sends a Failure.
+		isForeign := failure.Reason == fairlogv1.Reason_UNAUTHENTICATED || failure.Outcome != fairlogv1.Outcome_NOT_STORED
+		if isRedirect = isForeign && hasNoEffect && call.isAnyNode && len(c.nodesByID) == 0 && int(call.refusedNodeCount)+1 < len(c.nodes); isRedirect {
+			if call.refusedNodeCount++; c.preferredNode == call.node {
+				c.advancePreferredNode()
+			}
+		}
 	case fairlogv1.Reason_POSITION_DISCARDED:
 		isRedirect = call.writer != nil && call.recordDiscard(failure)
 	default:

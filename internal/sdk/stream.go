@@ -47,6 +47,9 @@ type appendStream struct {
 	hasResult bool // A result has arrived since the last batch was taken.
 	isDrained bool // The node has answered the last request, so the socket's send buffer is empty.
 	isIdle    bool // The sender waits for wake, with no timer.
+	// The highest request that the node has answered, and the time of its last results.
+	answeredID uint64
+	resultTime time.Duration
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -366,6 +369,7 @@ func (s *appendStream) applyResults(results []*fairlogv1.AppendResult) {
 	}
 	for _, result := range results {
 		s.isDrained = s.isDrained || result.RequestId == s.inFlight.lastID
+		s.answeredID = max(s.answeredID, result.RequestId)
 		// The result of an attempt that has timed out has no call.
 		if call := s.inFlight.calls.Get(result.RequestId); call != nil && !call.isEncoding() {
 			if dependsOnToken(result.Failure) && s.isRotating.Load() && call.takeTokenRedirect() {
@@ -387,7 +391,15 @@ func (s *appendStream) applyResults(results []*fairlogv1.AppendResult) {
 	if !s.hasResult && !s.isIdle {
 		c.wakeStream(s)
 	}
-	s.hasResult = true
+	s.hasResult, s.resultTime = true, c.now
+}
+
+// isInTransit reports whether the node keeps receiving the stream, and has not been seen to reach a call in flight.
+// A resend would only queue the same bytes behind it. It requires Client.mutex.
+func (s *appendStream) isInTransit(call *call) bool {
+	timeout := s.client.config.SilenceTimeout
+	isArriving := s.framed != nil && s.framed.arrivalTime.Load() > int64(max(time.Since(processStartTime)-timeout, 0))
+	return s.answeredID < call.requestID && (isArriving || s.answeredID > 0 && s.client.now-s.resultTime < timeout)
 }
 
 // dependsOnToken reports whether failure refuses an append that a stream with another token might store. A

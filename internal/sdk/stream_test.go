@@ -1,8 +1,11 @@
 package sdk
 
 import (
+	"net"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/wire/framed"
 )
 
 func TestCallerWritesAnAppendThatIsAloneOnItsStream(t *testing.T) {
@@ -44,6 +47,22 @@ func TestAppendAsyncDoesNotBlockOnAFullSocket(t *testing.T) {
 	for range 300 { // Each times out, so the next is alone on the stream.
 		if _, err := c.Append(t.Context(), request); err == nil {
 			t.Fatal("error = nil, expected a timeout")
+		}
+	}
+}
+
+func TestOnlyAPingThatIsNoEchoShowsAnAppendInTransit(t *testing.T) {
+	for _, unechoedCount := range []int32{0, 1} {
+		local, remote := net.Pipe()
+		go func() {
+			_ = framed.NewConnection(remote).WriteFrame(framed.Ping, nil)
+			_ = remote.Close()
+		}()
+		stream := &appendStream{client: &Client{config: Config{SilenceTimeout: time.Hour}}, framed: &framedStream{Connection: framed.NewConnection(local)}}
+		stream.framed.unechoedCount.Store(unechoedCount)
+		_, _ = stream.framed.readFrame(framed.Message)
+		if actual, expected := stream.isInTransit(&call{requestID: 1}), unechoedCount == 0; actual != expected {
+			t.Errorf("isInTransit after a Ping with unechoedCount=%d = %t, expected %t", unechoedCount, actual, expected)
 		}
 	}
 }

@@ -133,6 +133,10 @@ func (c *Client) expireCall(call *call) {
 		}
 	case call.isEncoding():
 		c.scheduleSweep(c.now)
+	case call.state == stateInFlight && cause == nil && c.now < call.totalDeadline && call.hasAttemptsLeft() && call.stream.isInTransit(call):
+		call.attemptCount++
+		call.attemptDeadline = addTimeout(c.now, call.policy.Timeout)
+		c.scheduleCheck(call)
 	case call.state == stateInFlight:
 		call.detach()
 		c.handleFailure(call, c.newTimeoutFailure(call))

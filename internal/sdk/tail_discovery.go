@@ -177,6 +177,9 @@ func (t *tail) addCursor(consumer Consumer, isNewConsumer bool) error {
 		cursor.maxStartOffset = consumer.EndOffset
 	}
 	t.cursors[cursor.tenant], t.hasStarted = cursor, true
+	if failure := consumer.checkStart(); failure != nil {
+		return t.endCursor(cursor, NewError(failure))
+	}
 	t.client.submitCall(t.newLocateCall(cursor))
 	return nil
 }

@@ -26,6 +26,9 @@ const (
 	maxUnreservedWait = 250 * time.Millisecond
 	// resultSendTimeout ends a stream whose client does not read, because its results hold their tenants' memory.
 	resultSendTimeout = 10 * time.Second
+	// maxFailedCheckCount keeps a stream open for 1 s after its token has ended. Each append is refused meanwhile, so that
+	// the client ends the stream itself: most gRPC libraries drop the unread results of a stream that ends with an error.
+	maxFailedCheckCount = 3
 )
 
 // appendStream is one AppendStream call. A batchReader submits its appends, the event loop
@@ -163,12 +166,8 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 	// Only this goroutine's checks postpone the watchdog, so it fires if a send blocks.
 	watchdog := time.AfterFunc(resultSendTimeout, a.closeConnection)
 	defer watchdog.Stop()
-	checkStream := func() {
-		if failure := a.server.checkStream(a.caller); failure != nil {
-			a.endReading(newStatusError(failure))
-		}
-	}
-	defer context.AfterFunc(a.server.stopping, checkStream)()
+	defer context.AfterFunc(a.server.stopping, func() { a.endReading(newStatusError(a.server.checkStream(a.caller))) })()
+	failedCheckCount := 0
 
 	for {
 		if <-a.sendWakeup; ctx.Err() != nil {
@@ -178,7 +177,11 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 		if isCheckDue.Swap(false) {
 			checkTimer.Reset(tokenCheckInterval)
 			watchdog.Reset(resultSendTimeout)
-			checkStream()
+			if failure := a.server.checkToken(a.caller); failure == nil {
+				failedCheckCount = 0
+			} else if failedCheckCount++; failedCheckCount == maxFailedCheckCount {
+				a.endReading(newStatusError(failure))
+			}
 			a.dropLargeBuffers()
 		}
 		a.takeResults(false)

@@ -216,6 +216,19 @@ func TestCheckDeletionAtAStaleNodeDoesNotReachARecreatedTenant(t *testing.T) {
 	f.expectRefusal("CheckDeletion", err, fairlogv1.Reason_UNAVAILABLE)
 }
 
+func TestAppendStreamOutlastsItsTokenByASecond(t *testing.T) {
+	f := startFixture(t)
+	token := f.createToken("alpha", "append")
+	stream := must(f.leader.log.AppendStream(f.withToken(token.Token)))
+	must(stream.Header())
+	startTime := time.Now()
+	f.revokeToken(token)
+	f.expectRefusal("idle stream", getError(stream.Recv()), unauthenticated)
+	if actual := time.Since(startTime); actual < time.Second {
+		t.Errorf("the stream ended %v after the revocation, expected at least 1s", actual)
+	}
+}
+
 func TestRevokedTokenLosesItsConnections(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.MaxConnections = 40 })
 	token, account := f.createToken("alpha", "read"), f.getLeaderAccount("alpha")

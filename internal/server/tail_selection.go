@@ -9,6 +9,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -133,7 +134,7 @@ func (d *tailDiscovery) startKnownPositions() {
 		}
 		position := t.newPosition(&fairlogv1.TailPosition{
 			Tenant: entry.tenantName, TenantId: entry.tenantID, LogEpoch: entry.consumer.GetLogEpoch(), Offset: entry.consumer.GetOffset(),
-		}, entry.tenantID, entry.failure)
+		}, entry.tenantID, cmp.Or(entry.failure, sdk.CheckConsumerStart(entry.consumer)))
 		position.followsStart = entry.consumer.GetGeneration() == 0
 		t.activeCount.Add(1)
 		t.markReady(position)

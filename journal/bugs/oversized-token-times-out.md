@@ -6,6 +6,6 @@
 
 **Cause.** gRPC refuses headers above the node's limit with `INTERNAL`, which the SDK retries.
 
-**Fix.** The SDK sends at most 4 KiB of a token, which the node refuses as too long. `New` does not check it, because it would have to call `GetToken` earlier than programs expect.
+**Fix.** The SDK sends at most 4 KiB of a token, which the node refuses as too long. `New` does not check it, because it would have to call `GetToken` earlier than programs expect. Python and TypeScript refuse such a token themselves.
 
-**Test.** `TestTokenAboveTheHeaderLimitIsRefusedWithItsCause`.
+**Tests.** `TestTokenAboveTheHeaderLimitIsRefusedWithItsCause`, and the row of `TestSDKScenarios`.

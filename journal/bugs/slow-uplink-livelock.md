@@ -16,4 +16,12 @@ While an upload's chunks keep arriving, the node repeats its grant every second.
 **Tests.** `TestFramedStreamSendsAPingWhileAMessageArrives` and `TestUploadRepeatsItsGrantWhileChunksArrive`. On three nodes, the cases above take one attempt, and 1.1, 0.6 and 20 s.
 
 **Cost.** A clock reading for each frame and each read of a framed stream. Such a `Ping` can lower the SDK's estimate of a distant node's round trip, which can cost one attempt.
-A window that needs longer than an attempt's `Timeout` to cross the link still times out.
+
+## A window that needs longer than an attempt
+
+At 32 KB/s, a Go `Writer` with 400 appends of 1 KB still failed after 30 s: each attempt ignored the earlier one's results, and queued the window again.
+
+An append in flight now starts its next attempt without a resend while the node has answered no later request, and has just sent results or a `Ping` that is no echo. The case then succeeds.
+Python and TypeScript already kept late results and their part of the window, and now omit a queued resend once its append has a result.
+The tests are `TestAppendsInTransitAreNotResentAfterTheirAttempt` and `TestOnlyAPingThatIsNoEchoShowsAnAppendInTransit`.
+It costs two stores for each result. Behind an HTTP/2 proxy there are no such pings, so a message that needs longer than an attempt is still sent again.

@@ -6,7 +6,7 @@
 
 **Cause.** A request has one position. Without `expected_versions`, a writer sent the one with the higher offset.
 
-**Fix.** A writer always sends the earlier epoch with the higher offset, which fails whenever either position would. The refusal states where that epoch ends. If the earlier position lies within it, the writer notes that it has survived, and sends the append again with the later epoch. The result is exact. [writer-read-position.md](../writer-read-position.md) has the alternatives.
+**Fix.** A writer always sends the earlier epoch with the higher offset, which fails whenever either position would. The refusal states where that epoch ends. If the earlier position lies within it, the writer notes that it has survived, and sends the append again with the later epoch. That is exact for the epochs of one log's history. A caller's position from a later, separate restore of the same archive is still checked only by its offset. [writer-read-position.md](../writer-read-position.md) has the alternatives.
 
 **Test.** `TestWriterChecksTheCallersPositionAndItsOwn`, `test_writer_checks_the_callers_position_and_its_own`, and "a writer checks the caller's position and its own". Each covers both orders, with and without a loss.
 

@@ -37,8 +37,8 @@ type Consumer struct {
 	// Of the log. A read at an offset below start_offset gets OFFSET_TRIMMED.
 	StartOffset uint64 `protobuf:"varint,8,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	EndOffset   uint64 `protobuf:"varint,9,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	// Set if a recovery or a restore has discarded the records from this offset to the position. A read at the
-	// position then gets POSITION_DISCARDED, and lag counts from this offset.
+	// Set from a recovery or a restore until the next put: records that a worker has handled from this offset on can have
+	// been discarded. A Tail from the consumer then gets POSITION_DISCARDED, and lag counts from this offset.
 	DiscardedOffset *uint64 `protobuf:"varint,10,opt,name=discarded_offset,json=discardedOffset,proto3,oneof" json:"discarded_offset,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 
 import grpc
 import pytest
+from google.protobuf import any_pb2
 
 import fairlog
 from fairlog.v1 import cluster_pb2, cluster_pb2_grpc, log_pb2, log_pb2_grpc
@@ -24,6 +25,8 @@ class MockNode(log_pb2_grpc.LogServiceServicer, cluster_pb2_grpc.ClusterServiceS
     def __init__(self, address: str, executor: ThreadPoolExecutor) -> None:
         self.address = address
         self.other_address = ""  # Of node 2, which is this server too.
+        self.trailers: tuple[tuple[str, bytes], ...] = ()
+        self.reads: queue.Queue[threading.Event] = queue.Queue()  # Each is set once its RPC has ended.
         self.half_closed = threading.Event()
         self.executor = executor
         self.client = fairlog.Client([address], token="t")
@@ -51,7 +54,15 @@ class MockNode(log_pb2_grpc.LogServiceServicer, cluster_pb2_grpc.ClusterServiceS
         self.executor.submit(receive_batches)
         while result := self.results.get():
             yield log_pb2.AppendResultBatch(results=[result])
+        context.set_trailing_metadata(self.trailers)
         context.abort(grpc.StatusCode.INVALID_ARGUMENT, "a status without a Failure")
+
+    def Read(self, _: object, context: grpc.ServicerContext) -> log_pb2.ReadResponse:  # noqa: N802
+        ended = threading.Event()
+        context.add_callback(ended.set)
+        self.reads.put(ended)
+        ended.wait()
+        return log_pb2.ReadResponse()
 
     def receive_append(self) -> log_pb2.AppendRequest:
         return self.requests.get(timeout=TIMEOUT)
@@ -231,6 +242,48 @@ def test_writer_sets_first_sent_time_at_the_first_send(node: MockNode) -> None:
     first, result_time = node.receive_append(), datetime.now(UTC)
     node.store_append(first)
     assert node.receive_append().first_sent_time.ToDatetime(UTC) >= result_time
+
+
+def test_time_in_a_writers_queue_does_not_count_toward_an_attempt(node: MockNode) -> None:
+    async def submit_appends() -> None:
+        async with fairlog.AsyncClient([node.address], token="t") as client:
+            writer = client.create_writer("t", retry=fairlog.RetryPolicy(attempt_timeout=TIMEOUT, max_attempts=1))
+            await writer.submit([b"a"])
+            node.store_append(await asyncio.to_thread(node.receive_append), window_bytes=1)
+            await writer.flush()
+            for _ in range(2):
+                await writer.submit([b"a"])
+            request, link = await asyncio.to_thread(node.receive_append), writer._pending[1].send
+            assert link
+            link.submit_time -= 2 * TIMEOUT
+            node.store_append(request, offset=1, window_bytes=1)
+            node.store_append(await asyncio.to_thread(node.receive_append), offset=2)
+            await writer.close()
+
+    asyncio.run(submit_appends())
+
+
+def test_refusal_of_a_stream_does_not_cover_an_answer_that_grpc_may_have_dropped(node: MockNode) -> None:
+    detail = any_pb2.Any()
+    detail.Pack(Failure(outcome=NOT_STORED, reason=Reason.UNAUTHENTICATED))
+    node.trailers = (("grpc-status-details-bin", b"\x1a%c%b" % (detail.ByteSize(), detail.SerializeToString())),)
+    outcome = node.executor.submit(node.client.append, "t", [b"a"])
+    node.receive_append()
+    node.results.put(None)
+    assert type(outcome.exception(TIMEOUT)) is fairlog.OutcomeUnknownError
+
+
+def test_canceled_call_ends_its_rpc_without_canceling_the_task_that_frees_it(node: MockNode) -> None:
+    async def cancel_read() -> None:
+        async with fairlog.AsyncClient([node.address], token="t") as client:
+            read = asyncio.create_task(client.read("t"))
+            ended = await asyncio.to_thread(node.reads.get, timeout=TIMEOUT)
+            rpc_tasks = [task for task in asyncio.all_tasks() if "UnaryUnaryCall._invoke" in repr(task.get_coro())]
+            read.cancel()
+            assert await asyncio.to_thread(ended.wait, TIMEOUT)
+            assert not all(task.cancelling() for task in rpc_tasks)
+
+    asyncio.run(cancel_read())
 
 
 def test_canceled_submit_fails_the_writer(node: MockNode) -> None:

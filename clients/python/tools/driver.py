@@ -56,6 +56,7 @@ def convert_options(request: log_pb2.AppendRequest) -> fairlog.AppendOptions:
         "headers": request.headers,
         "expected_offset": expected_position if request.HasField("expected_offset") else None,
         "after_key": request.after_key or request.binary_after_key or None,
+        "after_position": fairlog.Position(log_epoch=request.after_log_epoch, offset=request.after_offset),
         "fence_token": request.fence_token,
         "bulk": request.bulk,
     }
@@ -106,6 +107,8 @@ class DriverCall:
                 await self.write_in_order()
             case "Tail":
                 await self.follow_tenants()
+            case "Consume":
+                await self.consume_tenants()
             case method:
                 raise ValueError(f"method is {method!r}, which the driver does not know")
 
@@ -193,6 +196,21 @@ class DriverCall:
         for task in [asyncio.create_task(append_in_order(request)) for request in requests]:
             await self.write_outcome(task)
 
+    async def write_batch(self, batch: fairlog.TailBatch) -> None:
+        position, records = batch.next_position, convert_records(batch.records)
+        self.write_reply(
+            log_pb2.TailResponse(
+                tenant=batch.tenant, records=records, next_offset=position.offset, log_epoch=position.log_epoch
+            )
+        )
+
+    async def consume_tenants(self) -> None:
+        request = ParseDict(self.line["request"], log_pb2.TailRequest())
+        try:
+            await self.client.consume(request.consumer, self.write_batch, tenant_prefix=request.tenant_prefix)
+        except fairlog.FairlogError as error:
+            self.write_reply(convert_error(error))
+
     async def follow_tenants(self) -> None:
         positions = {
             position.tenant: fairlog.Position(log_epoch=position.log_epoch, offset=position.offset)
@@ -200,15 +218,7 @@ class DriverCall:
         }
         try:
             async for batch in self.client.tail(positions):
-                position = batch.next_position
-                self.write_reply(
-                    log_pb2.TailResponse(
-                        tenant=batch.tenant,
-                        records=convert_records(batch.records),
-                        next_offset=position.offset,
-                        log_epoch=position.log_epoch,
-                    )
-                )
+                await self.write_batch(batch)
         except (fairlog.OffsetTrimmedError, fairlog.PositionDiscardedError) as error:
             self.write_reply(log_pb2.TailResponse(tenant=error.tenant, failure=convert_error(error)))
         except fairlog.FairlogError as error:

@@ -16,11 +16,17 @@ import type { AppendResult } from "./types.js";
 const INITIAL_WINDOW_BYTES = 256 << 10;
 const MAX_BATCH_BYTES = 512 << 10; // With one more append, a batch stays below the node's limit of 1 MiB.
 const MAX_OVERHEAD_BYTES = 768; // Of an append's tenant, keys and other fields, beyond its cost.
+// A node refuses the appends of an ended token for twice this long before it ends their stream. After a pause of this
+// length the client checks the token itself, so that no append meets the end and gets an unknown outcome.
+const MAX_UNCHECKED_PAUSE_MS = 500;
 
 const PREDECESSOR_NOT_SENT = createRefusal(Reason.PREDECESSOR_MISSING, "the writer's previous append was not stored");
 const TOKEN_REPLACED = createRefusal(Reason.UNAUTHENTICATED, "the stream's token is no longer valid");
 const LEADER_REPLACED = createRefusal(Reason.NOT_LEADER, "the stream's node is no longer a leader");
-const WINDOW_FULL = createRefusal(Reason.THROTTLED, "the tenant is over its share, and its appends wait in the client");
+export const WINDOW_FULL = createRefusal(
+  Reason.THROTTLED,
+  "the tenant is over its share, and its appends wait in the client",
+);
 WINDOW_FULL.retryAfter = durationFromMs(100);
 
 /** Limits the cost of a tenant's unanswered appends to what the leader grants. The excess waits in `queue`. */
@@ -83,6 +89,7 @@ export class AppendStream {
   private readonly readyWindows = new Set<Window>();
   private readonly inFlight = new Map<bigint, Send>();
   private lastRequestId = 0n;
+  private writeTime = Infinity;
 
   constructor(readonly node: Node) {
     this.startRpc().catch((error) => this.endStream(requireAttemptError(error).failure));
@@ -128,15 +135,18 @@ export class AppendStream {
   }
 
   private readonly writeBatch = (): void => {
-    const batch = this.takeBatch();
+    const now = performance.now();
+    if (now - this.writeTime > MAX_UNCHECKED_PAUSE_MS) this.checkToken();
+    const batch = this.takeBatch(now);
     this.isIdle = batch.appends.length === 0;
-    if (!this.isIdle) this.rpc?.write(batch, this.writeBatch);
+    if (this.isIdle) return;
+    this.writeTime = now;
+    this.rpc?.write(batch, this.writeBatch);
   };
 
   /** Moves appends that their windows have room for into a message. Tenants take turns at a full message. */
-  private takeBatch(): log.AppendBatch {
+  private takeBatch(now: number): log.AppendBatch {
     const batch = create(log.AppendBatchSchema);
-    const now = performance.now();
     let batchBytes = 0;
     for (const window of this.readyWindows) {
       this.readyWindows.delete(window);
@@ -148,6 +158,10 @@ export class AppendStream {
           return batch;
         }
         send.withdrawFromQueue();
+        if (append.result) {
+          send.answer.resolve(undefined); // An earlier send was answered late, as on a slow uplink.
+          continue;
+        }
         if (predecessor && !predecessor.requestId) {
           send.answer.resolve(PREDECESSOR_NOT_SENT);
           continue;
@@ -192,7 +206,11 @@ export class AppendStream {
       send.answer.resolve(failure);
       if (window.queue.size > 0) this.scheduleWindow(window);
     }
-    if (dependsOnToken && this.node.session.isTokenReplaced(this.token)) this.replaceStream();
+    if (dependsOnToken) this.checkToken();
+  }
+
+  private checkToken(): void {
+    if (this.node.session.isTokenReplaced(this.token)) this.replaceStream();
   }
 
   private replaceStream(unsentFailure = TOKEN_REPLACED): void {

@@ -2,9 +2,10 @@
 
 import { randomUUID } from "node:crypto";
 import { Deferred, startTimer, subscribeToAbort } from "./async.js";
-import { fetchLag, putConsumer } from "./consumers.js";
+import { checkStart, createConsumerError, fetchLag, putConsumer } from "./consumers.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { createArgumentError, FairlogError } from "./errors.js";
+import { createArgumentError, createRefusal, FairlogError, OutcomeUnknownError } from "./errors.js";
+import { Reason } from "./generated/fairlog/v1/failure_pb.js";
 import { Position } from "./position.js";
 import { PutBatcher } from "./put-batcher.js";
 import { Queue } from "./queue.js";
@@ -16,6 +17,7 @@ const FINAL_COMMIT_TIMEOUT_MS = 10_000;
 // A put stops counting after that time, so the tenants of a group without a leader do not stop the others' commits.
 const MAX_CONCURRENT_PUTS = 128;
 const MAX_PUT_COUNT_TIME_MS = 1000;
+const MAX_CHECKED_CLAIMS = 16; // Are read to tell whether another worker has replaced this one.
 
 /** A tenant that the worker has taken over. */
 interface Claim {
@@ -24,12 +26,14 @@ interface Claim {
   handled: Position;
   /** It stays set after a failure, so no other commit follows. */
   isCommitting: boolean;
+  lastPut?: Promise<Consumer>;
 }
 
 export class Worker {
   private readonly tail: Tail;
   private readonly batcher: PutBatcher;
   private readonly claims = new Map<string, Claim>();
+  private readonly latestClaims: Claim[] = [];
   private readonly committers = new Set<Promise<void>>();
   private readonly putWaiters = new Queue<() => void>();
   private putCount = 0;
@@ -104,6 +108,10 @@ export class Worker {
     const timer = setTimeout(slot.resolve, MAX_PUT_COUNT_TIME_MS);
     try {
       return await putConsumer(this.dispatcher, consumer, { timeoutMs: Infinity, signal }, key);
+    } catch (error) {
+      if (!(error instanceof OutcomeUnknownError && error.reason === "GENERATION_MISMATCH")) throw error;
+      // The worker is fenced, whether or not an earlier attempt was stored before that.
+      throw createMismatch(consumer, error.failure.currentGeneration, "has been changed");
     } finally {
       clearTimeout(timer);
       slot.resolve();
@@ -114,11 +122,17 @@ export class Worker {
   private readonly takeOver = async (found: Consumer): Promise<Consumer> => {
     const { tenant, name, position } = found;
     const { signal } = this.handling;
+    const claims = [...this.latestClaims];
     for (let current = found; ;) {
+      checkStart(current);
+      if (current.generation > 0n && (await this.hasLostClaim(name, claims))) {
+        throw createMismatch(current, current.generation, "belongs to the worker that has replaced this one");
+      }
       try {
         const committed = await this.putPosition(current, signal);
         const claim = { committed, commitTime: performance.now(), handled: committed.position, isCommitting: false };
         this.claims.set(tenant, claim);
+        if (this.latestClaims.push(claim) > MAX_CHECKED_CLAIMS) this.latestClaims.shift();
         return current;
       } catch (error) {
         if (!(error instanceof FairlogError && error.reason === "GENERATION_MISMATCH")) throw error;
@@ -129,6 +143,24 @@ export class Worker {
       if (newest?.position.tenantId === position.tenantId) current = newest;
     }
   };
+
+  /** Reports whether another writer has changed one of `claims`. An idle worker does not notice that otherwise. */
+  private async hasLostClaim(name: string, claims: Claim[]): Promise<boolean> {
+    if (claims.length === 0) return false;
+    const options = {
+      ...this.retry,
+      signal: this.handling.signal,
+      tenants: claims.map((claim) => claim.committed.tenant),
+    };
+    const lag = await fetchLag(this.dispatcher, name, options).catch(() => undefined);
+    for (const { position, generation } of lag?.consumers ?? []) {
+      const claim = claims.find(({ committed }) => committed.position.tenantId === position.tenantId);
+      // The generation can be that of this worker's unanswered put.
+      const own = (await claim?.lastPut?.catch(() => undefined)) ?? claim?.committed;
+      if (own && generation > own.generation) return true;
+    }
+    return false;
+  }
 
   private recordHandled({ tenant, nextPosition }: TailBatch): void {
     const claim = this.claims.get(tenant) as Claim;
@@ -150,7 +182,8 @@ export class Worker {
       unsubscribe();
       position = claim.handled;
       try {
-        claim.committed = await this.putPosition({ ...claim.committed, position }, this.committing.signal);
+        claim.lastPut = this.putPosition({ ...claim.committed, position }, this.committing.signal);
+        claim.committed = await claim.lastPut;
       } catch (error) {
         if (!(error instanceof FairlogError)) throw error;
         const needsReport = this.handling.signal.aborted || this.tail.endTenant(error);
@@ -160,4 +193,12 @@ export class Worker {
     }
     claim.isCommitting = false;
   }
+}
+
+function createMismatch(consumer: Consumer, currentGeneration: bigint | undefined, cause: string): FairlogError {
+  const failure = createRefusal(
+    Reason.GENERATION_MISMATCH,
+    `consumer "${consumer.name}" of tenant "${consumer.tenant}" ${cause}`,
+  );
+  return createConsumerError(consumer, { ...failure, currentGeneration });
 }

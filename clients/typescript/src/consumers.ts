@@ -3,9 +3,9 @@
 import { randomUUID } from "node:crypto";
 import { ANY_NODE, Call } from "./call.js";
 import { type Dispatcher, sendUnary } from "./dispatcher.js";
-import { createArgumentError, createError, type FairlogError } from "./errors.js";
+import { createArgumentError, createError, createRefusal, type FairlogError } from "./errors.js";
 import type { Consumer as ConsumerMessage } from "./generated/fairlog/v1/consumer_pb.js";
-import type { Failure } from "./generated/fairlog/v1/failure_pb.js";
+import { type Failure, Reason } from "./generated/fairlog/v1/failure_pb.js";
 import { LogService } from "./generated/fairlog/v1/log_pb.js";
 import { Position } from "./position.js";
 import type { CallOptions, Consumer, ConsumerLag, ConsumerLagOptions, TenantSelection } from "./types.js";
@@ -16,6 +16,20 @@ export function convertConsumer(message: ConsumerMessage): Consumer {
   const { tenant, name, generation, lag, startOffset, endOffset, discardedOffset } = message;
   const position = new Position({ tenantId: message.tenantId, logEpoch: message.logEpoch, offset: message.offset });
   return { tenant, name, position, generation, lag, startOffset, endOffset, discardedOffset };
+}
+
+/** Refuses a position that has survived a recovery or a restore, until a put confirms it. A node refuses the others. */
+export function checkStart(consumer: Consumer): Consumer {
+  const { name, position, discardedOffset } = consumer;
+  if (discardedOffset !== position.offset) return consumer;
+  const cause = `a recovery or a restore can have discarded records that consumer "${name}" had handled`;
+  const remedy = `undo their effects from offset ${position.offset} on, and put the position ${position}`;
+  const failure = createRefusal(Reason.POSITION_DISCARDED, `${cause}: ${remedy}`);
+  throw createConsumerError(consumer, { ...failure, endOffset: position.offset, logEpoch: position.logEpoch });
+}
+
+export function createConsumerError({ tenant, position }: Consumer, failure: Failure): FairlogError {
+  return Object.assign(createError(failure), { tenant, tenantId: position.tenantId });
 }
 
 /** Returns the fields of a request for `selection`. */

@@ -12,7 +12,7 @@ import { LogService } from "./generated/fairlog/v1/log_pb.js";
 import { CLOSED, type Method, type Node, requireAttemptError, type Session } from "./node.js";
 import { Router } from "./router.js";
 import type { AppendResult } from "./types.js";
-import { uploadAppend } from "./upload.js";
+import { Uploader } from "./upload.js";
 
 const MAX_HINT_COUNT = 2; // Later redirects are verified by a search and paced, which ends cycles of stale hints.
 const MAX_TOKEN_COUNT = 8; // Makes a refusal final although the token function returns a new token each time.
@@ -26,6 +26,7 @@ export class Dispatcher {
   private readonly router: Router;
   private readonly calls = new Set<Call>();
   private readonly streams = new Map<Node, AppendStream>();
+  private readonly uploader = new Uploader();
 
   constructor(
     readonly session: Session,
@@ -57,7 +58,7 @@ export class Dispatcher {
         try {
           if (delayMs) await delayCall(call, delayMs);
           if (!call.tenant) {
-            node = this.router.getPreferredNode();
+            node = await this.router.locateAnyNode(call);
             return await send(call, node);
           }
           node = this.router.findCachedLeader(call) ?? (await this.router.locateLeader(call));
@@ -116,7 +117,9 @@ export class Dispatcher {
   }
 
   readonly sendAppend = (append: Append, node: Node): Promise<AppendResult> =>
-    append.request.bulk ? uploadAppend(append, node) : this.openStream(node).submitAppend(append).waitForResult();
+    append.request.bulk
+      ? this.uploader.sendAppend(append, node)
+      : this.openStream(node).submitAppend(append).waitForResult();
 
   /** Ends every call with its true outcome, and closes the connections. */
   async close(): Promise<void> {

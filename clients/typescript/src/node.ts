@@ -1,8 +1,7 @@
 /** The connections to one node. */
 
-import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkServerIdentity, type SecureContext } from "node:tls";
+import type { SecureContext } from "node:tls";
 import {
   create,
   type DescMessage,
@@ -17,6 +16,7 @@ import { AnySchema, anyUnpack } from "@bufbuild/protobuf/wkt";
 import * as grpc from "@grpc/grpc-js";
 import { Deferred, subscribeToAbort } from "./async.js";
 import { AttemptError, type Call } from "./call.js";
+import { Channel } from "./channel.js";
 import { createRefusal, createUnknownFailure } from "./errors.js";
 import { ClusterService, type GetRoutesResponse } from "./generated/fairlog/v1/cluster_pb.js";
 import { type Failure, FailureSchema, Reason } from "./generated/fairlog/v1/failure_pb.js";
@@ -25,22 +25,8 @@ const CONNECT_POLL_INTERVAL_MS = 5;
 const LOOKUP_TIMEOUT_MS = 5000;
 const TOKEN_KEY_CHECK_INTERVAL_MS = 5000;
 const MAX_RPC_TIMEOUT_MS = 86_400_000;
+const MAX_TOKEN_BYTES = 4096; // gRPC would refuse a much longer one with a status that looks temporary.
 const STATUS_DETAILS_FIELD = 3;
-
-const CHANNEL_OPTIONS: grpc.ChannelOptions = {
-  "grpc.max_receive_message_length": 128 << 20, // The page of the largest append has about 100 MiB.
-  "grpc-node.flow_control_window": 4 << 20,
-  "grpc.use_local_subchannel_pool": 1, // Each channel has a connection of its own.
-  "grpc.enable_retries": 0, // Only the SDK may repeat a send, because it counts them.
-  "grpc.enable_channelz": 0,
-  "grpc.service_config_disable_resolution": 1,
-  "grpc.initial_reconnect_backoff_ms": 100,
-  "grpc.max_reconnect_backoff_ms": 500,
-  "grpc.dns_min_time_between_resolutions_ms": 500, // The default keeps a node's previous IP address for 30 s.
-  "grpc.client_idle_timeout_ms": 30_000, // A search connects to every replica, and nodes limit their connections.
-  "grpc.keepalive_time_ms": 5000, // Pings replace a half-open connection.
-  "grpc.keepalive_timeout_ms": 10_000,
-};
 
 const REASONS_BY_CODE: { [code in grpc.status]?: Reason } = {
   [grpc.status.DEADLINE_EXCEEDED]: Reason.TIMEOUT,
@@ -81,6 +67,8 @@ export class Session {
       const token = this.getToken();
       if (typeof token !== "string") throw new TypeError(`token is of type ${typeof token}, expected a string`);
       if (!/^[ -~]*$/.test(token.trim())) throw new TypeError("token is not printable ASCII");
+      if (token.length > MAX_TOKEN_BYTES)
+        throw new RangeError(`token has ${token.length} bytes, expected at most ${MAX_TOKEN_BYTES}`);
       return token.trim();
     } catch (error) {
       throw new AttemptError(createRefusal(Reason.UNAUTHENTICATED, `cannot get the token: ${error}`));
@@ -126,7 +114,7 @@ export class Node {
   readonly calls = new Set<Call>();
   isWatched = false;
   responseTime = -Infinity;
-  private readonly channels = new Map<Lane, grpc.Client>();
+  private readonly channels = new Map<Lane, Channel>();
   private readonly pendingConnections = new Map<Lane, Promise<void>>();
   private readonly rpcs = new Set<grpc.Call>();
 
@@ -146,10 +134,11 @@ export class Node {
   }
 
   private async pollChannel(lane: Lane): Promise<void> {
+    const channel = this.getClient(lane).getChannel();
     for (;;) {
-      const state = this.getChannel(lane).getChannel().getConnectivityState(true);
+      const state = channel.getConnectivityState(true);
       if (state === grpc.connectivityState.READY) return;
-      if (state === grpc.connectivityState.TRANSIENT_FAILURE) {
+      if (state === grpc.connectivityState.TRANSIENT_FAILURE || state === grpc.connectivityState.SHUTDOWN) {
         throw new AttemptError(createRefusal(Reason.UNAVAILABLE, `no connection to node ${this.address}`));
       }
       await sleep(CONNECT_POLL_INTERVAL_MS);
@@ -165,7 +154,7 @@ export class Node {
   ): { response: Promise<MessageShape<Output>>; cancel: () => void } {
     const token = this.session.fetchToken();
     const response = new Deferred<MessageShape<Output>>();
-    const rpc = this.getChannel(lane).makeUnaryRequest(
+    const rpc = this.getClient(lane).makeUnaryRequest(
       ...describeMethod(method),
       request,
       this.createMetadata(token, method),
@@ -192,7 +181,7 @@ export class Node {
     onEnd: (failure: Failure) => void,
   ): grpc.ClientDuplexStream<MessageInitShape<Input>, MessageShape<Output>> {
     const metadata = this.createMetadata(token, method);
-    const rpc = this.getChannel(lane).makeBidiStreamRequest(...describeMethod(method), metadata);
+    const rpc = this.getClient(lane).makeBidiStreamRequest(...describeMethod(method), metadata);
     let failure = createUnknownFailure(Reason.CONNECTION_LOST, `node ${this.address} has ended ${method.name}`);
     rpc.on("data", (message: MessageShape<Output>) => {
       this.responseTime = performance.now();
@@ -245,14 +234,14 @@ export class Node {
     return metadata;
   }
 
-  private getChannel(lane: Lane): grpc.Client {
+  private getClient(lane: Lane): grpc.Client {
     if (this.session.isClosed) throw new AttemptError(CLOSED);
     let channel = this.channels.get(lane);
-    if (!channel) {
-      channel = createChannel(this.address, this.session.secureContext);
+    if (!channel || channel.isClosed()) {
+      channel = new Channel(this.address, this.session.secureContext);
       this.channels.set(lane, channel);
     }
-    return channel;
+    return channel.useClient();
   }
 }
 
@@ -260,20 +249,6 @@ export class Node {
 export function requireAttemptError(error: unknown): AttemptError {
   if (error instanceof AttemptError) return error;
   throw error;
-}
-
-function createChannel(address: string, secureContext: SecureContext | undefined): grpc.Client {
-  const target = `dns:${address}`;
-  if (!secureContext) return new grpc.Client(target, grpc.credentials.createInsecure(), CHANNEL_OPTIONS);
-  // gRPC sends the host as the TLS server name, where newer versions of Node.js refuse an IP address.
-  // The certificate is verified for the host whatever name is sent.
-  const host = address.replace(/^\[|\]?:\d+$/g, "");
-  const credentials = grpc.credentials.createFromSecureContext(secureContext, {
-    checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
-  });
-  const serverName = isIP(host) ? "fairlog.invalid" : host;
-  const options = { "grpc.ssl_target_name_override": serverName, "grpc.default_authority": address };
-  return new grpc.Client(target, credentials, { ...CHANNEL_OPTIONS, ...options });
 }
 
 /** Returns the path, the serializer and the deserializer of `method`. */

@@ -1,7 +1,7 @@
 /** Finds the leader of each tenant, and leaves a leader that has been replaced. */
 
 import { setTimeout as sleep, setImmediate as waitForImmediate } from "node:timers/promises";
-import { waitForFirst } from "./async.js";
+import { Deferred, waitForFirst } from "./async.js";
 import { AttemptError, type Call, TRANSIENT_REASONS } from "./call.js";
 import { createRefusal, createUnknownFailure } from "./errors.js";
 import type { GetRoutesResponse } from "./generated/fairlog/v1/cluster_pb.js";
@@ -10,6 +10,7 @@ import { CLOSED, Node, type Session } from "./node.js";
 
 const MAX_LOOKUP_TENANTS = 10_000;
 const HEDGE_DELAY_MS = 100; // A lookup also asks the next node after this time.
+const REFUSAL_DELAY_MS = 1000; // The other endpoints have this long to accept a first lookup that one has refused.
 const PROBE_DELAY_MS = 200; // A node with unanswered calls is probed after this silence.
 const PROBE_MARGIN_MS = 50; // A probe is overdue after this time.
 const POLL_INTERVAL_MS = 10;
@@ -52,7 +53,9 @@ export class Router {
     [this.preferredNode] = endpoints.map((address) => this.addNode(address));
   }
 
-  getPreferredNode(): Node {
+  /** Returns the preferred node once the cluster has answered a lookup. Throws an `AttemptError`. */
+  async locateAnyNode(call: Call): Promise<Node> {
+    if (this.nodesById.size === 0) await this.lookUpRoute(call, true);
     return this.preferredNode as Node;
   }
 
@@ -136,7 +139,7 @@ export class Router {
       lookup = next;
       this.lastLookups.set(localOnly, lookup);
     }
-    lookup.tenants.add(call.tenant);
+    if (call.tenant) lookup.tenants.add(call.tenant);
     const result = await call.waitFor(lookup.result);
     if (result instanceof AttemptError) throw result;
     return result.get(call.tenant);
@@ -157,12 +160,16 @@ export class Router {
     return routes;
   }
 
-  /** Returns the first answer, or the last error if no node answers. */
+  /**
+   * Returns the first answer, or the last error if no node answers.
+   * Until the client can name its cluster, a refusal may be that of another server at an endpoint's address.
+   */
   private async queryAnyNode(tenants: string[], localOnly: boolean): Promise<GetRoutesResponse | AttemptError> {
     const candidates = [...new Set([this.preferredNode, ...this.nodes.values()])];
     const queries = new Map<Node, Promise<[Node, GetRoutesResponse | AttemptError]>>();
     const controller = new AbortController();
     let response: GetRoutesResponse | AttemptError = new AttemptError(CLOSED);
+    let refusal: AttemptError | undefined;
     while (candidates.length > 0 || queries.size > 0) {
       const node = candidates.shift();
       if (node)
@@ -170,17 +177,21 @@ export class Router {
           node,
           node.fetchRoutes(tenants, localOnly, controller.signal).then((answer) => [node, answer]),
         );
-      const finished = await waitForFirst(queries.values(), candidates.length > 0 ? HEDGE_DELAY_MS : Infinity);
+      const lastDelayMs = refusal ? REFUSAL_DELAY_MS : Infinity;
+      const finished = await waitForFirst(queries.values(), candidates.length > 0 ? HEDGE_DELAY_MS : lastDelayMs);
+      if (!finished && candidates.length === 0) break;
       if (!finished) continue;
       queries.delete(finished[0]);
       response = finished[1];
-      if (!isTransient(response)) {
+      if (isTransient(response)) continue;
+      refusal = response instanceof AttemptError && this.nodesById.size === 0 ? response : undefined;
+      if (!refusal) {
         this.preferredNode = finished[0];
         break;
       }
     }
     controller.abort();
-    return response;
+    return refusal ?? response;
   }
 
   /** Caches the nodes and groups of `response`. A known leader is kept. */
@@ -200,42 +211,54 @@ export class Router {
 
   private async searchLeader(route: Route): Promise<void> {
     const controller = new AbortController();
-    const polls = new Map(route.group.replicas.map((node) => [node, this.pollReplica(route, node, controller.signal)]));
+    const polledNodes = new Set<Node>();
+    const leader = new Deferred<Node | undefined>();
+    let timer = setTimeout(leader.resolve, SEARCH_TIMEOUT_MS, undefined);
     let source: Node | undefined;
-    try {
-      while (polls.size > 0) {
-        // A replica that contradicts the route may be the one that is out of date.
-        const finished = await waitForFirst(polls.values(), source ? PROBE_MARGIN_MS : SEARCH_TIMEOUT_MS);
-        if (!finished) break;
-        source = finished.node;
-        polls.delete(source);
-        if (finished.isLeader) {
-          route.group.leader = source;
-          return;
-        }
+    let endedCount = 0;
+    const runPoll = async (node: Node): Promise<void> => {
+      const isLeader = await this.pollReplica(route, node, controller.signal, startPolls);
+      if (controller.signal.aborted) return;
+      source = node;
+      if (isLeader || ++endedCount === polledNodes.size) leader.resolve(isLeader ? node : undefined);
+      clearTimeout(timer); // A replica that contradicts the route may be the one that is out of date.
+      timer = setTimeout(leader.resolve, PROBE_MARGIN_MS, undefined);
+    };
+    const startPolls = (): void => {
+      for (const node of route.group.replicas) {
+        if (polledNodes.has(node)) continue;
+        polledNodes.add(node);
+        void runPoll(node);
       }
-    } finally {
-      controller.abort();
+    };
+    startPolls();
+    const found = polledNodes.size > 0 ? await leader.promise : undefined;
+    clearTimeout(timer);
+    controller.abort();
+    if (found) {
+      route.group.leader = found;
+    } else {
+      this.discardRoute(route, source);
+      await sleep(POLL_INTERVAL_MS);
     }
-    this.discardRoute(route, source);
-    await sleep(POLL_INTERVAL_MS);
   }
 
-  /** Returns once `node` leads the route's group or contradicts the route. */
-  private async pollReplica(route: Route, node: Node, signal: AbortSignal): Promise<{ node: Node; isLeader: boolean }> {
+  /** Returns true once `node` leads the route's group, or false if it contradicts the route. */
+  private async pollReplica(route: Route, node: Node, signal: AbortSignal, startPolls: () => void): Promise<boolean> {
     for (let delayMs = POLL_INTERVAL_MS; !signal.aborted && !this.session.isClosed; delayMs *= 1.05) {
       const response = await node.fetchRoutes([route.tenant], true, signal);
       if (!(response instanceof AttemptError)) {
         this.applyTopology(response);
-        const [group] = response.groups;
-        if (group?.id !== route.group.id) break;
-        if (this.nodesById.get(group.leaderNodeId) === node) return { node, isLeader: true };
+        if (response.routes[0]?.groupId !== route.group.id) break;
+        if (response.groups.some(({ id, leaderNodeId }) => id === route.group.id && leaderNodeId === node.id))
+          return true;
+        startPolls(); // The response can name a new replica.
       } else if (!isTransient(response)) {
         break;
       }
       await sleep(delayMs);
     }
-    return { node, isLeader: false };
+    return false;
   }
 
   private async watchNode(node: Node): Promise<void> {

@@ -2,6 +2,7 @@
 
 import { Deferred, subscribeToAbort } from "./async.js";
 import { ANY_NODE, AttemptError, Call, TRANSIENT_REASONS } from "./call.js";
+import { checkStart } from "./consumers.js";
 import { Discovery } from "./discovery.js";
 import { ABORTED, type Dispatcher, sendUnary } from "./dispatcher.js";
 import { createArgumentError, createRefusal, FairlogError, OffsetTrimmedError } from "./errors.js";
@@ -12,8 +13,9 @@ import { CLOSED, type Node, requireAttemptError } from "./node.js";
 import { convertPosition, type Offset, Position } from "./position.js";
 import { Queue } from "./queue.js";
 import { convertRecords, validateMaxBytes } from "./records.js";
+import { Slots } from "./slots.js";
 import { MAX_NAME_BYTES } from "./streams.js";
-import type { Consumer, RetryOptions, TailBatch, TailOptions } from "./types.js";
+import type { CallOptions, Consumer, RetryOptions, TailBatch, TailOptions } from "./types.js";
 
 const MAX_STREAM_TENANTS = 10_000;
 const MAX_CONCURRENT_LOOKUPS = 64;
@@ -34,6 +36,7 @@ class Cursor extends Call {
    * `position` follows a trim up to there, because it stands for the oldest retained record.
    */
   maxStartOffset = 0n;
+  lastBatchTime = 0;
   /** A later tenant of the same name, which starts once this one has ended. */
   successor?: Consumer;
 
@@ -62,6 +65,7 @@ interface Stream {
 interface NodeState {
   cursors: Set<Cursor>;
   streams: Stream[];
+  lookupSlots: Slots;
   restartTimer?: NodeJS.Timeout;
 }
 
@@ -79,6 +83,7 @@ export class Tail {
   private readonly cursors = new Map<string, Cursor>();
   private readonly discovery: Discovery;
   private readonly maxBytes: number;
+  /** The leaders that have been located. */
   private readonly nodes = new Map<Node, NodeState>();
   /** Has at most one response of each stream, which is paused until the consumer has taken it. */
   private readonly events = new Queue<TailEvent>();
@@ -89,7 +94,7 @@ export class Tail {
     private readonly dispatcher: Dispatcher,
     positions: Iterable<[string, Position | Offset]>,
     private readonly options: TailOptions,
-    private readonly takeOver = async (found: Consumer): Promise<Consumer> => found,
+    private readonly takeOver = async (found: Consumer): Promise<Consumer> => checkStart(found),
   ) {
     this.maxBytes = validateMaxBytes(options.maxBytes);
     const { consumer, streamPrefix, heartbeatIntervalMs: interval = MIN_HEARTBEAT_INTERVAL_MS } = options;
@@ -127,12 +132,12 @@ export class Tail {
     const [firstCursor] = this.cursors.values();
     let isSearching = this.discovery.hasWork();
     if (!firstCursor && !isSearching) throw createArgumentError("positions has 0 tenants, expected at least 1");
-    if (firstCursor) await this.checkCluster(firstCursor.tenant, retry);
     const first = firstCursor ?? new Call(ANY_NODE, 0n, { signal });
     const search = new AbortController();
-    const unsubscribe = signal && subscribeToAbort(signal, () => search.abort());
+    const unsubscribe = signal && subscribeToAbort(signal, () => this.pushEvent({ isSearchEnded: true }));
     try {
       this.startFollowers();
+      if (firstCursor) void this.checkCluster(firstCursor.tenant, { ...retry, signal: search.signal });
       if (isSearching) void this.searchTenants({ ...retry, signal: search.signal });
       while (this.cursors.size > 0 || isSearching) {
         while (this.events.length === 0) {
@@ -176,13 +181,24 @@ export class Tail {
     if (this.options.signal?.aborted) throw cursor.createError(ABORTED);
   }
 
-  /** Fails within the limits of `retry` if no leader is reachable at the start, as with a wrong endpoint. */
-  private async checkCluster(tenant: string, retry: RetryOptions): Promise<void> {
+  /** Ends the tail within `limits` if it reaches no leader at all, as with a wrong endpoint. */
+  private async checkCluster(tenant: string, limits: CallOptions): Promise<void> {
     try {
-      await this.dispatcher.runCall(new Call(tenant, 0n, { ...retry, signal: this.options.signal }), async () => {});
+      await this.dispatcher.runCall(new Call(tenant, 0n, limits), async () => {});
     } catch (error) {
-      if (!(error instanceof FairlogError) || TRANSIENT_REASONS.has(error.failure.reason)) throw error;
+      const isTransient = error instanceof FairlogError && TRANSIENT_REASONS.has(error.failure.reason);
+      if (isTransient && this.nodes.size === 0) this.pushEvent({ isSearchEnded: true, error });
     }
+  }
+
+  private getNodeState(node: Node): NodeState {
+    const state = this.nodes.get(node) ?? {
+      cursors: new Set(),
+      streams: [],
+      lookupSlots: new Slots(MAX_CONCURRENT_LOOKUPS),
+    };
+    this.nodes.set(node, state);
+    return state;
   }
 
   private pushEvent(event: TailEvent): void {
@@ -205,19 +221,28 @@ export class Tail {
   }
 
   private startFollowers(): void {
-    const unconfirmed = [...this.cursors.values()].filter((cursor) => !cursor.tenantId).reverse();
-    const confirmTenants = async (): Promise<void> => {
-      while (unconfirmed.length > 0) {
-        const cursor = unconfirmed.pop() as Cursor;
-        await this.dispatcher.runCall(cursor, confirmTenantId).then(
-          () => this.followTenant(cursor),
-          (error) => this.reportError(cursor, error),
-        );
-      }
-    };
-    for (const cursor of this.cursors.values()) if (cursor.tenantId) this.followTenant(cursor);
-    for (let index = 0; index < MAX_CONCURRENT_LOOKUPS; index++) void confirmTenants();
+    for (const cursor of this.cursors.values()) {
+      const confirmation = cursor.tenantId ? Promise.resolve() : this.dispatcher.runCall(cursor, this.confirmTenantId);
+      confirmation.then(
+        () => this.followTenant(cursor),
+        (error) => this.reportError(cursor, error),
+      );
+    }
   }
+
+  /** Has the leader accept the routed ID, which may be that of a tenant that was deleted before the tail began. */
+  private readonly confirmTenantId = async (cursor: Cursor, node: Node): Promise<void> => {
+    const { tenant, tenantId, position } = cursor;
+    const { lookupSlots } = this.getNodeState(node);
+    await lookupSlots.acquire(cursor);
+    try {
+      await sendUnary(cursor, node, LogService.method.lookupKey, { tenant, tenantId, idempotencyKey: "tail" });
+    } finally {
+      lookupSlots.release();
+    }
+    cursor.position = new Position({ ...position, tenantId, logEpoch: cursor.omitAmbiguousEpoch(position.logEpoch) });
+    cursor.isPinned = true;
+  };
 
   private async searchTenants(limits: RetryOptions & { signal: AbortSignal }): Promise<void> {
     try {
@@ -253,8 +278,7 @@ export class Tail {
   }
 
   private readonly followAtNode = async (cursor: Cursor, node: Node): Promise<never> => {
-    const state: NodeState = this.nodes.get(node) ?? { cursors: new Set(), streams: [] };
-    this.nodes.set(node, state);
+    const state = this.getNodeState(node);
     cursor.interruption = new Deferred();
     state.cursors.add(cursor);
     const delayMs = RESTART_DELAY_MS + RESTART_DELAY_PER_TENANT_MS * state.cursors.size;
@@ -276,6 +300,7 @@ export class Tail {
       stream.rpc?.cancel();
     }
     const cursors = [...state.cursors].filter((cursor) => cursor.interruption);
+    cursors.sort((left, right) => left.lastBatchTime - right.lastBatchTime); // The node starts its turns at the first.
     while (cursors.length > 0) {
       const stream: Stream = { cursors: new Map(), isCanceled: false };
       for (const cursor of cursors.splice(0, MAX_STREAM_TENANTS)) {
@@ -297,7 +322,11 @@ export class Tail {
       rpc.pause();
       this.pushEvent({ stream, response });
     };
-    const pushFailure = (failure: Failure): void => this.pushEvent({ stream, failure });
+    const pushFailure = (failure: Failure): void => {
+      // A tail outlasts any number of tokens. A lookup checks the next.
+      const hasNextToken = failure.reason === Reason.UNAUTHENTICATED && node.session.isTokenReplaced(stream.token);
+      this.pushEvent({ stream, failure: hasNextToken ? { ...failure, reason: Reason.UNAVAILABLE } : failure });
+    };
     const rpc = node.openStream("tail", LogService.method.tail, stream.token, pushResponse, pushFailure);
     const positions = [...stream.cursors.values()].map(({ tenant, position }) => ({ tenant, ...position }));
     const { streamPrefix, heartbeatIntervalMs } = this.options;
@@ -320,17 +349,9 @@ function applyResponse(stream: Stream, response: TailResponse, streamPrefix?: st
   }
   cursor.position = new Position({ tenantId: cursor.tenantId, logEpoch, offset: nextOffset });
   cursor.maxStartOffset = 0n;
+  cursor.lastBatchTime = performance.now();
   // A node of an earlier release does not filter, and has no end offset.
   const selected = streamPrefix ? records.filter((record) => record.stream.startsWith(streamPrefix)) : records;
   const endOffset = response.endOffset || nextOffset;
   return { tenant, records: convertRecords(selected), nextPosition: cursor.position, endOffset };
-}
-
-/** Has the leader accept the routed ID, which may be that of a tenant that was deleted before the tail began. */
-async function confirmTenantId(cursor: Cursor, node: Node): Promise<Cursor> {
-  const { tenant, tenantId, position } = cursor;
-  await sendUnary(cursor, node, LogService.method.lookupKey, { tenant, tenantId, idempotencyKey: "tail" });
-  cursor.position = new Position({ ...position, tenantId, logEpoch: cursor.omitAmbiguousEpoch(position.logEpoch) });
-  cursor.isPinned = true;
-  return cursor;
 }

@@ -198,7 +198,7 @@ export interface Consumer {
   lag: bigint;
   startOffset: bigint;
   endOffset: bigint;
-  /** Set if a recovery or a restore has discarded the records from this offset to `position`. */
+  /** Set from a recovery or a restore until the next put: records from this offset on can have been discarded. */
   discardedOffset?: bigint;
 }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { getEventListeners, once } from "node:events";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { Position } from "fairlog";
@@ -187,6 +187,22 @@ test("a writer stops at an invalid append, behind those that wait", async () => 
   const reasons = (await submissions).map((result) => result.status === "rejected" && result.reason.reason);
   assert.deepEqual(reasons, [false, false, "INVALID_ARGUMENT", "PREDECESSOR_MISSING"]);
   await assert.rejects(writer.close(), /key has 0 bytes/);
+});
+
+test("the time in a writer's queue does not count toward an append's attempt", async () => {
+  await using node = await MockNode.start();
+  const writer = node.client.createWriter("t", { attemptTimeoutMs: 60_000, maxAttempts: 1 });
+  await writer.submit(["a"]);
+  node.storeAppend(await node.receiveAppend(), 0n, 1);
+  await writer.flush();
+  await writer.submit(["a"]);
+  await writer.submit(["a"]);
+  const request = await node.receiveAppend();
+  const now = performance.now.bind(performance);
+  const clock = mock.method(performance, "now", () => now() + 100_000);
+  node.storeAppend(request, 1n, 1);
+  void node.receiveAppend().then((last) => node.storeAppend(last, 2n));
+  await writer.close().finally(() => clock.mock.restore());
 });
 
 test("a writer sets firstSentTime at the first send", async () => {

@@ -5,6 +5,7 @@ import { after, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type FairlogError, type TailBatch } from "fairlog";
 import { LocalCluster } from "../tools/local-cluster.js";
+import { MockNode } from "./mock-node.js";
 
 let cluster: LocalCluster;
 let client: Client;
@@ -129,4 +130,13 @@ test("a successor fences a worker, and commits when it is stopped", async () => 
   ]);
   const { generation, lag } = await client.getConsumer(tenant, "worker");
   assert.deepEqual([generation, lag], [3n, 0n]);
+});
+
+test("consume ends with its signal during a takeover", async () => {
+  await using node = await MockNode.start(); // It never answers a put.
+  const controller = new AbortController();
+  const worker = node.client.consume("projector", () => {}, { tenants: ["a"], signal: controller.signal });
+  await node.putArrival;
+  controller.abort();
+  await worker;
 });

@@ -1,4 +1,4 @@
-import { EventEmitter, on } from "node:events";
+import { EventEmitter, on, once } from "node:events";
 import { promisify } from "node:util";
 import { create, type DescMethod, fromBinary, type Message, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
@@ -33,6 +33,7 @@ export class MockNode {
   private readonly server = new grpc.Server();
   private readonly emitter = new EventEmitter();
   private readonly requests = on(this.emitter, "append");
+  readonly putArrival = once(this.emitter, "put");
 
   static async start(): Promise<MockNode> {
     const node = new MockNode();
@@ -45,6 +46,7 @@ export class MockNode {
         getRoutes: defineMethod(ClusterService.method.getRoutes),
         append: defineMethod(LogService.method.appendStream),
         getConsumerLag: defineMethod(LogService.method.getConsumerLag),
+        putConsumer: defineMethod(LogService.method.putConsumer),
         tail: defineMethod(LogService.method.tail),
       },
       {
@@ -60,6 +62,7 @@ export class MockNode {
           }),
         getConsumerLag: (_: unknown, respond: grpc.sendUnaryData<object>) =>
           respond(null, { consumers: [{ tenant: "a", tenantId: 7n, logEpoch: 1n, endOffset: 1n }], nextMarker: 8n }),
+        putConsumer: () => node.emitter.emit("put"),
         tail: (stream: grpc.ServerWritableStream<TailRequest, object>) => {
           const [offset, failure] = [stream.request.positions[0]?.offset ?? 0n, node.tailFailure];
           const page = { records: [{ offset, commitTime: {} }], nextOffset: offset + 1n };

@@ -21,6 +21,7 @@ interface Line {
 
 /** Takes the outcome from the error's type, as an application does. Any other exception fails the check. */
 function convertError(error: unknown): Failure {
+  if (error instanceof AggregateError) return convertError(error.errors[0]); // Of consume, whose last commit has failed.
   if (!(error instanceof fairlog.FairlogError)) throw error;
   return {
     ...error.failure,
@@ -38,7 +39,8 @@ function convertOptions(request: log.AppendRequest): fairlog.SubmitOptions {
   const { headers, streams, expectedVersions, fenceToken, bulk, logEpoch, expectedOffset: offset } = request;
   const expectedOffset = offset === undefined ? undefined : new fairlog.Position({ logEpoch, offset });
   const key = request.idempotencyKey || request.binaryIdempotencyKey;
-  return { key, headers, streams, expectedVersions, fenceToken, bulk, expectedOffset };
+  const afterPosition = new fairlog.Position({ logEpoch: request.afterLogEpoch, offset: request.afterOffset });
+  return { key, headers, streams, expectedVersions, fenceToken, bulk, expectedOffset, afterPosition };
 }
 
 async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
@@ -53,6 +55,8 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
     field = "response",
   ) => process.stdout.write(`${JSON.stringify({ id: line.id, [field]: toJson(schema, create(schema, message)) })}\n`);
   const writeFailure = (error: unknown) => writeReply(FailureSchema, convertError(error), "failure");
+  const writeBatch = ({ tenant, records, nextPosition: { logEpoch, offset: nextOffset } }: fairlog.TailBatch) =>
+    writeReply(log.TailResponseSchema, { tenant, records: records.map(convertRecord), logEpoch, nextOffset });
 
   try {
     switch (line.method) {
@@ -130,10 +134,12 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
         const positions = fromJson(log.TailRequestSchema, line.request).positions.map(
           ({ tenant, logEpoch, offset }) => [tenant, new fairlog.Position({ logEpoch, offset })] as const,
         );
-        for await (const { tenant, records, nextPosition } of client.tail(new Map(positions))) {
-          const { logEpoch, offset: nextOffset } = nextPosition;
-          writeReply(log.TailResponseSchema, { tenant, records: records.map(convertRecord), logEpoch, nextOffset });
-        }
+        for await (const batch of client.tail(new Map(positions))) writeBatch(batch);
+        break;
+      }
+      case "Consume": {
+        const { consumer, tenantPrefix } = fromJson(log.TailRequestSchema, line.request);
+        await client.consume(consumer, writeBatch, { tenantPrefix });
         break;
       }
       default:

@@ -167,6 +167,7 @@ func (s *Set) ReadConsumers(query nodeapi.ConsumerQuery, done func([]*fairlogv1.
 }
 
 // describeConsumer gives a position the log's current epoch, unless it has been discarded.
+// Whatever loses records also loses the later puts, so a worker can have been past any position of an earlier epoch.
 func (t *tenant) describeConsumer(consumer groupstate.Consumer) *fairlogv1.Consumer {
 	log := t.getApplied()
 	described := &fairlogv1.Consumer{
@@ -175,8 +176,11 @@ func (t *tenant) describeConsumer(consumer groupstate.Consumer) *fairlogv1.Consu
 		StartOffset: log.Start.Offset, EndOffset: log.EndOffset,
 	}
 	validOffset := min(consumer.Offset, metadata.GetEpochEndOffset(t.record, consumer.LogEpoch))
+	if consumer.LogEpoch != metadata.GetLogEpoch(t.record) {
+		described.DiscardedOffset = &validOffset
+	}
 	if validOffset < consumer.Offset {
-		described.LogEpoch, described.DiscardedOffset = max(consumer.LogEpoch, t.record.FirstEpochAlias), &validOffset
+		described.LogEpoch = max(consumer.LogEpoch, t.record.FirstEpochAlias)
 	}
 	described.Lag = log.EndOffset - min(validOffset, log.EndOffset)
 	return described

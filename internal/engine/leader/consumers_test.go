@@ -142,6 +142,27 @@ func TestNewEpochDiscardsALaterPositionAndSkipsTheLostGenerations(t *testing.T) 
 	commitChange(f, nodeapi.ConsumerChange{ExpectedGeneration: c.Generation}).expectOutcome(t, fmt.Sprint("generation ", c.Generation+1))
 }
 
+func TestNewEpochMarksASurvivingPositionUntilTheNextPut(t *testing.T) {
+	const newEpoch = 70
+	f := leadertest.New(t, "a")
+	for index := range 3 {
+		submitAppend(f, "a", fmt.Sprint(index))
+	}
+	f.Commit()
+	commitChange(f, nodeapi.ConsumerChange{Offset: 1})
+	cluster := f.Metadata.Snapshot().CloneVT()
+	cluster.Version++
+	cluster.Tenants[0].Epochs = []*metadatapb.LogEpoch{{Id: newEpoch, StartOffset: 2}}
+	f.Metadata.Restore(cluster)
+	if c := readConsumer(f); c.GetDiscardedOffset() != 1 || c.LogEpoch != newEpoch || c.Offset != 1 || c.Lag != 2 {
+		t.Errorf("consumer = %v, expected offset 1 of the new epoch, discarded from offset 1, with a lag of 2", c)
+	}
+	commitChange(f, nodeapi.ConsumerChange{ExpectedGeneration: 1, Offset: 1, LogEpoch: newEpoch})
+	if c := readConsumer(f); c.DiscardedOffset != nil {
+		t.Errorf("consumer after a put = %v, expected no discarded offset", c)
+	}
+}
+
 func TestConsumerChangesCountTowardTheLimitRate(t *testing.T) {
 	f := leadertest.New(t, "a")
 	update := &fairlogv1.UpdateTenantRequest{Name: "a", LimitRate: new(uint64(100_000))}

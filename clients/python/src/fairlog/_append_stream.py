@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 from collections import OrderedDict
 
 import grpc
@@ -18,12 +19,15 @@ from fairlog.v1.failure_pb2 import NOT_STORED, UNKNOWN, Failure, Reason
 INITIAL_WINDOW_BYTES = 256 << 10
 MAX_BATCH_BYTES = 512 << 10  # With one more append, a batch stays below the node's limit of 1 MiB.
 MAX_OVERHEAD_BYTES = 768  # Of an append's tenant, keys and other fields, beyond its cost.
+# A node refuses the appends of an ended token for twice this long before it ends their stream. After a pause of this
+# length the client checks the token itself, so that no append meets the end and gets an unknown outcome.
+MAX_UNCHECKED_PAUSE = 0.5
 
 _PREDECESSOR_NOT_SENT = create_refusal(Reason.PREDECESSOR_MISSING, "the writer's previous append was not stored")
 _TOKEN_REPLACED = create_refusal(Reason.UNAUTHENTICATED, "the stream's token is no longer valid")
 _LEADER_REPLACED = create_refusal(Reason.NOT_LEADER, "the stream's node is no longer a leader")
-_WINDOW_FULL = create_refusal(Reason.THROTTLED, "the tenant is over its share, and its appends wait in the client")
-_WINDOW_FULL.retry_after.FromMilliseconds(100)
+WINDOW_FULL = create_refusal(Reason.THROTTLED, "the tenant is over its share, and its appends wait in the client")
+WINDOW_FULL.retry_after.FromMilliseconds(100)
 
 
 class _Window:
@@ -60,7 +64,7 @@ class Send:
             answer = await self.answer
         except asyncio.CancelledError:
             if not self.request_id and self.window.is_reduced():
-                self.append.abort_failure = self.append.abort_failure or _WINDOW_FULL
+                self.append.abort_failure = self.append.abort_failure or WINDOW_FULL
             self.withdraw()
             raise
         if isinstance(answer, Failure):
@@ -125,12 +129,14 @@ class AppendStream:
                 watcher.cancel()
                 rpc.cancel()
         except grpc.aio.AioRpcError as error:
-            failure = find_failure(error)  # A node that ends with a refusal has answered every append that it accepted.
+            failure = find_failure(error)
         except AttemptError as error:
             failure = error.failure
         finally:
+            # A node's final refusal covers the appends that it has not answered, but gRPC may have dropped answers.
+            failure = copy.copy(failure)
+            failure.outcome = UNKNOWN
             for send in self._in_flight.values():
-                send.append.record_answer(failure)
                 send.set_answer(failure)
             self._in_flight.clear()
             unsent_failure = Failure(outcome=NOT_STORED, reason=failure.reason, message=failure.message)
@@ -149,13 +155,17 @@ class AppendStream:
     async def _send_batches(self, rpc: grpc.aio.StreamStreamCall) -> None:
         with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # The reader gets the status.
             await rpc.initial_metadata()  # The node has accepted or refused the stream.
+            write_time = self.loop.time()
             while self.is_open and not rpc.done():
                 batch = self._take_batch()
                 if batch.appends:
+                    write_time = self.loop.time()
                     await rpc.write(batch)
                 else:
                     self._wakeup.clear()
                     await self._wakeup.wait()
+                    if self.loop.time() - write_time > MAX_UNCHECKED_PAUSE:
+                        self._check_token()
             await rpc.done_writing()
 
     def _take_batch(self) -> log_pb2.AppendBatch:
@@ -174,10 +184,12 @@ class AppendStream:
                     return batch
                 predecessor = send.predecessor
                 send.withdraw()
-                if predecessor and not predecessor.request_id:
+                if append.result:  # An earlier send was answered late, as on a slow uplink.
+                    send.set_answer(append.result)
+                elif predecessor and not predecessor.request_id:
                     send.set_answer(_PREDECESSOR_NOT_SENT)
                 elif window.is_reduced() and append.attempt_deadline and send.is_overdue(now):
-                    send.set_answer(_WINDOW_FULL)
+                    send.set_answer(WINDOW_FULL)
                 if send.answer.done():
                     continue
                 requests.append(append.prepare_request(now))
@@ -215,7 +227,11 @@ class AppendStream:
             if window.queue:
                 self._ready_windows[window] = None
                 self._wakeup.set()
-        if depends_on_token and self.node.session.is_token_replaced(self.token):
+        if depends_on_token:
+            self._check_token()
+
+    def _check_token(self) -> None:
+        if self.node.session.is_token_replaced(self.token):
             self._replace_stream()
 
     def _replace_stream(self) -> None:

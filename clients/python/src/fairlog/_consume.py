@@ -2,22 +2,25 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import secrets
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from fairlog._consumers import ConsumerCalls, create_lag_request
+from fairlog._consumers import ConsumerCalls, check_start, create_consumer_error, create_lag_request
 from fairlog._dispatcher import Dispatcher
-from fairlog._errors import FairlogError, OutcomeUnknownError, create_argument_error
+from fairlog._errors import FairlogError, OutcomeUnknownError, create_argument_error, create_refusal
 from fairlog._put_batcher import PutBatcher
 from fairlog._tail import Tail, report_error
 from fairlog._types import ConsumeOptions, Consumer, Position, RetryPolicy, TailBatch, TailOptions
+from fairlog.v1.failure_pb2 import Reason
 
 FINAL_COMMIT_TIMEOUT = 10.0
 # A put stops counting after that time, so the tenants of a group without a leader do not stop the others' commits.
 MAX_CONCURRENT_PUTS = 128
 MAX_PUT_COUNT_TIME = 1.0
+MAX_CHECKED_CLAIMS = 16  # Are read to tell whether another worker has replaced this one.
 
 _UNLIMITED = RetryPolicy(timeout=math.inf)
 
@@ -31,6 +34,7 @@ class _Claim:
     handled: Position
     committer: asyncio.Task[None] | None = None  # It stays set after a failure, so no other commit follows.
     open_put: tuple[Position, str] | None = None  # With its key. It is repeated if the program cancels the committer.
+    put_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class Worker:
@@ -100,13 +104,22 @@ class Worker:
             return await self._calls.put_consumer(
                 current.tenant, current.name, position, current.generation, key, _UNLIMITED
             )
+        except OutcomeUnknownError as error:
+            if error.reason != "GENERATION_MISMATCH":
+                raise
+            # The worker is fenced, whether or not an earlier attempt was stored before that.
+            raise _create_mismatch(current, error.failure.current_generation, "has been changed") from error
         finally:
             timer.cancel()
             slot.close()
 
     async def _take_over(self, found: Consumer) -> Consumer:
         """Store the consumer's own position, and return the consumer that the put has replaced."""
+        claims = list(itertools.islice(reversed(self._claims.values()), MAX_CHECKED_CLAIMS))
         while True:
+            check_start(found)
+            if found.generation and await self._has_lost_claim(claims):
+                raise _create_mismatch(found, found.generation, "belongs to the worker that has replaced this one")
             try:
                 taken = await self._put_position(found, found.position, secrets.token_hex(16))
             except FairlogError as error:
@@ -121,6 +134,20 @@ class Worker:
                 lag, _ = await self._calls.fetch_lag(request, [found.tenant], self._retry)
                 if lag.consumers and lag.consumers[0].position.tenant_id == found.position.tenant_id:
                     found = lag.consumers[0]
+
+    async def _has_lost_claim(self, claims: list[_Claim]) -> bool:
+        """Report whether another writer has changed one of `claims`. An idle worker does not notice that otherwise."""
+        by_tenant_id = {claim.committed.position.tenant_id: claim for claim in claims}
+        if claims:
+            with contextlib.suppress(FairlogError):
+                request = create_lag_request(claims[0].committed.name, include_missing=False)
+                lag, _ = await self._calls.fetch_lag(request, [claim.committed.tenant for claim in claims], self._retry)
+                for current in lag.consumers:
+                    if claim := by_tenant_id.get(current.position.tenant_id):
+                        async with claim.put_lock:  # The generation can be that of this worker's unanswered put.
+                            if current.generation > claim.committed.generation:
+                                return True
+        return False
 
     def record_handled(self, batch: TailBatch) -> None:
         claim = self._claims[batch.tenant]
@@ -144,7 +171,8 @@ class Worker:
                     await self._stopped.wait()
             position, key = claim.open_put = claim.open_put or (claim.handled, secrets.token_hex(16))
             try:
-                claim.committed = await self._put_position(claim.committed, position, key)
+                async with claim.put_lock:
+                    claim.committed = await self._put_position(claim.committed, position, key)
             except FairlogError as error:
                 if (self._stopped.is_set() or self.tail.end_tenant(error)) and error.reason != "TENANT_NOT_FOUND":
                     self._commit_errors.append(error)
@@ -167,6 +195,14 @@ class Worker:
             if unfinished:
                 return OutcomeUnknownError("TIMEOUT", f"{len(unfinished)} tenants have not committed in time")
         return next(iter(self._commit_errors), None)
+
+
+def _create_mismatch(consumer: Consumer, current_generation: int, cause: str) -> FairlogError:
+    failure = create_refusal(
+        Reason.GENERATION_MISMATCH, f"consumer {consumer.name!r} of tenant {consumer.tenant!r} {cause}"
+    )
+    failure.current_generation = current_generation
+    return create_consumer_error(consumer, failure)
 
 
 @contextlib.contextmanager

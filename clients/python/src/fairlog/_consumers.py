@@ -10,10 +10,11 @@ from typing import Unpack
 
 from fairlog._call import Call
 from fairlog._dispatcher import Dispatcher, send_unary
-from fairlog._errors import FairlogError, create_argument_error, create_error
+from fairlog._errors import FairlogError, create_argument_error, create_error, create_refusal
 from fairlog._node import Node, Response
 from fairlog._types import Consumer, Position, RetryPolicy, TenantSelection
 from fairlog.v1 import consumer_pb2
+from fairlog.v1.failure_pb2 import Failure, Reason
 
 MAX_PAGE_TENANTS = 1000
 
@@ -39,6 +40,25 @@ def convert_consumer(message: consumer_pb2.Consumer) -> Consumer:
         end_offset=message.end_offset,
         discarded_offset=message.discarded_offset if message.HasField("discarded_offset") else None,
     )
+
+
+def check_start(consumer: Consumer) -> None:
+    """Refuse a position that has survived a recovery or a restore, until a put confirms it. A node refuses others."""
+    position = consumer.position
+    if consumer.discarded_offset == position.offset:
+        failure = create_refusal(
+            Reason.POSITION_DISCARDED,
+            f"a recovery or a restore can have discarded records that consumer {consumer.name!r} had handled: "
+            f"undo their effects from offset {position.offset} on, and put the position {position}",
+        )
+        failure.end_offset, failure.log_epoch = position.offset, position.log_epoch
+        raise create_consumer_error(consumer, failure)
+
+
+def create_consumer_error(consumer: Consumer, failure: Failure) -> FairlogError:
+    error = create_error(failure)
+    error.tenant, error.tenant_id = consumer.tenant, consumer.position.tenant_id
+    return error
 
 
 def create_lag_request(

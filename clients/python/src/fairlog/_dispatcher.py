@@ -17,7 +17,7 @@ from fairlog._node import Lane, Node, Response, Result, Session
 from fairlog._router import Router
 from fairlog._tasks import start_task
 from fairlog._types import AppendResult
-from fairlog._upload import upload_append
+from fairlog._upload import Uploader
 from fairlog.v1.failure_pb2 import NOT_STORED, Failure, Reason
 
 CallType = TypeVar("CallType", bound=Call)
@@ -42,6 +42,7 @@ class Dispatcher:
         self._callers: set[asyncio.Task[None]] = set()
         self._arming_timer: asyncio.TimerHandle | None = None
         self._streams: dict[Node, AppendStream] = {}
+        self._uploader = Uploader()
         self._loop: asyncio.AbstractEventLoop | None = None
 
     def bind_loop(self) -> asyncio.AbstractEventLoop:
@@ -73,7 +74,7 @@ class Dispatcher:
                         if delay:
                             await asyncio.sleep(delay)
                         if not call.tenant:
-                            node = router.get_preferred_node()
+                            node = await router.locate_any_node()
                             return await send(call, node)
                         call.route, node = await router.locate_leader(call.tenant)
                         call.tenant_id = call.tenant_id or call.route.tenant_id
@@ -164,7 +165,7 @@ class Dispatcher:
 
     async def send_append(self, append: Append, node: Node) -> AppendResult:
         if append.is_bulk:
-            return await upload_append(append, node)
+            return await self._uploader.send_append(append, node)
         return await self.open_stream(node).submit_append(append).wait_for_result()
 
     async def close(self) -> None:

@@ -26,6 +26,7 @@ CONNECT_POLL_INTERVAL = 0.005
 LOOKUP_TIMEOUT = 5.0
 TOKEN_KEY_CHECK_INTERVAL = 5.0
 MAX_RPC_TIMEOUT = 86_400.0
+MAX_TOKEN_BYTES = 4096  # gRPC would refuse a much longer one with a status that looks temporary.
 
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", 128 << 20),  # The page of the largest append has about 100 MiB.
@@ -84,8 +85,9 @@ class Session:
             token = self.get_token().strip()
         except Exception as error:
             raise AttemptError(create_refusal(Reason.UNAUTHENTICATED, f"get_token raised {error!r}")) from error
-        if not (token.isascii() and token.isprintable()):
-            raise AttemptError(create_refusal(Reason.UNAUTHENTICATED, "token is not printable ASCII"))
+        if not (len(token) <= MAX_TOKEN_BYTES and token.isascii() and token.isprintable()):
+            message = f"token has {len(token)} characters, expected at most {MAX_TOKEN_BYTES} of printable ASCII"
+            raise AttemptError(create_refusal(Reason.UNAUTHENTICATED, message))
         return token
 
     def is_token_replaced(self, token: str | None) -> bool:
@@ -159,8 +161,14 @@ class Node:
         token = self.session.fetch_token()
         invoke = self._get_channel(lane).unary_unary(method, type(request).SerializeToString, response_type.FromString)
         metadata = self.create_metadata(token, is_for_any_node=isinstance(request, GetRoutesRequest))
+        rpc = invoke(request, timeout=min(time_limit, MAX_RPC_TIMEOUT), metadata=metadata)
         try:
-            response: Response = await invoke(request, timeout=min(time_limit, MAX_RPC_TIMEOUT), metadata=metadata)
+            # grpc.aio leaks the native memory of a call whose task is canceled, which `cancel` and `await` would do.
+            await asyncio.wait([rpc._call_response])
+            response: Response = await rpc
+        except asyncio.CancelledError:
+            rpc._cython_call.cancel("the attempt has ended")
+            raise
         except grpc.aio.AioRpcError as error:
             raise AttemptError(find_failure(error), token) from None
         self.record_response()

@@ -1,7 +1,8 @@
 """Finds the leader of each tenant, and leaves a leader that has been replaced."""
 
 import asyncio
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from fairlog._call import CANCELED, TRANSIENT_REASONS, AttemptError, Call
@@ -13,6 +14,7 @@ from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
 MAX_LOOKUP_TENANTS = 10_000
 HEDGE_DELAY = 0.1  # A lookup also asks the next node after this time.
+REFUSAL_DELAY = 1.0  # The other endpoints have this long to accept a first lookup that one has refused.
 PROBE_DELAY = 0.2  # A node with unanswered calls is probed after this silence.
 PROBE_MARGIN = 0.05  # A probe is overdue after this time.
 POLL_INTERVAL = 0.01
@@ -61,7 +63,10 @@ class Router:
         self._next_lookups: dict[bool, _Lookup] = {}
         self._lookup_locks = {True: asyncio.Lock(), False: asyncio.Lock()}
 
-    def get_preferred_node(self) -> Node:
+    async def locate_any_node(self) -> Node:
+        """Return the preferred node once the cluster has answered a lookup, or raise `AttemptError`."""
+        if not self._nodes_by_id:
+            await self._look_up_route("", local_only=True)
         return self._preferred_node
 
     def list_leaders(self) -> set[Node]:
@@ -104,7 +109,7 @@ class Router:
         async with self._lookup_locks[local_only]:
             if self._next_lookups.get(local_only) is lookup:
                 del self._next_lookups[local_only]
-            response = await self._query_any_node(list(lookup.tenants), local_only)
+            response = await self._query_any_node(list(lookup.tenants - {""}), local_only)
             if isinstance(response, AttemptError):
                 lookup.error = response
             else:
@@ -116,7 +121,11 @@ class Router:
             lookup.finished.set()
 
     async def _query_any_node(self, tenants: list[str], local_only: bool) -> GetRoutesResponse | AttemptError:
-        """Return the first answer, or the last error if no node answers."""
+        """Return the first answer, or the last error if no node answers.
+
+        Until the client can name its cluster, a refusal may be that of another server at an endpoint's address.
+        """
+        refusal = None
         candidates = sorted(self.nodes.values(), key=lambda node: node is self._preferred_node)
         queries: dict[asyncio.Task[GetRoutesResponse | AttemptError], Node] = {}
         try:
@@ -124,14 +133,19 @@ class Router:
                 if candidates:
                     node = candidates.pop()
                     queries[self._session.start_task(node.fetch_routes(tenants, local_only=local_only))] = node
-                timeout = HEDGE_DELAY if candidates else None
+                timeout = HEDGE_DELAY if candidates else REFUSAL_DELAY if refusal else None
                 finished, _ = await asyncio.wait(queries, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                if not finished and timeout == REFUSAL_DELAY:
+                    break
                 for query in finished:
                     node, response = queries.pop(query), query.result()
-                    if not _is_transient(response):
+                    if _is_transient(response):
+                        continue
+                    if self._nodes_by_id or not isinstance(response, AttemptError):
                         self._preferred_node = node
                         return response
-            return response
+                    refusal = response
+            return refusal or response
         finally:
             for query in queries:
                 query.cancel()
@@ -172,36 +186,46 @@ class Router:
         return group.search
 
     async def _search_leader(self, route: Route) -> None:
-        polls = {self._session.start_task(self._poll_replica(route, node)): node for node in route.group.replicas}
-        timeout, source = SEARCH_TIMEOUT, None
+        polls: dict[Node, asyncio.Task[None]] = {}
+        results: asyncio.Queue[tuple[Node, bool]] = asyncio.Queue()
+
+        async def run_poll(node: Node) -> None:
+            results.put_nowait((node, await self._poll_replica(route, node, start_polls)))
+
+        def start_polls() -> None:
+            for node in route.group.replicas:
+                polls[node] = polls.get(node) or self._session.start_task(run_poll(node))
+
+        start_polls()
+        source, ended_count = None, 0
         try:
-            while polls:
-                finished, _ = await asyncio.wait(polls, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-                if not finished:
-                    break
-                for poll in finished:
-                    source = polls.pop(poll)
-                    if poll.result():
+            with contextlib.suppress(TimeoutError):
+                while ended_count < len(polls):
+                    # A replica that contradicts the route may be the one that is out of date.
+                    async with asyncio.timeout(PROBE_MARGIN if source else SEARCH_TIMEOUT):
+                        source, is_leader = await results.get()
+                    if is_leader:
                         route.group.leader = source
                         return
-                timeout = PROBE_MARGIN  # A replica contradicts the route, but it may be the one that is out of date.
+                    ended_count += 1
             self.discard_route(route, source)
             await asyncio.sleep(POLL_INTERVAL)
         finally:
-            for poll in polls:
+            for poll in polls.values():
                 poll.cancel()
 
-    async def _poll_replica(self, route: Route, node: Node) -> bool:
+    async def _poll_replica(self, route: Route, node: Node, start_polls: Callable[[], None]) -> bool:
         """Return True once `node` leads the route's group, or False if it contradicts the route."""
         delay = POLL_INTERVAL
         while True:
             response = await node.fetch_routes([route.tenant])
             if isinstance(response, GetRoutesResponse):
                 self._apply_topology(response)
-                if not response.groups or response.groups[0].id != route.group.id:
+                if not response.routes or response.routes[0].group_id != route.group.id:
                     return False
-                if self._nodes_by_id.get(response.groups[0].leader_node_id) is node:
+                if any(group.id == route.group.id and group.leader_node_id == node.id for group in response.groups):
                     return True
+                start_polls()  # The response can name a new replica.
             elif not _is_transient(response):
                 return False
             await asyncio.sleep(delay)

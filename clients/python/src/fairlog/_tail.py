@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import math
+import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field, replace
 
 import grpc
 
 from fairlog._call import CANCELED, TRANSIENT_REASONS, AttemptError, Call, find_failure
-from fairlog._consumers import ConsumerCalls
+from fairlog._consumers import ConsumerCalls, check_start
 from fairlog._discovery import Discovery
 from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError, OffsetTrimmedError, create_argument_error, create_error
@@ -45,6 +47,7 @@ class _Cursor(Call):
         # The log's end when it was found without the consumer, and 0 from the first batch on.
         # The position follows a trim up to there, because it stands for the oldest retained record.
         self.max_start_offset = 0
+        self.last_batch_time = -math.inf
         self.follower: asyncio.Task[None] | None = None
         self.successor: _Cursor | None = None  # A later tenant of the same name, which starts once this one has ended.
 
@@ -65,6 +68,7 @@ class _NodeState:
     cursors: set[_Cursor] = field(default_factory=set)
     receivers: list[asyncio.Task[None]] = field(default_factory=list)
     restart: asyncio.TimerHandle | None = None
+    lookup_slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS))
 
 
 @dataclass(slots=True)
@@ -111,6 +115,7 @@ class Tail:
         self._retry = retry
         self._dispatcher = dispatcher
         self._loop: asyncio.AbstractEventLoop | None = None  # Set once the followers have started.
+        self._checker: asyncio.Task[None] | None = None
         self._searcher: asyncio.Task[None] | None = None
         self._is_searching = self._discovery.has_work()  # Until the consumer has taken the searcher's last event.
         self._cursors = {
@@ -121,8 +126,7 @@ class Tail:
         for cursor in self._cursors.values():  # Protobuf checks the ranges here instead of in a shared stream.
             position = cursor.position
             log_pb2.TailPosition(tenant_id=position.tenant_id, log_epoch=position.log_epoch, offset=position.offset)
-        self._nodes: dict[Node, _NodeState] = {}
-        self._lookup_slots = asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS)
+        self._nodes: defaultdict[Node, _NodeState] = defaultdict(_NodeState)  # The leaders that have been located.
         self._events: asyncio.Queue[tuple[_Stream, log_pb2.TailResponse | Failure] | _TenantEnd | _SearchEnd] = (
             asyncio.Queue()
         )
@@ -131,7 +135,7 @@ class Tail:
     async def receive_event(self) -> TailBatch | FairlogError | None:
         """Return the next batch, the error that ends one tenant, or None once no tenant is left."""
         if self._dispatcher.bind_loop() is not self._loop:
-            await self._start_followers()
+            self._start_followers()
         while self._cursors or self._is_searching:
             event = await self._events.get()
             if isinstance(event, _SearchEnd):
@@ -150,7 +154,7 @@ class Tail:
         return None
 
     def stop_followers(self) -> None:
-        for task in (self._searcher, *(cursor.follower for cursor in self._cursors.values())):
+        for task in (self._checker, self._searcher, *(cursor.follower for cursor in self._cursors.values())):
             if task:
                 task.cancel()
 
@@ -170,10 +174,10 @@ class Tail:
         self._events.put_nowait(_TenantEnd(cursor, error))
         return True
 
-    async def _start_followers(self) -> None:
-        if self._cursors:
-            await self._check_cluster()
+    def _start_followers(self) -> None:
         self._loop = asyncio.get_running_loop()
+        if self._cursors:
+            self._checker = self._dispatcher.start_caller(self._check_cluster(next(iter(self._cursors))))
         for cursor in self._cursors.values():
             self._add_cursor(cursor)
         if self._is_searching:
@@ -214,24 +218,28 @@ class Tail:
         except FairlogError as error:
             self._events.put_nowait(_SearchEnd(error))
 
-    async def _check_cluster(self) -> None:
-        """Fail within the retry policy if no leader is reachable at the start, as with a wrong endpoint."""
+    async def _check_cluster(self, tenant: str) -> None:
+        """End the tail within the retry policy if it reaches no leader at all, as with a wrong endpoint."""
         try:
-            await self._dispatcher.run_call(
-                Call(next(iter(self._cursors)), 0, self._retry), lambda *_: asyncio.sleep(0)
-            )
+            await self._dispatcher.run_call(Call(tenant, 0, self._retry), lambda *_: asyncio.sleep(0))
         except FairlogError as error:
-            if error.failure.reason in TRANSIENT_REASONS:
-                raise
+            if error.failure.reason in TRANSIENT_REASONS and not self._nodes:
+                self._events.put_nowait(_SearchEnd(error))
+
+    async def _confirm_tenant_id(self, cursor: _Cursor, node: Node) -> None:
+        """Have the leader accept the routed ID, which may be that of a tenant that was deleted before the tail."""
+        request = log_pb2.KeyRequest(tenant=cursor.tenant, tenant_id=cursor.tenant_id, idempotency_key="tail")
+        async with self._nodes[node].lookup_slots:
+            await send_unary(cursor, node, "LookupKey", request, log_pb2.KeyResponse, has_effect=False)
 
     async def _follow_tenant(self, cursor: _Cursor) -> None:
         try:
             if cursor.found:
                 found = await self.take_over(cursor.found) if self.take_over else cursor.found
+                check_start(found)
                 cursor.position, cursor.max_start_offset = found.position, 0 if found.generation else found.end_offset
             if not cursor.tenant_id:
-                async with self._lookup_slots:
-                    await self._dispatcher.run_call(cursor, _confirm_tenant_id)
+                await self._dispatcher.run_call(cursor, self._confirm_tenant_id)
                 log_epoch = cursor.omit_ambiguous_epoch(cursor.position.log_epoch)
                 cursor.position = replace(cursor.position, tenant_id=cursor.tenant_id, log_epoch=log_epoch)
                 cursor.is_pinned = True
@@ -249,7 +257,7 @@ class Tail:
                 cursor.position = error.start_position
 
     async def _follow_at_node(self, cursor: _Cursor, node: Node) -> None:
-        loop, state = asyncio.get_running_loop(), self._nodes.setdefault(node, _NodeState())
+        loop, state = asyncio.get_running_loop(), self._nodes[node]
         cursor.interruption = loop.create_future()
         state.cursors.add(cursor)
         delay = RESTART_DELAY + RESTART_DELAY_PER_TENANT * len(state.cursors)
@@ -267,6 +275,7 @@ class Tail:
             receiver.cancel()
         state.receivers, state.restart = [], None
         cursors = [cursor for cursor in state.cursors if not cursor.interruption.done()]
+        cursors.sort(key=lambda cursor: cursor.last_batch_time)  # The node starts its turns at the first.
         for index in range(0, len(cursors), MAX_STREAM_TENANTS):
             stream = _Stream({cursor.tenant: cursor for cursor in cursors[index : index + MAX_STREAM_TENANTS]})
             request = log_pb2.TailRequest()
@@ -296,6 +305,8 @@ class Tail:
                 rpc.cancel()
         except grpc.aio.AioRpcError as error:
             failure = find_failure(error)
+            if failure.reason == Reason.UNAUTHENTICATED and node.session.is_token_replaced(stream.token):
+                failure.reason = Reason.UNAVAILABLE  # A tail outlasts any number of tokens. A lookup checks the next.
         except AttemptError as error:
             failure = error.failure
         self._events.put_nowait((stream, failure))
@@ -321,6 +332,7 @@ class Tail:
             message = f"tail of tenant {event.tenant!r} received offset {offset}, expected {expected}"
             raise cursor.create_error(Failure(reason=Reason.INTERNAL, message=message))
         cursor.position = Position(tenant_id=cursor.tenant_id, log_epoch=event.log_epoch, offset=event.next_offset)
+        cursor.last_batch_time = time.monotonic()
         cursor.max_start_offset, records = 0, convert_records(event.records)
         if prefix:  # A node of an earlier release does not filter.
             records = [record for record in records if record.stream.startswith(prefix)]
@@ -331,9 +343,3 @@ def report_error(error: FairlogError, on_error: Callable[[FairlogError], object]
     if not on_error:
         raise error
     on_error(error)
-
-
-async def _confirm_tenant_id(cursor: _Cursor, node: Node) -> None:
-    """Have the leader accept the routed ID, which may be that of a tenant that was deleted before the tail began."""
-    request = log_pb2.KeyRequest(tenant=cursor.tenant, tenant_id=cursor.tenant_id, idempotency_key="tail")
-    await send_unary(cursor, node, "LookupKey", request, log_pb2.KeyResponse, has_effect=False)

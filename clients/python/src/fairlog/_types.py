@@ -264,7 +264,7 @@ class Consumer:
     start_offset: int
     end_offset: int
     discarded_offset: int | None
-    """Set if a recovery or a restore has discarded the records from this offset to `position`."""
+    """Set from a recovery or a restore until the next put: records from this offset on can have been discarded."""
 
 
 def convert_records(messages: Iterable[log_pb2.Record]) -> list[Record]:

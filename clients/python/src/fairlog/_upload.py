@@ -2,19 +2,75 @@
 
 import asyncio
 import contextlib
+import math
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 import grpc
 import xxhash
 
 from fairlog._append import Append
+from fairlog._append_stream import WINDOW_FULL
 from fairlog._call import AttemptError, find_failure
-from fairlog._node import Lane, Node
+from fairlog._node import MAX_RPC_TIMEOUT, Lane, Node
 from fairlog._types import AppendResult
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
 MAX_CHUNK_BYTES = 64 << 10
+MAX_HOLD_DURATION = 1.0  # The hint of a large upload does not hold the tenant's small ones back for longer.
+
+
+@dataclass(slots=True)
+class _Window:
+    """Limits the number of one tenant's uploads from its first THROTTLED on, until it has none."""
+
+    limit: float = math.inf
+    used_count: int = 0
+    queue: OrderedDict[asyncio.Future[None], None] = field(default_factory=OrderedDict)
+
+
+class Uploader:
+    """Keeps the excess uploads of a throttled tenant waiting, because their refusals would occupy the event loop."""
+
+    def __init__(self) -> None:
+        self._windows: defaultdict[str, _Window] = defaultdict(_Window)
+
+    async def send_append(self, append: Append, node: Node) -> AppendResult:
+        loop, window, hold_duration = asyncio.get_running_loop(), self._windows[append.tenant], 0.0
+        turn: asyncio.Future[None] = loop.create_future()
+        window.queue[turn] = None
+        self._fill_window(append.tenant, 0)
+        try:
+            if not turn.done():  # A later start would probably end as unknown.
+                await asyncio.wait([turn], timeout=min(append.get_remaining_time(loop.time()) / 2, MAX_RPC_TIMEOUT))
+            if not turn.done():
+                raise AttemptError(WINDOW_FULL)
+            result = await _upload_append(append, node)
+            window.limit += 1
+            return result
+        except AttemptError as error:
+            if turn.done() and error.failure.reason == Reason.THROTTLED:
+                window.limit = max(min(window.limit, window.used_count) // 2, 1)
+                hold_duration = min(error.failure.retry_after.ToNanoseconds() / 1e9, MAX_HOLD_DURATION)
+            raise
+        finally:
+            if not turn.done():
+                del window.queue[turn]
+            elif hold_duration:
+                loop.call_later(hold_duration, self._fill_window, append.tenant, 1)
+            else:
+                self._fill_window(append.tenant, 1)
+
+    def _fill_window(self, tenant: str, released_count: int) -> None:
+        window = self._windows[tenant]
+        window.used_count -= released_count
+        while window.queue and window.used_count < window.limit:
+            window.used_count += 1
+            window.queue.popitem(last=False)[0].set_result(None)
+        if not window.used_count:
+            del self._windows[tenant]
 
 
 def encode_body(records: Iterable[bytes]) -> bytearray:
@@ -30,7 +86,7 @@ def encode_body(records: Iterable[bytes]) -> bytearray:
     return body
 
 
-async def upload_append(append: Append, node: Node) -> AppendResult:
+async def _upload_append(append: Append, node: Node) -> AppendResult:
     """Send one attempt. Without its last chunk an upload cannot be stored, so until then it counts as unsent."""
     channel, token = await node.connect_channel(Lane.UPLOAD), node.session.fetch_token()
     request = append.prepare_request(asyncio.get_running_loop().time())

@@ -74,8 +74,8 @@ export type Consumer = Message<"fairlog.v1.Consumer"> & {
   endOffset: bigint;
 
   /**
-   * Set if a recovery or a restore has discarded the records from this offset to the position. A read at the
-   * position then gets POSITION_DISCARDED, and lag counts from this offset.
+   * Set from a recovery or a restore until the next put: records that a worker has handled from this offset on can have
+   * been discarded. A Tail from the consumer then gets POSITION_DISCARDED, and lag counts from this offset.
    *
    * @generated from field: optional uint64 discarded_offset = 10;
    */

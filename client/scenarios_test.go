@@ -1,0 +1,389 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+)
+
+// sdkScenarios specifies the behavior that all SDKs share. scripts/test-clients runs it against the others.
+// A name starts with that of its file in journal/bugs. No scenario has an upper bound on a duration but driverTimeout.
+var sdkScenarios = map[string]func(*scenario){
+	"writer-continues-after-invalid-append": func(s *scenario) {
+		s.startWriter(0, newAppend("1"), &fairlogv1.AppendRequest{Tenant: "a", IdempotencyKey: "2"}, newAppend("3")).
+			requireOutcomes("stored", "NOT_STORED INVALID_ARGUMENT", "NOT_STORED PREDECESSOR_MISSING")
+		s.requireKeys("1")
+	},
+	"writer-checks-one-of-two-positions/own is discarded": func(s *scenario) {
+		s.writeAcrossRecovery(0).requireOutcomes("stored", "NOT_STORED POSITION_DISCARDED")
+	},
+	"writer-checks-one-of-two-positions/own has survived": func(s *scenario) {
+		s.writeAcrossRecovery(1).requireOutcomes("stored", "stored")
+	},
+	"writer-checks-one-of-two-positions/caller's": func(s *scenario) {
+		s.update(func() { s.tenants["a"].logEpoch, s.tenants["a"].epochEndOffsets = 2, map[uint64]uint64{1: 1} })
+		s.startWriter(1, newAppend("1"), newAppend("2"), newAppend("3"), newAppendAfter("4", 1, 1), newAppendAfter("5", 1, 2)).
+			requireOutcomes("stored", "stored", "stored", "stored", "NOT_STORED POSITION_DISCARDED")
+	},
+	"writer-misses-recreated-tenant": func(s *scenario) {
+		s.storeAppend("old")
+		s.createTenant("a", 1)
+		s.startWriter(0, newAppend("1"), newAppend("2"), newAppend("3")).requireOutcomes("stored", "stored", "stored")
+		s.requireKeys("1", "2", "3")
+	},
+	"writer-first-sent-time": func(s *scenario) {
+		var resultTime time.Time
+		s.setIntercept(func(*fairlogv1.AppendRequest) fault {
+			if resultTime.IsZero() {
+				time.Sleep(100 * time.Millisecond)
+				resultTime = time.Now().Truncate(time.Millisecond)
+			}
+			return fault{}
+		})
+		bulk := newAppend("2")
+		bulk.Bulk = true // It waits for its predecessor's result.
+		s.startWriter(0, newAppend("1"), bulk).requireOutcomes("stored", "stored")
+		if actual := s.getRequests()[1].FirstSentTime.AsTime(); actual.Before(resultTime) {
+			s.t.Errorf("first_sent_time = %v, expected at least %v", actual, resultTime)
+		}
+	},
+	"writer keeps its order through lost results": func(s *scenario) {
+		lostLeadership := fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "injected")
+		s.injectFaults(fault{}, fault{resetStream: true}, refuseWith(fairlogv1.Reason_THROTTLED, time.Millisecond), fault{}, fault{failure: lostLeadership})
+		s.startWriter(0, newAppend("1"), newAppend("2"), newAppend("3"), newAppend("4")).requireOutcomes("stored", "stored", "stored", "stored")
+		s.requireKeys("1", "2", "3", "4")
+	},
+	"refusal after an unknown attempt is unknown": func(s *scenario) {
+		s.injectFaults(fault{failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "injected")}, refuseWith(fairlogv1.Reason_DISK_FULL, 0))
+		s.startAppend(0, newAppend("1")).requireOutcomes("UNKNOWN DISK_FULL")
+	},
+	"expired-uuid-key-stored-twice": func(s *scenario) {
+		s.storeAppend("017f22e2-79b0-7cc3-98c4-dc0c0c07398f")
+		requireEqual(s.t, "first_sent_time", s.getRequests()[0].FirstSentTime.AsTime(), time.Date(2022, 2, 22, 19, 22, 22, 0, time.UTC))
+	},
+	"recreated-tenant-not-found": func(s *scenario) {
+		s.storeAppend("old")
+		s.update(func() { s.nodes[3].frozenTenants = maps.Clone(s.tenants) })
+		s.createTenant("a", 2)
+		s.storeAppend("new")
+		s.requireKeys("new")
+	},
+	"tail-continues-in-recreated-tenant": func(s *scenario) {
+		s.storeAppend("old")
+		tail := s.startTail("a")
+		tail.receiveBatch()
+		s.createTenant("a", 1)
+		tail.requireOutcomes("NOT_STORED TENANT_NOT_FOUND")
+	},
+	"sdk-omits-repeated-headers": func(s *scenario) {
+		s.update(func() {
+			s.tenants["a"].storeAppend(&fairlogv1.AppendRequest{IdempotencyKey: "1", Records: make([][]byte, 2), Headers: map[string]string{"h": "v"}})
+			s.tenants["a"].records[1].Headers = nil
+		})
+		requireEqual(s.t, "headers", s.startTail("a").receiveBatch().Records[1].Headers, map[string]string{"h": "v"})
+	},
+	"leaderless-group-blocks-new-tail": func(s *scenario) {
+		s.setLeader(2, 0)
+		var tenants []string
+		for index := range 70 {
+			tenants = append(tenants, fmt.Sprint("b", index))
+			s.createTenant(tenants[index], 2)
+		}
+		s.storeAppend("1")
+		requireEqual(s.t, "tenant", s.startTail(append(tenants, "a")...).receiveBatch().Tenant, "a")
+	},
+	"new-tenants-starve-tail": func(s *scenario) {
+		// Each stream serves only its first tenant, and is then restarted for its last one.
+		s.setTailHook(func(request *fairlogv1.TailRequest, stream fairlogv1.LogService_TailServer) error {
+			first, last := request.Positions[0], request.Positions[len(request.Positions)-1]
+			_ = stream.Send(&fairlogv1.TailResponse{Tenant: first.Tenant, Records: []*fairlogv1.Record{{Offset: first.Offset}}, NextOffset: first.Offset + 1})
+			_ = stream.Send(&fairlogv1.TailResponse{Tenant: last.Tenant, Failure: fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_MOVING, "injected")})
+			<-stream.Context().Done()
+			return stream.Context().Err()
+		})
+		tenants, served := []string{"a", "c", "d", "e"}, map[string]bool{}
+		for _, tenant := range tenants {
+			s.createTenant(tenant, 1)
+		}
+		tail := s.startTail(tenants...)
+		for batchCount := 0; len(served) < len(tenants); batchCount++ {
+			if served[tail.receiveBatch().Tenant] = true; batchCount == 500 {
+				s.t.Fatalf("%d batches were of the tenants %v, expected some of each", batchCount, served)
+			}
+		}
+	},
+	"search-ignores-new-replica": func(s *scenario) {
+		s.update(func() { s.replicaNodeIDs = []uint32{1, 2} })
+		s.storeAppend("1")
+		// Only node 2 knows of node 3. A search that ignores it polls node 2 about 50 times, until its timeout.
+		var pollCount atomic.Int32
+		var isFound atomic.Bool
+		s.setUnaryHook(func(_ context.Context, nodeID uint32, _ any) error {
+			if nodeID == 3 && pollCount.Load() > 0 {
+				isFound.Store(true)
+			} else if nodeID == 2 && !isFound.Load() {
+				pollCount.Add(1)
+			}
+			return nil
+		})
+		s.update(func() { s.replicaNodeIDs, s.leaders[1] = []uint32{2, 3}, 3 })
+		s.nodes[1].server.Stop()
+		s.storeAppend("2")
+		if actual := pollCount.Load(); actual > 40 {
+			s.t.Errorf("node 2 was polled %d times before node 3, expected at most 40", actual)
+		}
+	},
+	"throttled-uploads-delay-other-tenants": func(s *scenario) {
+		const uploadCount, retryDelay = 100, 100 * time.Millisecond
+		s.storeAppend("first")
+		s.setIntercept(func(*fairlogv1.AppendRequest) fault { return refuseWith(fairlogv1.Reason_THROTTLED, retryDelay) })
+		var uploads []driverCall
+		startTime := time.Now()
+		for index := range uploadCount {
+			request := newAppend(fmt.Sprint(index))
+			request.Bulk = true
+			uploads = append(uploads, s.startAppend(0, request))
+		}
+		time.Sleep(15 * retryDelay)
+		actual := s.getEventCount("Upload")
+		// The Go SDK repeats each upload after the hint, which delays no other tenant, because it has no event loop.
+		if limit := 2*uploadCount + 5*int(time.Since(startTime)/retryDelay); actual > limit && driverCommand != "" {
+			s.t.Errorf("%d uploads made %d attempts, expected at most %d", uploadCount, actual, limit)
+		}
+		s.setIntercept(nil)
+		for _, upload := range uploads {
+			upload.requireOutcomes("stored")
+		}
+	},
+	"token-rotation-fails-single-attempts/refused append": func(s *scenario) {
+		s.storeAppend("1")
+		s.setIntercept(func(*fairlogv1.AppendRequest) fault {
+			if s.eventCounts["AppendStream"] > 1 {
+				return fault{}
+			}
+			s.getDriver().setToken(s.issueToken(1))
+			return refuseWith(fairlogv1.Reason_UNAUTHENTICATED, 0)
+		})
+		s.startAppend(1, newAppend("2")).requireOutcomes("stored")
+	},
+	"token-rotation-fails-single-attempts/ended stream": func(s *scenario) {
+		s.storeAppend("1")
+		s.getDriver().setToken(s.issueToken(1))
+		time.Sleep(time.Second) // A node refuses single appends for this long, and then ends the stream.
+		s.setIntercept(func(*fairlogv1.AppendRequest) fault {
+			if s.eventCounts["AppendStream"] > 1 {
+				return fault{}
+			}
+			return fault{skipStore: true, streamStatus: errTokenRevoked}
+		})
+		s.startAppend(1, newAppend("2")).requireOutcomes("stored")
+	},
+	"token-rotation-fails-single-attempts/tail": func(s *scenario) {
+		var rotationCount atomic.Int32
+		s.setTailHook(func(*fairlogv1.TailRequest, fairlogv1.LogService_TailServer) error {
+			if index := rotationCount.Add(1); index <= 20 {
+				s.getDriver().setToken(s.issueToken(index))
+				return errTokenRevoked
+			}
+			return nil
+		})
+		s.storeAppend("1")
+		s.startTail("a").receiveBatch()
+	},
+	"token-with-newline-times-out": func(s *scenario) {
+		s.getDriver().setToken(mockToken + "\n")
+		s.storeAppend("1")
+	},
+	"oversized-token-times-out": func(s *scenario) {
+		token := strings.Repeat("x", 20_000)
+		s.issuedTokens.Store(token, true)
+		s.setUnaryHook(func(context.Context, uint32, any) error {
+			return status.Error(codes.Internal, "header list is too large")
+		})
+		s.getDriver().setToken(token)
+		s.startAppend(0, newAppend("1")).requireOutcomes("NOT_STORED UNAUTHENTICATED")
+	},
+	"first-endpoint-refusal-is-final/other service": func(s *scenario) {
+		s.driver = startDriver(s.t, s.startOtherServer(status.Error(codes.Unimplemented, "unknown service")), s.nodes[3].address)
+		s.retryUntilAccepted(func() driverCall { return s.startAppend(0, newAppend("1")) }, new(fairlogv1.AppendResponse))
+	},
+	"first-endpoint-refusal-is-final/other cluster": func(s *scenario) {
+		s.update(func() { s.tenants["a"].storeAppend(newAppend("1")) })
+		s.driver = startDriver(s.t, s.startOtherServer(errTokenRevoked), s.nodes[3].address)
+		s.retryUntilAccepted(s.startWorker, new(fairlogv1.TailResponse))
+	},
+	"first-endpoint-refusal-is-final/wrong token": func(s *scenario) {
+		s.update(func() { s.nodes[2].isPaused = true })
+		s.driver = startDriver(s.t, s.nodes[1].address, s.nodes[2].address, s.nodes[3].address)
+		s.getDriver().setToken("wrong")
+		s.startAppend(0, newAppend("1")).requireOutcomes("NOT_STORED UNAUTHENTICATED")
+	},
+	"close-leaves-process-running": func(s *scenario) {
+		silent := listenLocally(s.t, "127.0.0.1:0") // The kernel completes its handshakes.
+		s.t.Cleanup(func() { _ = silent.Close() })
+		s.update(func() { s.nodes[2].isPaused = true })
+		s.driver = startDriver(s.t, silent.Addr().String(), s.nodes[3].address)
+		s.storeAppend("1")
+		s.startTail("a", "b").receiveBatch()
+		s.startWriter(0, &fairlogv1.AppendRequest{Tenant: "b", IdempotencyKey: "unanswered", Records: [][]byte{nil}})
+	},
+	"replaced-worker-fences-successor/replaced": func(s *scenario) {
+		worker := s.startIdleWorker()
+		s.addClaimedTenant(func() { s.tenants["a"].consumer = &fairlogv1.Consumer{Generation: 7} })
+		worker.requireOutcomes("NOT_STORED GENERATION_MISMATCH")
+		s.waitUntil("the new tenant still has generation 1", func() bool { return s.tenants["a2"].consumer.Generation == 1 })
+	},
+	"replaced-worker-fences-successor/successor": func(s *scenario) {
+		worker := s.startIdleWorker()
+		s.addClaimedTenant(func() {})
+		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a2")
+	},
+	"consumer-misses-discarded-records": func(s *scenario) {
+		s.storeAppend("1")
+		s.update(func() { s.tenants["a"].consumer = &fairlogv1.Consumer{Generation: 1, DiscardedOffset: new(uint64)} })
+		s.startWorker().requireOutcomes("NOT_STORED POSITION_DISCARDED")
+		s.waitUntil("no put has removed the mark", func() bool { return s.tenants["a"].consumer.Generation == 1 })
+	},
+	"fenced-worker-gets-unknown-error": func(s *scenario) {
+		worker := s.startIdleWorker()
+		var isFenced atomic.Bool
+		s.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+			if _, isPut := request.(*fairlogv1.PutConsumerRequest); !isPut || isFenced.Swap(true) {
+				return nil
+			}
+			s.update(func() { s.tenants["a"].consumer = &fairlogv1.Consumer{Generation: 7} })
+			return newStatusError(fairlogv1.NewUnknown(fairlogv1.Reason_LEADERSHIP_LOST, "injected"))
+		})
+		s.storeAppend("2")
+		worker.receiveBatch()
+		worker.requireOutcomes("NOT_STORED GENERATION_MISMATCH")
+	},
+}
+
+func TestSDKScenarios(t *testing.T) {
+	for name, run := range sdkScenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(&scenario{mockCluster: startCluster(t), t: t})
+		})
+	}
+}
+
+var errTokenRevoked = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "the token is revoked"))
+
+// scenario is a mock cluster, and a driver whose default endpoint is node 3.
+type scenario struct {
+	*mockCluster
+	t      *testing.T
+	driver *driver
+}
+
+func (s *scenario) getDriver() *driver {
+	if s.driver == nil {
+		s.driver = startDriver(s.t, s.nodes[3].address)
+	}
+	return s.driver
+}
+
+func newAppend(key string) *fairlogv1.AppendRequest { return newAppendAfter(key, 0, 0) }
+
+func newAppendAfter(key string, logEpoch, offset uint64) *fairlogv1.AppendRequest {
+	return &fairlogv1.AppendRequest{Tenant: "a", IdempotencyKey: key, Records: [][]byte{[]byte(key)}, AfterLogEpoch: logEpoch, AfterOffset: offset}
+}
+
+func (s *scenario) startAppend(maxAttempts int, request *fairlogv1.AppendRequest) driverCall {
+	return s.getDriver().startCall(driverRequest{Method: "Append", MaxAttempts: maxAttempts}, request)
+}
+
+func (s *scenario) storeAppend(key string) {
+	s.t.Helper()
+	s.startAppend(0, newAppend(key)).requireOutcomes("stored")
+}
+
+func (s *scenario) startWriter(maxPendingAppends int, requests ...*fairlogv1.AppendRequest) driverCall {
+	return s.getDriver().startCall(driverRequest{Method: "Write", MaxPendingAppends: maxPendingAppends}, &fairlogv1.AppendBatch{Appends: requests})
+}
+
+func (s *scenario) startTail(tenants ...string) driverCall {
+	request := new(fairlogv1.TailRequest)
+	for _, tenant := range tenants {
+		request.Positions = append(request.Positions, &fairlogv1.TailPosition{Tenant: tenant})
+	}
+	return s.getDriver().startCall(driverRequest{Method: "Tail"}, request)
+}
+
+// startWorker consumes the tenants whose names start with "a".
+func (s *scenario) startWorker() driverCall {
+	return s.getDriver().startCall(driverRequest{Method: "Consume"}, &fairlogv1.TailRequest{Consumer: "c", TenantPrefix: new("a")})
+}
+
+// startIdleWorker returns a worker that has committed one record of "a".
+func (s *scenario) startIdleWorker() driverCall {
+	s.storeAppend("1")
+	worker := s.startWorker()
+	worker.receiveBatch()
+	s.waitUntil("the worker has committed", func() bool { return s.tenants["a"].consumer.GetOffset() == 1 })
+	return worker
+}
+
+// addClaimedTenant runs change, and at once creates "a2" with a record and the consumer of another worker.
+func (s *scenario) addClaimedTenant(change func()) {
+	s.createTenant("hidden", 1)
+	s.update(func() {
+		change()
+		added := s.tenants["hidden"]
+		added.storeAppend(newAppend("1"))
+		s.tenants["a2"], added.consumer = added, &fairlogv1.Consumer{Generation: 1}
+	})
+}
+
+func (s *scenario) setTailHook(hook func(*fairlogv1.TailRequest, fairlogv1.LogService_TailServer) error) {
+	s.update(func() { s.tailHook = hook })
+}
+
+func (s *scenario) requireKeys(expected ...string) {
+	s.t.Helper()
+	requireEqual(s.t, "stored keys", s.getStoredKeys("a"), expected)
+}
+
+// writeAcrossRecovery stores one append in epoch 1, which then ends at endOffset. The next has a higher position of epoch 2.
+func (s *scenario) writeAcrossRecovery(endOffset uint64) driverCall {
+	tenant := s.tenants["a"]
+	s.setIntercept(func(request *fairlogv1.AppendRequest) fault {
+		if tenant.logEpoch = 1; request.IdempotencyKey == "2" {
+			tenant.logEpoch, tenant.epochEndOffsets = 2, map[uint64]uint64{1: endOffset}
+		}
+		return fault{}
+	})
+	return s.startWriter(1, newAppend("1"), newAppendAfter("2", 2, 50))
+}
+
+// startOtherServer returns the address of a server that answers every unary call with err.
+func (s *scenario) startOtherServer(err error) string {
+	other := startCluster(s.t)
+	other.setUnaryHook(func(context.Context, uint32, any) error { return err })
+	return other.nodes[1].address
+}
+
+// retryUntilAccepted repeats a first call that has failed, because an SDK waits for the second endpoint only for a limited time.
+// An SDK that takes the first endpoint's refusal as final fails every time.
+func (s *scenario) retryUntilAccepted(start func() driverCall, response proto.Message) {
+	s.t.Helper()
+	var failure *fairlogv1.Failure
+	for range 10 {
+		if failure = start().receiveReply(response); failure == nil {
+			return
+		}
+	}
+	s.t.Fatalf("each call failed with %v, expected the answer of the second endpoint", failure)
+}

@@ -1,0 +1,107 @@
+/** A gRPC channel that owns its socket. grpc-js alone neither limits nor cancels an attempt to connect. */
+
+import { isIP } from "node:net";
+import { checkServerIdentity, type SecureContext } from "node:tls";
+import * as grpc from "@grpc/grpc-js";
+
+const STATE_CHECK_INTERVAL_MS = 2000;
+const CONNECT_TIMEOUT_MS = 16_000; // Includes a slow name lookup.
+const SCHEME = "fairlog";
+const SOCKET_OPTIONS = "fairlog.socket_options";
+
+const CHANNEL_OPTIONS: grpc.ChannelOptions = {
+  "grpc.max_receive_message_length": 128 << 20, // The page of the largest append has about 100 MiB.
+  "grpc-node.flow_control_window": 4 << 20,
+  "grpc.use_local_subchannel_pool": 1, // Each channel has a connection of its own.
+  "grpc.enable_retries": 0, // Only the SDK may repeat a send, because it counts them.
+  "grpc.enable_channelz": 0,
+  "grpc.service_config_disable_resolution": 1,
+  "grpc.initial_reconnect_backoff_ms": 100,
+  "grpc.max_reconnect_backoff_ms": 500,
+  "grpc.client_idle_timeout_ms": 30_000, // A search connects to every replica, and nodes limit their connections.
+  "grpc.keepalive_time_ms": 5000, // Pings replace a half-open connection.
+  "grpc.keepalive_timeout_ms": 10_000,
+};
+
+/** Gives gRPC one unresolved address, which it passes to `net.connect` with its `signal`. Each dial looks the name up. */
+class SocketResolver implements grpc.experimental.Resolver {
+  private hasResolved = false;
+
+  constructor(
+    _: grpc.experimental.GrpcUri,
+    private readonly listener: grpc.experimental.ResolverListener,
+    private readonly options: grpc.ChannelOptions,
+  ) {}
+
+  static getDefaultAuthority(target: grpc.experimental.GrpcUri): string {
+    return target.path;
+  }
+
+  updateResolution(): void {
+    if (this.hasResolved) return;
+    this.hasResolved = true;
+    const endpoints = grpc.experimental.statusOrFromValue([{ addresses: [this.options[SOCKET_OPTIONS]] }]);
+    process.nextTick(this.listener, endpoints, {}, null, "");
+  }
+
+  destroy(): void {
+    this.hasResolved = false;
+  }
+}
+
+grpc.experimental.registerResolver(SCHEME, SocketResolver);
+
+export class Channel {
+  private readonly client: grpc.Client;
+  private readonly sockets = new AbortController();
+  private timer?: NodeJS.Timeout;
+  private connectingMs = 0;
+
+  constructor(address: string, secureContext: SecureContext | undefined) {
+    const host = address.replace(/^\[|\]?:\d+$/g, "");
+    const port = Number(address.slice(address.lastIndexOf(":") + 1));
+    const options: grpc.ChannelOptions = {
+      ...CHANNEL_OPTIONS,
+      [SOCKET_OPTIONS]: { host, port, signal: this.sockets.signal },
+    };
+    let credentials = grpc.credentials.createInsecure();
+    if (secureContext) {
+      // gRPC sends the host as the TLS server name, where newer versions of Node.js refuse an IP address.
+      // The certificate is verified for the host whatever name is sent.
+      credentials = grpc.credentials.createFromSecureContext(secureContext, {
+        checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+      });
+      options["grpc.ssl_target_name_override"] = isIP(host) ? "fairlog.invalid" : host;
+      options["grpc.default_authority"] = address;
+    }
+    this.client = new grpc.Client(`${SCHEME}:${address}`, credentials, options);
+  }
+
+  /** Returns the client for a call. The channel closes itself if it then stays without a connection for too long. */
+  useClient(): grpc.Client {
+    this.timer ??= setInterval(() => this.checkState(), STATE_CHECK_INTERVAL_MS).unref();
+    return this.client;
+  }
+
+  isClosed(): boolean {
+    return this.sockets.signal.aborted;
+  }
+
+  close(): void {
+    clearInterval(this.timer);
+    this.client.close();
+    this.sockets.abort();
+  }
+
+  private checkState(): void {
+    const state = this.client.getChannel().getConnectivityState(false);
+    // A channel stays in TRANSIENT_FAILURE during its later attempts.
+    const isConnecting = state !== grpc.connectivityState.READY && state !== grpc.connectivityState.IDLE;
+    this.connectingMs = isConnecting ? this.connectingMs + STATE_CHECK_INTERVAL_MS : 0;
+    if (this.connectingMs >= CONNECT_TIMEOUT_MS) this.close();
+    if (state === grpc.connectivityState.IDLE) {
+      clearInterval(this.timer);
+      this.timer = undefined;
+    }
+  }
+}
