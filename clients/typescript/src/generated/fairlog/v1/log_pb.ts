@@ -846,7 +846,7 @@ export type TailRequest = Message<"fairlog.v1.TailRequest"> & {
 
   /**
    * Also follows each tenant of the token whose name starts with this, including new ones, up to 10,000. The empty prefix
-   * selects all. It is the default with consumer or part_count, if positions is empty.
+   * selects all. part_count needs it, and so does consumer if positions is empty.
    *
    * @generated from field: optional string tenant_prefix = 5;
    */
