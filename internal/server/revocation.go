@@ -41,7 +41,7 @@ func (s *Server) newTokenSuspension(ctx context.Context) *metadatapb.TokenSuspen
 
 // checkSuspension refuses a token whose revocation a recovery or a restore may have lost. Its client can retry until an operator accepts it.
 func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
-	if claims.NodeID != 0 || !s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
+	if claims.NodeID != 0 || !s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime, s.options.GetClusterTime) {
 		return nil
 	}
 	s.lastSuspendedToken.Store(claims)
@@ -50,7 +50,7 @@ func (s *Server) checkSuspension(claims *auth.Claims) *fairlogv1.Failure {
 
 func (s *Server) listSuspensionProblems() (problems problemList) {
 	problems = s.listSuspendedKeyProblems()
-	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime) {
+	if claims := s.lastSuspendedToken.Load(); claims != nil && s.metadata.IsTokenSuspended(claims.TokenID, claims.IssueTime, s.options.GetClusterTime) {
 		problems.add("tokens_suspended", severityCritical, "Clients are refused whose tokens are older than a recovery of group 0 or a restore: %s.", suspensionAdvice)
 	}
 	if s.metadata.HasSuspendedTokens() {

@@ -18,6 +18,8 @@ const (
 	skippedIDCount = 1 << 24
 	// searchedIDCount is the number of lost IDs in which a LogSearch can choose a log. Every recovery skips at least as many.
 	searchedIDCount = 1 << 20
+	// maxIssueTimeSkew is how far the clock that signs a token may be ahead during a suspension.
+	maxIssueTimeSkew = time.Minute
 )
 
 // IsReplicaLost reports whether the cluster has given up the disk of owner that held replicaID.
@@ -25,10 +27,12 @@ func IsReplicaLost(owner *metadatapb.Node, replicaID uint64) bool {
 	return replicaID < owner.GetFirstReplicaId() || owner.GetLifecycle() == metadatapb.Node_REMOVED
 }
 
-// IsTokenSuspended reports whether a recovery may have lost the revocation of a token. It takes no lock.
-func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time) bool {
+// IsTokenSuspended reports whether a recovery may have lost the revocation of a token. An issueTime in the future of getTime
+// is from a wrong clock, so it does not show that the token follows the recovery. It takes no lock.
+func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time, getTime func() time.Time) bool {
 	suspension := s.tokenSuspension.Load()
-	return suspension != nil && issueTime.Unix() < suspension.IssuedBefore && tokenID != suspension.ExemptTokenId
+	return suspension.GetIssuedBefore() != 0 && tokenID != suspension.ExemptTokenId &&
+		(issueTime.Unix() < suspension.IssuedBefore || issueTime.Sub(getTime()) > maxIssueTimeSkew)
 }
 
 // HasTokenSuspension reports whether tokens or the retention of restored tenants are suspended.
