@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// maxRemoteSourceAge leaves time for the erasure, which is due 24 hours after the move and can wait for 12.
+	// From maxRemoteSourceAge on, a majority of the target's replicas suffices. It leaves time for the erasure,
+	// which is due 24 hours after the move and can wait for 12.
 	maxRemoteSourceAge = 6 * time.Hour
 	// maxPolledLogCount keeps the response to a LIST_ACTIVATED_LOGS far below the size of a frame.
 	maxPolledLogCount = 1024
@@ -32,13 +33,17 @@ func (n *Node) isSourceForOtherNodes(indexes *groupstate.Indexes, tenant *metada
 }
 
 // retainedSource is a retained log, and its tenant's current log.
-type retainedSource struct{ logID, targetLogID uint64 }
+type retainedSource struct {
+	logID, targetLogID uint64
+	age                time.Duration
+}
 
 func (n *Node) pollTargetGroups(indexes *groupstate.Indexes) {
 	sourcesByGroup := map[uint32][]retainedSource{}
 	for _, logID := range indexes.Retained.ListIDs() {
 		if tenant := n.metadata.GetTenant(indexes.Retained[logID].TenantID); n.isSourceForOtherNodes(indexes, tenant, logID) {
-			sourcesByGroup[tenant.GroupId] = append(sourcesByGroup[tenant.GroupId], retainedSource{logID, tenant.LogId})
+			source := retainedSource{logID, tenant.LogId, indexes.Retained[logID].MeasureAge(n.clock.UnixNano())}
+			sourcesByGroup[tenant.GroupId] = append(sourcesByGroup[tenant.GroupId], source)
 		}
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(sourcesByGroup)) {
@@ -48,7 +53,7 @@ func (n *Node) pollTargetGroups(indexes *groupstate.Indexes) {
 	}
 }
 
-// pollTargetGroup frees each of sources whose target all replicas of groupID have, and repeats the trims of the other targets.
+// pollTargetGroup frees each of sources whose target enough replicas of groupID have, and repeats the trims of the other targets.
 func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sources []retainedSource) {
 	var targetLogIDs []uint64
 	for _, source := range sources {
@@ -68,7 +73,8 @@ func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sour
 				if target == nil || indexes.Retained[source.logID] == nil {
 					continue
 				}
-				if copyCounts[index]++; copyCounts[index] == len(replicaIDs) {
+				copyCounts[index]++
+				if copyCounts[index] == len(replicaIDs) || source.age >= maxRemoteSourceAge && 2*copyCounts[index] > len(replicaIDs) {
 					indexes.DropLog(source.logID)
 				} else {
 					indexes.TrimRetainedLog(source.logID, target.Start)

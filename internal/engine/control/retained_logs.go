@@ -43,8 +43,7 @@ func (n *Node) keepsRetainedLog(indexes *groupstate.Indexes, logID uint64, isMet
 		return recovery.MayNeedTarget(tenant, func(id uint64) uint64 { return n.findLogShard(id).Indexes.Logs.GetEndOffset(id) }, logID)
 	}
 	g := n.groupsByID[tenant.GroupId]
-	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.State, logID) ||
-		n.isSourceForOtherNodes(indexes, tenant, logID) && indexes.Retained[logID].MeasureAge(n.clock.UnixNano()) < maxRemoteSourceAge
+	return isMetadataStale || g != nil && recovery.MayNeedSource(tenant, g.State, logID) || n.isSourceForOtherNodes(indexes, tenant, logID)
 }
 
 // newSourceCopy takes the groups that the node rebuilds, from which a recovery adopts logs instead of copying them.

@@ -230,6 +230,18 @@ func TestRemoteSourceOfAMoveIsFreed(t *testing.T) {
 	}
 }
 
+func TestRemoteSourceOfAMoveStaysWhileItsTargetIsOnOneDisk(t *testing.T) {
+	runMissedMove(t, func(s *script, _ uint64) {
+		endOffset := s.tenant.endOffset
+		s.a.stopNode(false)
+		s.advance(3 * time.Second)
+		s.skipIdleTime(7 * time.Hour)
+		s.advance(5 * time.Second)
+		s.loseAllButC()
+		s.expectRecoveredLog(0, endOffset)
+	})
+}
+
 func TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed(t *testing.T) {
 	runMissedMove(t, func(s *script, _ uint64) {
 		s.reduceFreeSpace(s.listMemberMachines(sourceGroupID))
