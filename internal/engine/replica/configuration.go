@@ -85,13 +85,14 @@ func (r *Replica) ProposeNextChange(desired []uint64, context []byte) (needsTran
 		addChange(raftpb.ConfChangeAddLearnerNode, desired[absentIndex])
 	default:
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		// A sole voter commits on one disk, so it does not wait for a learner whose node may never return. If it leaves,
-		// two voters must replace it.
+		// A group with too few voters does not wait for a learner whose node may never return. A sole voter that leaves
+		// stays until two voters can replace it.
 		currentIDs := slices.DeleteFunc(slices.Clone(desired), func(id uint64) bool { return !r.IsCurrent(id) })
-		isPartial := len(current.Voters) == 1 && len(currentIDs) >= 2
+		keepsVoter := len(current.Voters) == 1 && len(desired) > 1 && len(currentIDs) == 1
+		isPartial := keepsVoter || len(current.Voters) < len(desired) && len(currentIDs) >= 2
 		for _, replicaID := range members {
 			switch {
-			case !slices.Contains(desired, replicaID):
+			case !slices.Contains(desired, replicaID) && !keepsVoter:
 				addChange(raftpb.ConfChangeRemoveNode, replicaID)
 			case !current.IsVoter(replicaID) && (!isPartial || r.IsCurrent(replicaID)):
 				addChange(raftpb.ConfChangeAddNode, replicaID)

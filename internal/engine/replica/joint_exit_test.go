@@ -58,17 +58,19 @@ func TestLeavingSoleVoterIsReplacedByAtLeastTwoVoters(t *testing.T) {
 	leader, desired := cluster.members[1].replica, []uint64{2, 3, 4}
 	reconcileMembers := func() Configuration {
 		for range 2 * len(desired) {
+			if !leader.GetConfiguration().IsVoter(2) {
+				leader.ProposeSwap(2, 1, nil)
+			}
 			leader.ProposeNextChange(desired, nil)
 			cluster.tickReplica(1, 4*probeTicks)
 			leader.OfferSnapshot(leader.CaptureSnapshot([]byte("state")))
 			cluster.tickReplica(1, 4*probeTicks)
 		}
-		leader.ProposeSwap(2, 1, nil)
 		cluster.deliverAll()
 		return leader.GetConfiguration()
 	}
-	if actual := reconcileMembers(); !leader.IsCurrent(2) || !slices.Equal(actual.Voters, []uint64{1}) {
-		t.Fatalf("configuration with one current learner = %+v, expected voter 1", actual)
+	if actual := reconcileMembers(); !leader.IsCurrent(2) || !slices.Equal(actual.Voters, []uint64{1, 2}) {
+		t.Fatalf("configuration with one current learner = %+v, expected voters 1 and 2", actual)
 	}
 	cluster.members[3].isolated = false
 	if actual := reconcileMembers(); !slices.Equal(actual.Voters, []uint64{2, 3}) {

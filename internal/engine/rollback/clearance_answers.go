@@ -23,7 +23,9 @@ type answer struct {
 func (s *Clearance) sendQuestions() {
 	groupIDsByNode := map[uint32][]uint32{}
 	for _, m := range s.members {
-		needsNoAnswer := s.getDiskState(m) == Current && !s.isUnfounded(m) && (m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
+		mayHaveSoleVoter := m.stage == waiting && m.quorumSince == 0 && len(m.replica.GetConfiguration().Voters) == 0 // See hasQuorum.
+		needsNoAnswer := s.getDiskState(m) == Current && !s.isUnfounded(m) && !mayHaveSoleVoter &&
+			(m.stage != waiting || m.quorumSince == 0 || s.hasWitnesses(m))
 		if m.stage > catchingUp || m.replica.GetLeaderID() != 0 || needsNoAnswer {
 			continue
 		}

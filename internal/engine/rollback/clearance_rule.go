@@ -295,9 +295,13 @@ func (s *Clearance) hasReturnedMark(replicaID uint64) bool {
 	return nodeID == s.NodeID || diskID != 0 && diskID == owner.GetDiskId() && replicaID >= owner.GetFirstReplicaId()
 }
 
-// hasQuorum accepts a majority of the desired replicas too, because the applied voters can be gone.
+// hasQuorum accepts a majority of the desired replicas too, because the applied voters can be gone. An empty replica
+// also accepts the sole voter that a recovery has rebuilt outside those.
 func (s *Clearance) hasQuorum(m *member, accept func(replicaID uint64) bool) bool {
 	desired := replica.Configuration{Voters: s.Metadata.GetGroup(m.groupID).GetDesiredReplicas()}
 	applied := m.replica.GetConfiguration()
+	if newest, _ := m.findNewestVoters(); len(applied.Voters) == 0 && len(newest) == 1 {
+		applied.Voters = newest
+	}
 	return desired.HasQuorum(accept) || len(applied.Voters) > 0 && applied.HasQuorum(accept)
 }

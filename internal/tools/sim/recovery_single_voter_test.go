@@ -151,3 +151,26 @@ func TestSealedTenantMovesIntoARecoveredGroupAndServesOnlyReads(t *testing.T) {
 		s.appendRecords(1)
 	})
 }
+
+// Without a metadata quorum, the members cannot register their empty directories before the recovery. Two fail again afterwards.
+func TestGroupThatIsRebuiltOutsideItsPlacementAcceptsWritesWithOneRefilledReplica(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		s.healNetwork()
+		s.advance(3 * time.Second)
+		members := s.listMemberMachines(sourceGroupID)
+		for _, m := range append(members, s.b, s.c) {
+			m.eraseDisk()
+			m.restartNode()
+		}
+		for _, m := range members {
+			s.dropGroupMessages(m, sourceGroupID)
+		}
+		s.recoverReadOnly()
+		members[0].stopNode(false)
+		members[2].stopNode(false)
+		members[1].eraseDisk()
+		members[1].restartNode()
+		s.healNetwork()
+		s.appendRecords(1)
+	})
+}
