@@ -34,9 +34,7 @@ func (a *Archive) FindChainedLog(tenant *metadatapb.Tenant) (*groupstate.Log, er
 	log.EndOffset, log.EndByte, log.LastTime = end.Offset, end.Byte, max(log.LastTime, link.LastTime)
 	progress := groupstate.Progress{End: end} // The next upload exports the keys again.
 	log.Archive = &groupstate.Archive{Head: getSegmentID(link), Chained: progress, Uploaded: progress, LocalStart: end}
-	if headLog := head.DecodeLog(); headLog.EndByte == end.Byte {
-		log.Archive.Uploaded.KeyTime = head.GetProgress().KeyTime
-	}
+	log.Archive.Uploaded.KeyTime = head.getCompleteTime(tenant)
 	return &log, nil
 }
 

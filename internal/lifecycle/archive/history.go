@@ -38,7 +38,7 @@ type History struct {
 func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*History, error) {
 	h, err := a.findHistory(tenant, packed, 0)
 	if err == nil {
-		err = h.checkKeyGaps()
+		err = h.checkKeyGaps(groupstate.Progress{})
 	}
 	if err != nil {
 		return nil, err
@@ -114,6 +114,22 @@ func (h *History) includePart(part Part, appliesTrim bool) {
 	h.Log.KeyHorizon, h.Log.ExpiryLimit = max(previous.KeyHorizon, log.KeyHorizon), groupstate.MergeExpiryLimits(&previous, log)
 	h.Log.StreamDigestStart = max(previous.StreamDigestStart, log.StreamDigestStart)
 	h.Log.Consumers = groupstate.SelectLaterConsumers(previous.Consumers, log.Consumers)
+}
+
+// GetCompleteTime returns a commit time below which h has every append that was committed in the tenant's current epoch, or 0.
+func (h *History) GetCompleteTime() (commitTime int64) {
+	for _, part := range append([]Part{h.head.Part}, h.packed...) {
+		commitTime = max(commitTime, part.getCompleteTime(h.tenant))
+	}
+	return commitTime
+}
+
+// getCompleteTime returns 0 unless p ends its log.
+func (p Part) getCompleteTime(tenant *metadatapb.Tenant) int64 {
+	if log, _ := groupstate.DecodeLog(p.GetLog(), nil); p.GetLogEpoch() != metadata.GetLogEpoch(tenant) || log.EndOffset != p.EndOffset {
+		return 0
+	}
+	return p.GetProgress().KeyTime
 }
 
 // HasRestoredLog reports whether h has the records and keys that a restore gave the tenant, if one created it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 )
 
@@ -40,8 +41,11 @@ func (c *keyCoverage) hasKeysBefore(part Part) bool {
 }
 
 // checkKeyGaps returns ErrCorrupt if a pack follows a missing object with only keys, which leaves no gap in the offsets.
-func (h *History) checkKeyGaps() error {
-	coverage := keyCoverage{keyTime: max(h.Log.GetExpiryHorizon()-1, 0), cursorHashes: map[uint64]bool{}, logEpoch: h.head.GetLogEpoch()}
+// It needs no object for the keys of known.
+func (h *History) checkKeyGaps(known groupstate.Progress) error {
+	coverage := keyCoverage{
+		endOffset: known.End.Offset, keyTime: max(h.Log.GetExpiryHorizon()-1, known.KeyTime), cursorHashes: map[uint64]bool{}, logEpoch: h.head.GetLogEpoch(),
+	}
 	var unverified []Part
 	for _, part := range append([]Part{h.head.Part}, h.packed...) {
 		if part.Part == nil {

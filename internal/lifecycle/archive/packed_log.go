@@ -13,6 +13,8 @@ type PackedLog struct {
 	Log groupstate.Log
 	// PreviousOffset is the end of the appends that the chain or the replica has.
 	PreviousOffset uint64
+	// CompleteTime is the result of History.GetCompleteTime.
+	CompleteTime int64
 	// Blocks is as in History.IterateBlocks. Each has been read without an error.
 	Blocks []Block
 }
@@ -27,7 +29,10 @@ func (a *Archive) FindPackedLog(tenant *metadatapb.Tenant, parts []Part, known g
 	if err != nil || len(h.packed) == 0 {
 		return nil, err
 	}
-	packed := &PackedLog{Log: h.Log, PreviousOffset: max(known.End.Offset, h.head.GetEndOffset())}
+	packed := &PackedLog{Log: h.Log, PreviousOffset: max(known.End.Offset, h.head.GetEndOffset()), CompleteTime: h.GetCompleteTime()}
+	if h.checkKeyGaps(known) != nil { // The missing object can have the floors that replace the entries below the limit.
+		packed.Log.ExpiryLimit = min(packed.Log.ExpiryLimit, 1)
+	}
 	h.chain.Head, h.extendsReplica = groupstate.SegmentID{}, true
 	for block, err := range h.IterateBlocks(packed.PreviousOffset) {
 		if err == nil {

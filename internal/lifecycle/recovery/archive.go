@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
-	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
@@ -81,33 +80,13 @@ func (l *logSalvage) adoptLaterSegments() {
 		case min(chained.EndOffset, l.log.EndOffset) > committedOffset:
 			l.verifyAgainstChain(chained)
 		default:
-			l.discardExpiredSuffix(chained)
+			l.checkSuffixAgainstChain(chained)
 		}
 	})
 }
 
-// discardExpiredSuffix replaces the log by the chain if that proves its later appends to be uncommitted, and the horizons
-// can have passed them. They would be retained without their keys, and the versions of their streams would repeat.
-func (l *logSalvage) discardExpiredSuffix(chained *groupstate.Log) {
-	offset := chained.EndOffset
-	if offset >= l.log.EndOffset || offset < l.getCommittedOffset() {
-		l.importMissingKeys(chained)
-		return
-	}
-	l.Indexes.Logs.Read(l.id, offset, offset+1, readBytes, readWeight, func(data []byte, err error) {
-		var appends []record.Append
-		if err == nil {
-			appends, err = record.SplitVerified(data)
-		}
-		switch {
-		case err != nil:
-			l.done(err)
-		case len(appends) > 0 && appends[0].CommitTime < min(chained.Archive.Uploaded.KeyTime, l.GetKeyExpiryTime(l.log.TenantID)):
-			l.replaceLog()
-		default:
-			l.importMissingKeys(chained)
-		}
-	})
+func (l *logSalvage) checkSuffixAgainstChain(chained *groupstate.Log) {
+	l.checkSuffix(chained.EndOffset, chained.Archive.Uploaded.KeyTime, l.replaceLog, func() { l.importMissingKeys(chained) })
 }
 
 // hasAllAppends reports whether chained can add only fences, a trim and a key horizon. The log then keeps its own chain.
@@ -164,7 +143,7 @@ func (l *logSalvage) verifyAgainstChain(chained *groupstate.Log) {
 			case err != nil:
 				l.done(err)
 			case isPrefix:
-				l.discardExpiredSuffix(chained)
+				l.checkSuffixAgainstChain(chained)
 			default:
 				l.replaceLog()
 			}
@@ -200,7 +179,7 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 	}
 	l.Archive.ReadSegmentKeys(l.GetTenant(l.log.TenantID), chained, query, func(keys archive.SegmentKeys, err error) {
 		for _, page := range keys.Pages {
-			err = errors.Join(err, l.importKeyPage(page, chained))
+			err = errors.Join(err, l.importKeyPage(page))
 		}
 		if err != nil {
 			l.done(err)
@@ -209,20 +188,6 @@ func (l *logSalvage) importKeys(chained *groupstate.Log, afterSequence uint64) {
 		l.putKeys(keys.Appends)
 		l.importKeys(chained, keys.Sequence)
 	})
-}
-
-// importKeyPage omits the later fences if the log keeps appends beyond chained that may be uncommitted. A fence would hide their keys.
-// The floors of streams hide nothing, and the chain's ExpiryLimit needs them.
-func (l *logSalvage) importKeyPage(page []byte, chained *groupstate.Log) (err error) {
-	if l.log.EndOffset > max(chained.EndOffset, l.getCommittedOffset()) && !keyindex.IsStreamsPage(page) {
-		page, _, err = keyindex.FilterPage(page, func(_ keyindex.Hash, value keyindex.Value) bool {
-			return !value.IsFence() || value.CommitTime <= l.localStart.PreviousCommitTime
-		})
-	}
-	if page == nil {
-		return err
-	}
-	return l.Indexes.Keys.Import(l.id, page)
 }
 
 func (l *logSalvage) putKeys(appends []record.Append) {

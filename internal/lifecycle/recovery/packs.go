@@ -24,7 +24,7 @@ func (l *logSalvage) adoptPacks() {
 		if offset > max(l.getCommittedOffset(), packed.PreviousOffset) {
 			l.verifyAgainstPacks(packed, offset)
 		} else {
-			l.importPacks(packed)
+			l.checkSuffixAgainstPacks(packed)
 		}
 	})
 }
@@ -45,8 +45,6 @@ func (l *logSalvage) findPackedLog(known groupstate.Progress, next func(*archive
 
 // verifyAgainstPacks replaces the log by the archive's, unless both have the same append below offset.
 func (l *logSalvage) verifyAgainstPacks(packed *archive.PackedLog, offset uint64) {
-	// The replacement needs the packs that the log has made redundant too.
-	replace := func() { l.findPackedLog(groupstate.Progress{}, func(*archive.PackedLog) { l.replaceLog() }) }
 	verify := func(content archive.BlockContent, err error) {
 		if err != nil {
 			l.done(err)
@@ -58,9 +56,9 @@ func (l *logSalvage) verifyAgainstPacks(packed *archive.PackedLog, offset uint64
 			case err != nil:
 				l.done(err)
 			case isPrefix:
-				l.importPacks(packed)
+				l.checkSuffixAgainstPacks(packed)
 			default:
-				replace()
+				l.replaceByPackedLog()
 			}
 		})
 	}
@@ -74,24 +72,26 @@ func (l *logSalvage) verifyAgainstPacks(packed *archive.PackedLog, offset uint64
 	}
 }
 
+// replaceByPackedLog needs the packs that the log has made redundant too.
+func (l *logSalvage) replaceByPackedLog() {
+	l.findPackedLog(groupstate.Progress{}, func(*archive.PackedLog) { l.replaceLog() })
+}
+
+func (l *logSalvage) checkSuffixAgainstPacks(packed *archive.PackedLog) {
+	l.checkSuffix(packed.Log.EndOffset, packed.CompleteTime, l.replaceByPackedLog, func() { (&packImport{l, packed}).importKeys(packed.Blocks) })
+}
+
 // packImport stores a packed log that continues the salvaged one, or is a prefix of it.
 type packImport struct {
 	*logSalvage
 	packed *archive.PackedLog
-	// importsFences is false if the log keeps later appends that may be uncommitted. A fence would hide their keys.
-	importsFences bool
 }
 
-// importPacks puts all keys first, so that the store never skips an append whose key it lacks.
-func (l *logSalvage) importPacks(packed *archive.PackedLog) {
-	i := &packImport{l, packed, l.log.EndOffset <= max(packed.Log.EndOffset, l.getCommittedOffset())}
-	i.importKeys(packed.Blocks)
-}
-
+// importKeys puts all keys before the records, so that the store never skips an append whose key it lacks.
 func (i *packImport) importKeys(blocks []archive.Block) {
 	if len(blocks) == 0 {
 		i.mergePacked()
-		if i.importsFences {
+		if len(i.suffixKeys) == 0 {
 			i.KeptFenceTimes[i.id] = max(i.KeptFenceTimes[i.id], i.packed.Log.LastTime)
 		}
 		i.importRecords(i.packed.Blocks, func() {
@@ -101,8 +101,8 @@ func (i *packImport) importKeys(blocks []archive.Block) {
 		return
 	}
 	i.readContent(blocks[0], func(content archive.BlockContent, err error) {
-		if err == nil && content.KeyPage != nil && i.importsFences {
-			err = i.Indexes.Keys.Import(i.id, content.KeyPage)
+		if err == nil && content.KeyPage != nil {
+			err = i.importKeyPage(content.KeyPage)
 		}
 		if err != nil {
 			i.done(err)

@@ -147,6 +147,7 @@ type logSalvage struct {
 	hasResetFloors bool
 	// firstCopiedTime is the commit time of the copied append at localStart, or 0. A copy may not know the time before it.
 	firstCopiedTime int64
+	suffixKeys      map[keyindex.Hash]bool // Set by checkSuffix.
 }
 
 func (l *logSalvage) adoptStart() {

@@ -26,8 +26,22 @@ func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uin
 }
 
 func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {
+	return s.findRecoveredHistory(record).Log.EndOffset
+}
+
+// findCompleteTime returns the result of History.GetCompleteTime, which no committed append that the archive lacks may precede.
+func (s *simulation) findCompleteTime(t *tenant) int64 {
+	history := s.findRecoveredHistory(s.metadata.GetTenant(t.id))
+	completeTime := history.GetCompleteTime()
+	if index := t.findAppendIndex(history.Log.EndOffset); index < len(t.appends) && t.appends[index].CommitTime < completeTime {
+		s.fail(checkPreservation, "the archive of tenant %d counts as complete below commit time %d, but lacks %v", t.id, completeTime, t.appends[index])
+	}
+	return completeTime
+}
+
+func (s *simulation) findRecoveredHistory(record *metadatapb.Tenant) *archive.History {
 	if s.getArchiveID() == "" {
-		return 0
+		return &archive.History{}
 	}
 	v := s.openBucketView()
 	for _, entry := range v.listCatalogEntries(record.Id) {
@@ -39,8 +53,11 @@ func (s *simulation) findArchivedEnd(record *metadatapb.Tenant) uint64 {
 	if isDeleted, _ := v.archive.IsMarkedDeleted(record.Id); isDeleted && errors.Is(err, archive.ErrCorrupt) {
 		history, err = v.archive.FindHistory(record, nil) // An erasure deletes the segments before the packs that continue them.
 	}
+	if errors.Is(err, archive.ErrCorrupt) && s.model.tenantsByID[record.Id].hasDamagedArchive {
+		history, err = v.archive.FindHistory(record, nil)
+	}
 	mustSucceed(err)
-	return history.Log.EndOffset
+	return history
 }
 
 // recoverFromC loses the disks of the other nodes, and then appends a record.

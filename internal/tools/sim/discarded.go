@@ -26,7 +26,7 @@ func (s *simulation) discardAppendsFrom(t *tenant, offset uint64) {
 		w.key.stored, w.key.isResolving, w.key.wasDiscarded, w.isAbandoned = nil, true, true, true
 	}
 	t.appends, t.observedStart, t.hasLostAppends = t.appends[:keptCount], 0, true
-	t.expectsChain, t.contradictingGroupID = false, 0
+	t.expectsChain, t.contradictingGroupID, t.completeTime = false, 0, 0
 	t.consumers.minIndex, t.consumers.recoveredCount = 0, len(t.consumers.states)
 	t.discardFences()
 }
@@ -49,7 +49,9 @@ func (s *simulation) isApplyingWholeLog() bool {
 // isReplacedByCopy reports whether the recovery must drop such an append, because it or an earlier one contradicts
 // the archive or the target of a move. The append is in groupID.
 func (t *tenant) isReplacedByCopy(m *model, groupID uint32, envelope *record.Append) bool {
-	if index := t.findAppendIndex(envelope.FirstOffset); t.expectsChain && index < len(t.appends) && !t.appends[index].isEqual(m, envelope) {
+	index := t.findAppendIndex(envelope.FirstOffset)
+	isContradicted := t.expectsChain && index < len(t.appends) && !t.appends[index].isEqual(m, envelope)
+	if isContradicted || index == len(t.appends) && envelope.CommitTime < t.completeTime {
 		t.contradictingGroupID = groupID
 	}
 	return t.contradictingGroupID == groupID

@@ -55,6 +55,7 @@ type tenant struct {
 	expectsChain         bool   // The last recovery is expected to keep archived or moved appends that its survivor lacks.
 	expectsFences        bool   // The last recovery is expected to keep archived fences.
 	contradictingGroupID uint32 // See isReplacedByCopy.
+	completeTime         int64  // At the last recovery, the archive had every committed append below it.
 
 	appends            []*storedAppend
 	endOffset, endByte uint64
@@ -137,7 +138,7 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		s.deferAppend(t, envelope)
 		return
 	}
-	if t.expectsChain && s.isApplyingWholeLog() && t.isReplacedByCopy(&s.model, s.model.applyingGroupID, &envelope) {
+	if (t.expectsChain || t.completeTime != 0) && s.isApplyingWholeLog() && t.isReplacedByCopy(&s.model, s.model.applyingGroupID, &envelope) {
 		return
 	}
 	if index := t.findAppendIndex(envelope.FirstOffset); index < len(t.appends) {
@@ -152,7 +153,7 @@ func (s *simulation) ObserveAppend(tenantID uint64, envelope record.Append) {
 		stored.logID = current.GetTargetLogId()
 	}
 	if t.expectsFences && (s.isApplyingWholeLog() || s.metadata.GetGroup(s.model.applyingGroupID).GetRecovery() != nil) {
-		t.discardFences() // The survivor has an append beyond the archive that may be uncommitted.
+		stored.attempt.write.key.fenceToken = 0 // The survivor has an append beyond the archive that may be uncommitted.
 	}
 	s.checkNewAppend(t, stored)
 	s.checkNewVersions(t, stored)

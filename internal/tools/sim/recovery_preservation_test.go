@@ -16,11 +16,17 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
+func (s *script) leadBothGroups(m *machine) {
+	for isLeading := false; !isLeading; isLeading = s.findLeader(metadata.GroupID) == m && s.findLeader(scriptGroupID) == m {
+		s.moveMetadataLeader(m)
+		s.moveLeader(m)
+		s.advance(50 * time.Millisecond)
+	}
+}
+
 // leaveEntriesOnFollower lets a lead both groups, and calls propose. Only c writes the entries, and is then isolated.
 func (s *script) leaveEntriesOnFollower(propose func()) {
-	s.moveMetadataLeader(s.a)
-	s.moveLeader(s.a)
-	s.advance(time.Second)
+	s.leadBothGroups(s.a)
 	s.b.setIsolated(true)
 	s.a.disk.isSyncStalled, s.a.disk.isStalled = true, true
 	propose()
@@ -106,8 +112,10 @@ func (s *script) recoverFromBackupOfC(b *backup) {
 	s.c.rollBackDisk(b, true)
 	s.c.isDamaged = false
 	s.c.restartNode()
-	s.metadata = s.c.process.metadata
-	s.loseAllButC()
+	s.metadata, s.tenant.hasDamagedArchive = s.c.process.metadata, true // The audit would select objects by the backup's epochs.
+	s.startRecoveryFromC()
+	s.tenant.hasDamagedArchive = false
+	s.advance(time.Second)
 }
 
 // The backup precedes a recovery, and can have records that this recovery has discarded.

@@ -46,12 +46,14 @@ func TestSecondRecoveryOmitsAFenceThatTheFirstHasOmitted(t *testing.T) {
 		s.dropMessages(s.b, raftpb.MsgAppResp)
 		s.submitTo(s.c, s.newPayment()) // c does not learn of its commit, so the first recovery adopts the chain.
 		s.advance(20 * time.Millisecond)
+		s.newPayment() // The hash of the next key is in an early page of an export.
 		kept := s.newPayment()
 		s.healNetwork()
 		s.c.setIsolated(true)
 		s.submitTo(s.c, kept)
 		s.advance(3 * time.Second)
-		s.fenceKeyWithoutC(kept)
+		s.waitForChainWithoutC()
+		s.archiveFenceInUnfinishedExport(kept, 300*archiveInterval)
 		s.loseAllButC()
 		s.archiveSegments(1)
 		s.advance(10 * time.Second)

@@ -55,13 +55,15 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 	for _, group := range command.Groups {
 		maps.DeleteFunc(s.model.raft.appliedHashes, func(key entryKey, _ uint64) bool { return key.groupID == group.Id })
 		for _, record := range s.metadata.ListGroupTenants(group.Id) {
-			if continuesInOtherGroup(record, command) {
+			if s.model.tenantsByID[record.Id] == nil || continuesInOtherGroup(record, command) {
 				continue
 			}
 			t, record := s.model.tenantsByID[record.Id], m.process.findLongestLog(record, command)
 			s.deferImportedAppends(m.process, t, command)
 			fenceTokens := s.findArchivedFences(t)
+			completeTime := s.findCompleteTime(t)
 			s.discardAppendsFrom(t, max(s.findRecoveredEnd(m.process, record), s.findSurvivingTargetEnd(record, command)))
+			t.completeTime = completeTime
 			s.limitLostConsumers(m.process, t, record)
 			for k, token := range fenceTokens {
 				k.fenceToken, t.expectsFences = token, true
@@ -93,10 +95,10 @@ func (s *simulation) discardRedirectedAppends(m *machine, record *metadatapb.Ten
 		}
 	}
 	t := s.model.tenantsByID[record.Id]
-	expectsChain, contradictingGroupID := t.expectsChain, t.contradictingGroupID
+	expectsChain, contradictingGroupID, completeTime := t.expectsChain, t.contradictingGroupID, t.completeTime
 	s.discardAppendsFrom(t, endOffset)
 	if s.metadata.GetGroup(record.GroupId).Recovery != nil { // That recovery must still replace the appends that contradict a copy.
-		t.expectsChain, t.contradictingGroupID = expectsChain, contradictingGroupID
+		t.expectsChain, t.contradictingGroupID, t.completeTime = expectsChain, contradictingGroupID, completeTime
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
@@ -95,7 +97,57 @@ func TestRecoveryDiscardsAnUncommittedAppendThatTheHorizonsHavePassed(t *testing
 		s.loseAllButC()
 		actual := s.getAppliedLog().EndOffset
 		s.assertTrue(actual == endOffset, "the recovered log ends at offset %d, expected %d", actual, endOffset)
-		s.discardAppendsFrom(s.tenant, endOffset) // The model has kept all that the survivor had.
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
+
+// The survivor's metadata lacks the setting by which the horizons have passed its uncommitted append.
+func TestRecoveryDiscardsAnUncommittedAppendThatALostMaxKeyAgeHasPassed(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.archiveStreams(streamNameCount)
+		s.isolateWithUncommittedAppends(s.c, 20)
+		s.tenant.request.MaxKeyAge = durationpb.New(time.Hour)
+		s.updateTenantAt(s.waitForLeader(), &fairlogv1.UpdateTenantRequest{MaxKeyAge: s.tenant.request.MaxKeyAge}).expectSuccess()
+		endOffset := s.tenant.endOffset
+		s.trimAt(s.waitForLeader(), endOffset).expectSuccess()
+		for range 3 {
+			s.skipIdleTime(3 * time.Hour)
+			s.advance(260 * archiveInterval)
+		}
+		s.loseAllButC()
+		actual := s.getAppliedLog().EndOffset
+		s.assertTrue(actual == endOffset, "the recovered log ends at offset %d, expected %d", actual, endOffset)
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
+
+func TestRecoveryAdoptsNoExpiryLimitWhoseFloorsAreInAMissingSegment(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.settings.hasStreams = true
+		s.archiveStreams(streamNameCount)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		s.advance(260 * archiveInterval)
+		s.isolateWithUncommittedAppends(s.c, 0)
+		earlierNames := s.listSegments(s.tenant)
+		s.skipIdleTime(26 * time.Hour)
+		s.waitForLeader()
+		for len(s.listSegments(s.tenant)) == len(earlierNames) {
+			s.advance(archiveInterval)
+		}
+		s.waitFor("a pack with the limit", func() bool {
+			return slices.ContainsFunc(s.openBucketView().packed[s.tenant.id], func(part archive.Part) bool {
+				return part.DecodeLog().ExpiryLimit > s.tenant.appends[len(s.tenant.appends)-1].CommitTime
+			})
+		})
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		for _, name := range s.listSegments(s.tenant) {
+			if !slices.Contains(earlierNames, name) {
+				s.damageObject(fmt.Sprintf("%s/tenants/%d/%s", s.metadata.GetArchiveID(), s.tenant.id, name), true)
+			}
+		}
+		s.loseAllButC()
 		s.appendToStreams(streamNameCount, 10)
 	})
 }
