@@ -121,6 +121,9 @@ func (s *Source) checkComplete(state archivedState) error {
 	if err := state.history.CheckEnds(s.packs.ends[entry.Id]); err != nil {
 		return newUnrestorableError("%w, which the archived cluster had uploaded: copy them, or add --accept-unverified-copy for the earlier state", err)
 	}
+	if err := s.checkEpochUploaded(state); err != nil {
+		return err
+	}
 	if hasRestoredLog, err := state.history.HasRestoredLog(); err != nil {
 		return err
 	} else if !hasRestoredLog {
@@ -137,6 +140,23 @@ func (s *Source) checkComplete(state archivedState) error {
 		}
 	}
 	return nil
+}
+
+// checkEpochUploaded refuses the current state of a tenant that a recovery has listed from offset 0, until its log is archived again.
+func (s *Source) checkEpochUploaded(state archivedState) error {
+	if s.recoveryCount > 0 || len(state.entry.Epochs) == 0 {
+		return nil
+	}
+	parts, err := s.packs.listParts(state.entry)
+	if err != nil {
+		return err
+	}
+	expected, err := state.history.FindUnreplacedEnd(parts)
+	if actual := state.history.Log.EndOffset; err == nil && actual < expected {
+		return newUnrestorableError("the archived cluster has uploaded it up to offset %d since its recovery, and up to offset %d before: "+
+			"repeat the restore once the archive's lag is 0, or add --before-recovery", actual, expected)
+	}
+	return err
 }
 
 // encodeEntry returns the entry of state, with the origin that the restored tenant gets.

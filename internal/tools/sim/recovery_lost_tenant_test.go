@@ -182,3 +182,24 @@ func TestLostTenantWithAReusedNameAcceptsItsPositions(t *testing.T) {
 		})
 	}
 }
+
+func TestArchiveShowsThatARecoveredTenantIsNotUploadedYet(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.isolateWithUncommittedAppends(s.c, 0)
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.appendRecords(3)
+		s.advance(time.Second)
+		expectUnreplacedEnd := func(expected uint64) {
+			v := s.openBucketView()
+			actual, err := v.findHistory(s.tenant).FindUnreplacedEnd(v.packed[s.tenant.id])
+			s.assertTrue(err == nil && actual == expected, "FindUnreplacedEnd = %d, %v, expected %d", actual, err, expected)
+		}
+		s.bucket.refusesPuts = true
+		s.loseAllButC()
+		expectUnreplacedEnd(3)
+		s.bucket.refusesPuts = false
+		s.waitForArchive()
+		expectUnreplacedEnd(0)
+		s.expectRecoveredTenant()
+	})
+}
