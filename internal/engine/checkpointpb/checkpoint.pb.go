@@ -278,8 +278,11 @@ type Replica struct {
 	OfferedTerm uint64 `protobuf:"varint,7,opt,name=offered_term,json=offeredTerm,proto3" json:"offered_term,omitempty"`
 	// Set if a recovery has created the replica, in a data group that should have several.
 	NeedsSecondVoter bool `protobuf:"varint,8,opt,name=needs_second_voter,json=needsSecondVoter,proto3" json:"needs_second_voter,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The logs of logcopy.Group.TrimOffsets, and its values.
+	TrimmedLogIds []uint64 `protobuf:"varint,9,rep,packed,name=trimmed_log_ids,json=trimmedLogIds,proto3" json:"trimmed_log_ids,omitempty"`
+	TrimOffsets   []uint64 `protobuf:"varint,10,rep,packed,name=trim_offsets,json=trimOffsets,proto3" json:"trim_offsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -368,6 +371,20 @@ func (x *Replica) GetNeedsSecondVoter() bool {
 	return false
 }
 
+func (x *Replica) GetTrimmedLogIds() []uint64 {
+	if x != nil {
+		return x.TrimmedLogIds
+	}
+	return nil
+}
+
+func (x *Replica) GetTrimOffsets() []uint64 {
+	if x != nil {
+		return x.TrimOffsets
+	}
+	return nil
+}
+
 var File_internal_engine_checkpointpb_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
@@ -392,7 +409,7 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x05Shard\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.fairlog.checkpoint.ReplicaR\breplicas\x12#\n" +
 	"\rretained_logs\x18\x02 \x01(\fR\fretainedLogs\x12(\n" +
-	"\x10incoming_log_ids\x18\x03 \x03(\x04R\x0eincomingLogIds\"\xa8\x02\n" +
+	"\x10incoming_log_ids\x18\x03 \x03(\x04R\x0eincomingLogIds\"\xf3\x02\n" +
 	"\aReplica\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -403,7 +420,10 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0ecopied_log_ids\x18\x05 \x03(\x04R\fcopiedLogIds\x12\"\n" +
 	"\rfreed_log_ids\x18\x06 \x03(\x04R\vfreedLogIds\x12!\n" +
 	"\foffered_term\x18\a \x01(\x04R\vofferedTerm\x12,\n" +
-	"\x12needs_second_voter\x18\b \x01(\bR\x10needsSecondVoterB<Z:github.com/hollowmere/fairlog/internal/engine/checkpointpbb\x06proto3"
+	"\x12needs_second_voter\x18\b \x01(\bR\x10needsSecondVoter\x12&\n" +
+	"\x0ftrimmed_log_ids\x18\t \x03(\x04R\rtrimmedLogIds\x12!\n" +
+	"\ftrim_offsets\x18\n" +
+	" \x03(\x04R\vtrimOffsetsB<Z:github.com/hollowmere/fairlog/internal/engine/checkpointpbb\x06proto3"
 
 var (
 	file_internal_engine_checkpointpb_checkpoint_proto_rawDescOnce sync.Once

@@ -432,6 +432,7 @@ func (g *group) runSalvage(replicaID, metadataVersion uint64, lostTenants map[ui
 	salvage := recovery.Salvage{
 		Indexes: g.Shard.Indexes, State: g.State, Tenants: tenants, GetTenant: getTenant, CopiedLogIDs: g.Copies.ListCopiedLogs(),
 		Archive: g.getRecoveryArchive(), CommittedOffsets: g.recoveryProgress.CommittedOffsets, RequestCheckpoint: n.store.RequestCheckpoint,
+		CopiedTrimOffsets: g.Copies.TrimOffsets,
 		GetKeyExpiryTime: func(tenantID uint64) int64 {
 			return n.clock.GetTrustedTime() - leader.GetKeyExpiryAge(getTenant(tenantID))
 		},

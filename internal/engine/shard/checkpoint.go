@@ -23,10 +23,11 @@ func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (buildSecti
 	replayPosition, retainPosition = endPosition, endPosition
 	for _, g := range s.groups {
 		raftState, position := g.Replica.EncodeCheckpoint(nil, previousPosition, endPosition)
+		trimmedLogIDs, trimOffsets := g.Copies.ListTrimOffsets()
 		section.Replicas = append(section.Replicas, &checkpointpb.Replica{
 			GroupId: g.ID, RaftState: raftState, DeferredFences: g.State.EncodeDeferredFences(nil),
 			CopiedLogIds: g.Copies.ListCopiedLogs(), FreedLogIds: g.Copies.ListFreedLogs(),
-			OfferedTerm: g.OfferedTerm, NeedsSecondVoter: g.NeedsSecondVoter,
+			OfferedTerm: g.OfferedTerm, NeedsSecondVoter: g.NeedsSecondVoter, TrimmedLogIds: trimmedLogIDs, TrimOffsets: trimOffsets,
 		})
 		stateEncoders, replayPosition = append(stateEncoders, g.captureState()), min(replayPosition, position)
 		retainPosition = min(g.State.LimitToStaged(min(retainPosition, position)), g.Copies.GetPinnedPosition())
@@ -74,6 +75,9 @@ func (g *Group) restoreReplica(stored *checkpointpb.Replica) (err error) {
 	g.State.DecodeDeferredFences(&fences)
 	g.Copies.SetCopiedLogs(stored.CopiedLogIds)
 	g.Copies.SetFreedLogs(stored.FreedLogIds)
+	for index := range min(len(stored.TrimmedLogIds), len(stored.TrimOffsets)) {
+		g.Copies.TrimOffsets[stored.TrimmedLogIds[index]] = stored.TrimOffsets[index]
+	}
 	g.OfferedTerm, g.NeedsSecondVoter = stored.OfferedTerm, stored.NeedsSecondVoter
 	g.RestoreHorizons()
 	return cmp.Or(raftState.Err(), fences.Err())

@@ -140,6 +140,9 @@ type Group struct {
 	repeatUntil time.Duration // Until when another snapshot continues the last one; see repeatWindow.
 	// copiedLogs has the logs that an uninstalled snapshot has added data to.
 	copiedLogs map[uint64]copiedKeys
+	// TrimOffsets has, by log ID, the starts in uninstalled snapshots that lie beyond their logs' chains.
+	// Only they tell a recovery such a trim from an eviction whose segments are missing.
+	TrimOffsets map[uint64]uint64
 	// offeredIndex is the highest index of a snapshot that this boot has accepted.
 	offeredIndex uint64
 	// freedLogIDs are logs whose records were freed or skipped, untrimmed, because a snapshot or its source lacked them.
@@ -153,7 +156,7 @@ type copiedKeys struct{ lastTime, streamExpiry int64 }
 
 // AddGroup registers this node's replica of a group.
 func (s *Service) AddGroup(groupID uint32, member Member) *Group {
-	g := &Group{Config: &s.config, service: s, id: groupID, member: member, copiedLogs: map[uint64]copiedKeys{}}
+	g := &Group{Config: &s.config, service: s, id: groupID, member: member, copiedLogs: map[uint64]copiedKeys{}, TrimOffsets: map[uint64]uint64{}}
 	g.outgoing.abandonedReadCounts = map[uint64]int{}
 	index, _ := s.findGroup(groupID)
 	s.groups = slices.Insert(s.groups, index, g)
@@ -179,8 +182,18 @@ func (g *Group) IsPreparing() bool { return g.outgoing.isFlushing }
 // ListCopiedLogs returns the sorted IDs of the logs that uninstalled snapshots have added data to.
 func (g *Group) ListCopiedLogs() []uint64 { return slices.Sorted(maps.Keys(g.copiedLogs)) }
 
-// SetCopiedLogs replaces the result of ListCopiedLogs.
+// ListTrimOffsets returns the sorted keys of TrimOffsets, and their values.
+func (g *Group) ListTrimOffsets() (logIDs, offsets []uint64) {
+	logIDs = slices.Sorted(maps.Keys(g.TrimOffsets))
+	for _, logID := range logIDs {
+		offsets = append(offsets, g.TrimOffsets[logID])
+	}
+	return logIDs, offsets
+}
+
+// SetCopiedLogs replaces the result of ListCopiedLogs, and clears TrimOffsets.
 func (g *Group) SetCopiedLogs(logIDs []uint64) {
+	clear(g.TrimOffsets)
 	clear(g.copiedLogs)
 	for _, logID := range logIDs {
 		g.copiedLogs[logID] = copiedKeys{}
@@ -191,7 +204,7 @@ func (g *Group) SetCopiedLogs(logIDs []uint64) {
 // The applied state then names all that abandoned snapshots have copied.
 func (g *Group) HandleCaughtUp(appliedIndex uint64) {
 	if appliedIndex >= g.offeredIndex && !g.IsReceiving() {
-		clear(g.copiedLogs)
+		g.SetCopiedLogs(nil)
 		g.freedLogIDs = g.ListFreedLogs()
 	}
 }

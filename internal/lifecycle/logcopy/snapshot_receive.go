@@ -123,6 +123,11 @@ func (g *Group) listCopiedLog(logID uint64) {
 
 // freeTrimmed frees the records that the snapshot has trimmed or evicted, which lets a full disk recover.
 func (s *incomingSnapshot) freeTrimmed() {
+	for logID, log := range s.state.Logs {
+		if log.Archive != nil && log.Start.Offset > log.Archive.Chained.End.Offset {
+			s.group.TrimOffsets[logID] = log.Start.Offset
+		}
+	}
 	logs := s.group.Store.Logs
 	for _, logID := range s.group.member.GetState().ListLogIDs() {
 		if log := s.state.Logs[logID]; log != nil {

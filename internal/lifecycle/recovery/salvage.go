@@ -20,6 +20,9 @@ const (
 	skippedIndexCount = 1 << 32
 	skippedTermCount  = 1 << 28
 
+	// maxMissingSegmentCount puts the head of a chain with a gap above the missing segments, which a search then finds if they return.
+	maxMissingSegmentCount = 1 << 20
+
 	readBytes  = 1 << 20
 	readWeight = 8
 )
@@ -45,7 +48,9 @@ type Salvage struct {
 	GetTenant func(tenantID uint64) *metadatapb.Tenant
 	// CopiedLogIDs are the logs that uninstalled snapshots have added data to.
 	CopiedLogIDs []uint64
-	Archive      Archive // Nil if the cluster has none.
+	// CopiedTrimOffsets has, by log ID, trims that those snapshots show to be committed.
+	CopiedTrimOffsets map[uint64]uint64
+	Archive           Archive // Nil if the cluster has none.
 	// CommittedOffsets has, by log ID, the offset below which the log's records are known to be committed.
 	// Run raises its values.
 	CommittedOffsets map[uint64]uint64
@@ -204,17 +209,35 @@ func (l *logSalvage) raiseLastTime(commitTime int64) {
 	}
 }
 
-// adoptTrim treats the appends that neither the node nor the chain has as trimmed.
-func (l *logSalvage) adoptTrim() {
-	if l.localStart.Offset > l.log.GetLocalStart().Offset {
+// adoptLocalStart explains the appends that a copy has skipped or freed, and that the archive does not show to be trimmed or
+// evicted. They count as trimmed only if a snapshot has that trim, or it deletes no archived record. Otherwise they are
+// evicted, and the leader reports the segments that the chain lacks.
+func (l *logSalvage) adoptLocalStart() {
+	state := l.log.GetArchive()
+	if l.log.Start.Offset >= state.Chained.End.Offset || l.CopiedTrimOffsets[l.id] >= l.localStart.Offset {
 		l.log.Start = l.localStart
+		return
+	}
+	if state.LocalStart = l.localStart; state.Chained.End.Offset < l.localStart.Offset {
+		epoch := max(state.Head.LogEpoch, metadata.GetLogEpoch(l.GetTenant(l.log.TenantID)))
+		state.Head, state.Chained.End = groupstate.SegmentID{LogEpoch: epoch, Sequence: state.Head.Sequence + maxMissingSegmentCount}, l.localStart
+	}
+	l.log.Archive = &state
+}
+
+// adoptTrim follows the last source of the log.
+func (l *logSalvage) adoptTrim() {
+	start := l.log.Start
+	if l.localStart.Offset > l.log.GetLocalStart().Offset {
+		start = l.localStart
+		l.adoptLocalStart()
 	}
 	if l.Indexes.Keys.HasStreams(l.id) { // No floors replace the entries below the horizon that follows.
 		l.log.InitializeExpiryLimit()
 	}
-	if l.lacksKeys && l.log.Start.Offset > 0 && l.log.Start.Offset >= l.localStart.Offset { // A copy omits expired keys, and learns the horizon only at its end.
-		horizon := max(l.log.Start.PreviousCommitTime, l.firstCopiedTime)
-		if l.log.Start.Offset == l.log.EndOffset {
+	if l.lacksKeys && start.Offset > 0 && start.Offset >= l.localStart.Offset { // A copy omits expired keys, and learns the horizon only at its end.
+		horizon := max(start.PreviousCommitTime, l.firstCopiedTime)
+		if start.Offset == l.log.EndOffset {
 			horizon = max(horizon, l.log.LastTime) + 1
 		}
 		if horizon = min(horizon, l.GetKeyExpiryTime(l.log.TenantID)); horizon > l.log.KeyHorizon {
