@@ -111,18 +111,34 @@ func (g *group) isSourceToRetain(logID uint64) bool {
 		slices.ContainsFunc(n.metadata.GetGroup(g.ID).GetRecovery().GetCommittedEnds(), coversLog)
 }
 
-// retainMoveSources keeps what a recovery of another group can need. It precedes applyWholeLog, whose appends can be uncommitted.
-func (g *group) retainMoveSources() {
-	freedLogIDs := g.Copies.ListFreedLogs()
-	for _, logID := range g.State.ListLogIDs() {
-		if g.isSourceToRetain(logID) && !slices.Contains(freedLogIDs, logID) && g.Shard.Indexes.RetainLog(g.State, logID) {
+// listMoveSourceEnds returns, by ID, the end offsets of the logs that a recovery of another group can need.
+func (g *group) listMoveSourceEnds() map[uint64]uint64 {
+	endOffsets, freedLogIDs := map[uint64]uint64{}, g.Copies.ListFreedLogs()
+	for logID, log := range g.State.Logs {
+		if g.isSourceToRetain(logID) && !slices.Contains(freedLogIDs, logID) {
+			endOffsets[logID] = log.EndOffset
+		}
+	}
+	return endOffsets
+}
+
+// retainMoveSources takes a result of listMoveSourceEnds from before applyWholeLog, whose appends can be uncommitted.
+func (g *group) retainMoveSources(committedOffsets map[uint64]uint64) {
+	for _, logID := range slices.Sorted(maps.Keys(committedOffsets)) {
+		if indexes := g.Shard.Indexes; indexes.RetainLog(g.State, logID) {
+			indexes.Retained[logID].UnconfirmedCount = g.State.Logs[logID].EndOffset - committedOffsets[logID]
 			delete(g.State.Logs, logID)
 		}
 	}
 }
 
-// findMoveSource returns the log logID if a move may have ended it, the node stores all of it, and all of it is
-// committed. Otherwise it returns nil.
+// mayExtendSource reports whether the recovery of a group without a leader can add appends to its log logID.
+func (g *group) mayExtendSource(logID uint64) bool {
+	return g.State.Logs[logID].Phase != groupstate.Sealed && g.GetLeaderNodeID() == 0 && g.Replica.GetLastIndex() > g.Replica.GetAppliedIndex()
+}
+
+// findMoveSource returns the log logID if a move may have ended it, the node stores all of it, and all but its
+// UnconfirmedCount is committed. Otherwise it returns nil.
 func (n *Node) findMoveSource(logID uint64) *groupstate.DetachedLog {
 	indexes := n.findLogShard(logID).Indexes
 	source := indexes.Retained[logID]
@@ -146,7 +162,13 @@ func (n *Node) findMoveSource(logID uint64) *groupstate.DetachedLog {
 func (n *Node) serveSourceList(respond peers.Responder) {
 	logIDs, sources := n.GetRetainedLogs().ListIDs(), groupstate.RetainedLogs{}
 	for _, g := range n.groups {
-		logIDs = append(logIDs, g.State.ListLogIDs()...)
+		for _, logID := range g.State.ListLogIDs() {
+			if n.findMoveSource(logID) != nil && g.mayExtendSource(logID) {
+				respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "node %d has unapplied entries of group %d", n.id, g.ID))
+				return
+			}
+			logIDs = append(logIDs, logID)
+		}
 	}
 	for _, logID := range logIDs {
 		if source := n.findMoveSource(logID); source != nil {

@@ -172,9 +172,14 @@ func (n *Node) startRecovery(record *metadatapb.Group, metadataVersion uint64) {
 // prepareDissolvedState applies the Raft entries that the recovery keeps, and drops the logs that a snapshot has freed.
 func (g *group) prepareDissolvedState() {
 	appliesWholeLog := g.followsSnapshots() || !g.hasSnapshotData()
-	if g.retainMoveSources(); appliesWholeLog {
+	sourceEnds := g.listMoveSourceEnds()
+	if !g.node.metadata.HasFormatVersion(metadata.FormatVersion5) { // An earlier node takes a whole source for committed.
+		g.retainMoveSources(sourceEnds)
+	}
+	if appliesWholeLog {
 		g.applyWholeLog()
 	}
+	g.retainMoveSources(sourceEnds)
 	for _, logID := range g.Copies.ListFreedLogs() {
 		delete(g.State.Logs, logID)
 		delete(g.recoveryProgress.CommittedOffsets, logID)

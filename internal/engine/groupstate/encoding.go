@@ -217,6 +217,7 @@ func (r RetainedLogs) Encode() []byte {
 		log := r[logID]
 		m.Logs = append(m.Logs, &groupstatepb.DetachedLog{
 			Log: log.fillDescriptor(new(descriptor), logID, 0), MetadataVersion: log.MetadataVersion, RetainedTime: log.retainedTime,
+			UnconfirmedCount: log.UnconfirmedCount,
 		})
 	}
 	return encodeWithPrefix(&m)
@@ -229,7 +230,7 @@ func (r RetainedLogs) EncodeForPeer(formatVersion uint32) []byte {
 	}
 	withoutTimes := RetainedLogs{}
 	for logID, log := range r {
-		withoutTimes[logID] = &DetachedLog{Log: log.Log, MetadataVersion: log.MetadataVersion}
+		withoutTimes[logID] = &DetachedLog{Log: log.Log, MetadataVersion: log.MetadataVersion, UnconfirmedCount: log.UnconfirmedCount}
 	}
 	return withoutTimes.Encode()
 }
@@ -248,7 +249,9 @@ func (r RetainedLogs) Decode(data []byte) error {
 		if err != nil {
 			return fmt.Errorf("log %d: %w", stored.Log.LogId, err)
 		}
-		r[stored.Log.LogId] = &DetachedLog{Log: *log, MetadataVersion: stored.MetadataVersion, retainedTime: stored.RetainedTime}
+		r[stored.Log.LogId] = &DetachedLog{
+			Log: *log, MetadataVersion: stored.MetadataVersion, UnconfirmedCount: stored.UnconfirmedCount, retainedTime: stored.RetainedTime,
+		}
 	}
 	return nil
 }

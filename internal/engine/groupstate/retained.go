@@ -14,6 +14,8 @@ type DetachedLog struct {
 	Log
 	// MetadataVersion is the version that the replica required while it had the log, or with its drop.
 	MetadataVersion uint64
+	// UnconfirmedCount is the number of last records that a recovery has applied, and that may not be committed.
+	UnconfirmedCount uint64
 
 	retainedTime int64 // See MeasureAge.
 }

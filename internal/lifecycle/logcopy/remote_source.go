@@ -10,7 +10,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 )
 
-// RemoteSource is the source of a move that another node stores. All its records are committed.
+// RemoteSource is the source of a move that another node stores.
 type RemoteSource struct {
 	Copy
 	Log *groupstate.DetachedLog

@@ -22,12 +22,23 @@ func verifyPrefix(logs *logstore.Store, logID uint64, committed *record.Append, 
 		done(false, nil)
 		return
 	}
-	logs.Read(logID, committed.FirstOffset, committed.FirstOffset+1, readBytes, readWeight, func(data []byte, err error) {
+	readAppend(logs, logID, committed.FirstOffset, func(stored *record.Append, err error) {
+		done(stored != nil && isSameAppend(stored, committed), err)
+	})
+}
+
+// readAppend passes done the stored append with the record at offset, or nil.
+func readAppend(logs *logstore.Store, logID, offset uint64, done func(*record.Append, error)) {
+	logs.Read(logID, offset, offset+1, readBytes, readWeight, func(data []byte, err error) {
 		var appends []record.Append
 		if err == nil {
 			appends, err = record.SplitVerified(data)
 		}
-		done(len(appends) > 0 && isSameAppend(&appends[0], committed), err)
+		if len(appends) == 0 {
+			done(nil, err)
+		} else {
+			done(&appends[0], err)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // MayNeedSource reports whether a recovery of the group of tenant can need its earlier log logID. state is the node's
@@ -50,7 +52,7 @@ type SourceCopy struct {
 	Copies  *logcopy.Group
 	// Tenants are those whose current log is in the group.
 	Tenants []*metadatapb.Tenant
-	// ListSources returns the node's logs that are in no group which it rebuilds. All their records are committed.
+	// ListSources returns the node's logs that are in no group which it rebuilds.
 	ListSources func() groupstate.RetainedLogs
 	// FindSource returns the shard that stores one of those logs, and whether the log is retained.
 	FindSource func(logID uint64) (shard *storage.Shard, isRetained bool)
@@ -64,34 +66,56 @@ type sourceChoice struct {
 	log    *groupstate.DetachedLog
 	remote *logcopy.Copy     // Nil if this node stores the log.
 	start  logstore.Boundary // The latest trim of all sources.
+	// The records below confirmedOffset are known to be the tenant's, and those below endOffset can be.
+	confirmedOffset, endOffset uint64
 }
 
-// chooseSources returns the longest source of each tenant, unless the current log is longer.
+func newSourceChoice(tenant *metadatapb.Tenant, logID uint64, log *groupstate.DetachedLog, endOffset uint64) sourceChoice {
+	confirmedOffset := endOffset - log.UnconfirmedCount
+	if logID != tenant.LogId && !IsEarlierLog(tenant, logID, log.MetadataVersion) { // It can precede the epoch that began in it.
+		confirmedOffset = min(confirmedOffset, tenant.Epochs[len(tenant.Epochs)-1].StartOffset)
+	}
+	return sourceChoice{tenant: tenant, logID: logID, log: log, confirmedOffset: confirmedOffset, endOffset: endOffset}
+}
+
+func (s sourceChoice) compareOffsets(other sourceChoice) int {
+	return cmp.Or(cmp.Compare(s.confirmedOffset, other.confirmedOffset), cmp.Compare(s.endOffset, other.endOffset))
+}
+
+// isLater orders sources with equal offsets.
+func (s sourceChoice) isLater(other sourceChoice) bool {
+	return other.log == nil || s.log.LastTime > other.log.LastTime ||
+		s.log.LastTime == other.log.LastTime && s.log.Phase == groupstate.Sealed && (other.log.Phase != groupstate.Sealed || s.logID > other.logID)
+}
+
+// chooseSources returns the source of each tenant with the most confirmed records, unless the current log is longer.
 func (c *SourceCopy) chooseSources(remoteSources map[uint64][]logcopy.RemoteSource) (choices []sourceChoice) {
 	sources, logIDsByTenant := c.ListSources(), map[uint64][]uint64{}
 	for _, logID := range sources.ListIDs() {
 		logIDsByTenant[sources[logID].TenantID] = append(logIDsByTenant[sources[logID].TenantID], logID)
 	}
 	for _, tenant := range c.Tenants {
-		choice, endOffset := sourceChoice{tenant: tenant}, c.Indexes.Logs.GetEndOffset(tenant.LogId)
+		var choice sourceChoice
+		currentEnd := c.Indexes.Logs.GetEndOffset(tenant.LogId)
 		for _, logID := range logIDsByTenant[tenant.Id] {
-			if sources[logID].Phase != groupstate.Importing && MayNeedSource(tenant, c.State, logID) && c.getSourceEnd(logID) >= endOffset {
-				choice.logID, choice.log, endOffset = logID, sources[logID], c.getSourceEnd(logID)
+			if sources[logID].Phase == groupstate.Importing || !MayNeedSource(tenant, c.State, logID) {
+				continue
+			}
+			if local := newSourceChoice(tenant, logID, sources[logID], c.getSourceEnd(logID)); local.endOffset >= currentEnd && local.compareOffsets(choice) >= 0 {
+				choice = local
+				choice.start = local.log.Start
 			}
 		}
-		if choice.log != nil {
-			choice.start = choice.log.Start
-		}
+		start := choice.start
 		for _, source := range remoteSources[tenant.Id] {
-			choice.start = groupstate.SelectLater(choice.start, source.Log.Start)
-			isLater := choice.log == nil || source.Log.LastTime > choice.log.LastTime ||
-				source.Log.LastTime == choice.log.LastTime && source.Log.Phase == groupstate.Sealed && (choice.log.Phase != groupstate.Sealed || source.LogID > choice.logID)
-			isLonger := source.Log.EndOffset > endOffset || source.Log.EndOffset == endOffset && isLater
-			if isLonger && MayNeedSource(tenant, c.State, source.LogID) {
-				choice.logID, choice.log, choice.remote, endOffset = source.LogID, source.Log, &source.Copy, source.Log.EndOffset
+			remote := newSourceChoice(tenant, source.LogID, source.Log, source.Log.EndOffset)
+			remote.remote, start = &source.Copy, groupstate.SelectLater(start, source.Log.Start)
+			order := remote.compareOffsets(choice)
+			if (order > 0 || order == 0 && remote.isLater(choice)) && remote.endOffset >= currentEnd && MayNeedSource(tenant, c.State, source.LogID) {
+				choice = remote
 			}
 		}
-		if choice.log != nil {
+		if choice.start = start; choice.log != nil {
 			choices = append(choices, choice)
 		}
 	}
@@ -103,10 +127,10 @@ func (c *SourceCopy) getSourceEnd(logID uint64) uint64 {
 	return shard.Logs.GetEndOffset(logID)
 }
 
-// ListCommittedEnds returns the offsets up to which Run would fill the tenants' current logs.
+// ListCommittedEnds returns the offsets up to which Run would fill the tenants' current logs with confirmed records.
 func (c *SourceCopy) ListCommittedEnds() (ends []*metadatapb.LogEnd) {
 	for _, choice := range c.chooseSources(nil) {
-		ends = append(ends, &metadatapb.LogEnd{LogId: choice.tenant.LogId, Offset: c.getSourceEnd(choice.logID)})
+		ends = append(ends, &metadatapb.LogEnd{LogId: choice.tenant.LogId, Offset: choice.confirmedOffset})
 	}
 	return ends
 }
@@ -139,7 +163,7 @@ func (c *SourceCopy) findRemoteSources(done func(map[uint64][]logcopy.RemoteSour
 			for _, source := range sources[tenant.Id] {
 				if IsEarlierLog(tenant, source.LogID, source.Log.MetadataVersion) {
 					earlierLogs[tenant.Id] = append(earlierLogs[tenant.Id], source)
-					commonOffset := min(source.Log.EndOffset, c.Indexes.Logs.GetEndOffset(tenant.LogId))
+					commonOffset := min(source.Log.EndOffset-source.Log.UnconfirmedCount, c.Indexes.Logs.GetEndOffset(tenant.LogId))
 					c.CommittedOffsets[tenant.LogId] = max(c.CommittedOffsets[tenant.LogId], commonOffset)
 				}
 			}
@@ -157,7 +181,7 @@ func (c *SourceCopy) checkFailedNodes(tenants []*metadatapb.Tenant, remoteSource
 	hasSealedSource := map[uint64]bool{}
 	for _, choice := range c.chooseSources(remoteSources) {
 		isLastSource := choice.logID == choice.tenant.SourceLogId || choice.logID == choice.tenant.LogId
-		hasSealedSource[choice.tenant.Id] = isLastSource && choice.log.Phase == groupstate.Sealed
+		hasSealedSource[choice.tenant.Id] = isLastSource && choice.log.Phase == groupstate.Sealed && choice.confirmedOffset == choice.endOffset
 	}
 	isAnyRunning := slices.ContainsFunc(failedNodeIDs, c.Copies.Host.IsNodeInContact)
 	for _, tenant := range tenants {
@@ -176,7 +200,46 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 		done(nil)
 		return
 	}
-	source, logID := choices[0], choices[0].tenant.LogId
+	next := func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			c.copySources(choices[1:], done)
+		}
+	}
+	c.verifyContinuation(choices[0], func(continuesLog bool, err error) {
+		if continuesLog && err == nil {
+			c.copySource(choices[0], next)
+		} else {
+			next(err)
+		}
+	})
+}
+
+// verifyContinuation passes done whether the current log is a prefix of source, whose unconfirmed records it can contradict.
+func (c *SourceCopy) verifyContinuation(source sourceChoice, done func(bool, error)) {
+	logID, start := source.tenant.LogId, source.log.GetLocalStart()
+	endOffset := c.Indexes.Logs.GetEndOffset(logID)
+	verify := func(last *record.Append, err error) {
+		if err != nil {
+			done(false, fmt.Errorf("compare tenant %q with log %d, the source of its move: %w", source.tenant.Name, source.logID, err))
+		} else {
+			verifyPrefix(c.Indexes.Logs, logID, last, start, done)
+		}
+	}
+	switch {
+	case endOffset <= max(source.confirmedOffset, start.Offset) || source.logID == logID:
+		done(true, nil)
+	case source.remote != nil:
+		c.Copies.FetchAppend(*source.remote, endOffset-1, func(_ *groupstate.Log, last *record.Append, err error) { verify(last, err) })
+	default:
+		shard, _ := c.FindSource(source.logID)
+		readAppend(shard.Logs, source.logID, endOffset-1, verify)
+	}
+}
+
+func (c *SourceCopy) copySource(source sourceChoice, done func(error)) {
+	logID := source.tenant.LogId
 	finish := func() {
 		current, endOffset := c.State.Logs[logID], c.Indexes.Logs.GetEndOffset(logID)
 		if source.log.EndOffset <= endOffset && (current == nil || current.EndOffset <= source.log.EndOffset) {
@@ -185,8 +248,8 @@ func (c *SourceCopy) copySources(choices []sourceChoice, done func(error)) {
 				c.State.Logs[logID].Start = source.start
 			}
 		}
-		c.CommittedOffsets[logID] = max(c.CommittedOffsets[logID], endOffset)
-		c.copySources(choices[1:], done)
+		c.CommittedOffsets[logID] = max(c.CommittedOffsets[logID], min(endOffset, source.confirmedOffset))
+		done(nil)
 	}
 	if source.remote != nil {
 		c.Copies.ExtendLog(logID, *source.remote, func(err error) {

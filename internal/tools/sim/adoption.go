@@ -19,8 +19,27 @@ type deferredAppend struct {
 func (s *simulation) deferAppend(t *tenant, envelope record.Append) {
 	if groupID := s.model.applyingGroupID; s.metadata.GetGroup(groupID).GetRecovery() != nil {
 		envelope.Key, envelope.Headers, envelope.Body = slices.Clone(envelope.Key), slices.Clone(envelope.Headers), nil
-		s.model.deferredAppends = append(s.model.deferredAppends, deferredAppend{tenantID: t.id, groupID: groupID, envelope: envelope})
+		deferred := deferredAppend{tenantID: t.id, groupID: groupID, envelope: envelope}
+		s.model.deferredAppends, s.model.sourceAppends = append(s.model.deferredAppends, deferred), append(s.model.sourceAppends, deferred)
 	}
+}
+
+// observeSourceAppends adds to the model the unconfirmed appends that a finished recovery has copied from the source of a move.
+func (s *simulation) observeSourceAppends() {
+	s.model.sourceAppends = slices.DeleteFunc(s.model.sourceAppends, func(a deferredAppend) bool {
+		t, current := s.model.tenantsByID[a.tenantID], s.metadata.GetTenant(a.tenantID)
+		period := s.model.soleVoters[current.GetGroupId()]
+		if period == nil || s.metadata.GetGroup(current.GroupId).Recovery != nil || a.envelope.FirstOffset != t.endOffset {
+			return a.envelope.FirstOffset < t.endOffset && period != nil && s.metadata.GetGroup(current.GroupId).Recovery == nil
+		}
+		log := s.getMachine(period.nodeID).findLog(current.GroupId, current.LogId)
+		if log != nil && log.EndOffset >= a.envelope.GetEndOffset() && log.LastTime >= a.envelope.CommitTime {
+			s.model.applyingGroupID = current.GroupId
+			s.model.findAttempt(&a.envelope).syncedNodes |= 1 << period.nodeID // The copy bypasses the WAL.
+			s.ObserveAppend(a.tenantID, a.envelope)
+		}
+		return log != nil
+	})
 }
 
 // observeAdoptedAppends adds the deferred appends of adopted logs to the model, and forgets those of dropped logs.

@@ -19,7 +19,7 @@ func (s *simulation) findRecoveredEnd(p *process, record *metadatapb.Tenant) uin
 	endOffset := p.getEndOffset(record.LogId)
 	for logID, retained := range p.engine.GetRetainedLogs() {
 		if retained.TenantID == record.Id {
-			endOffset = max(endOffset, p.getEndOffset(logID))
+			endOffset = max(endOffset, p.getEndOffset(logID)-retained.UnconfirmedCount)
 		}
 	}
 	return max(endOffset, s.findRemoteSourceEnd(record), s.findArchivedEnd(record))

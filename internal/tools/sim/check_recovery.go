@@ -31,6 +31,7 @@ func (s *simulation) observeCommits(p *process) {
 	if p.machine.isForeign || p.engine == nil {
 		return
 	}
+	s.observeSourceAppends()
 	if h.newestMetadata == nil || p.metadata.GetVersion() > h.newestMetadata.GetVersion() {
 		h.newestMetadata = p.metadata
 	}

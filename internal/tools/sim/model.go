@@ -28,6 +28,7 @@ type model struct {
 	// applyingGroupID is the group of the last entry that any replica has applied.
 	applyingGroupID uint32
 	deferredAppends []deferredAppend
+	sourceAppends   []deferredAppend // See observeSourceAppends.
 	// hasQuorumRecovery is set after a recovery that can discard history.
 	hasQuorumRecovery bool
 	// salvagedArchiveID is in the metadata that the last recovery rebuilds. Its survivor may not have applied it.

@@ -25,7 +25,7 @@ func (s *simulation) findRemoteSourceEnd(record *metadatapb.Tenant) (endOffset u
 		}
 		for logID, retained := range m.process.engine.GetRetainedLogs() {
 			if retained.TenantID == record.Id && retained.Phase != groupstate.Importing && logID < record.LogId {
-				endOffset = max(endOffset, retained.EndOffset)
+				endOffset = max(endOffset, retained.EndOffset-retained.UnconfirmedCount)
 			}
 		}
 		for _, group := range m.process.metadata.GetGroups() {
@@ -287,16 +287,17 @@ func TestRecoveryWaitsForTheLastNodeWithASource(t *testing.T) {
 	}
 }
 
-// The survivor of the source group has missed the move too, and has appends that were never committed.
+// The survivor of the source group has missed the move too, and has an append that it does not know to be committed.
 func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 	t.Parallel()
-	for _, isSourceFirst := range []bool{true, false} {
-		t.Run(fmt.Sprintf("isSourceFirst=%t", isSourceFirst), func(t *testing.T) {
+	for _, c := range []struct{ isSourceFirst, restartsLostNodes bool }{{true, false}, {false, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			runMoveLoss(t, func(s *script) {
 				s.recoversBesideDownNodes = true
 				survivor, endOffset := s.getTenantLeader(), s.tenant.endOffset
 				survivor.setIsolated(true)
-				s.submitTo(survivor, s.newPayment())
+				unconfirmed := s.newPayment()
+				s.submitTo(survivor, unconfirmed)
 				s.advance(3 * time.Second)
 				s.startMoveToScriptGroup()
 				s.advance(5 * time.Second)
@@ -313,7 +314,13 @@ func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 				s.advance(4 * time.Second)
 				s.metadata = s.c.process.metadata
 				s.recoverGroupOn(s.c, metadata.GroupID)
-				if isSourceFirst {
+				for _, m := range s.listMemberMachines(sourceGroupID) {
+					if c.restartsLostNodes && m != survivor { // Every node then answers the target's survivor.
+						m.eraseDisk()
+						m.restartNode()
+					}
+				}
+				if c.isSourceFirst {
 					s.recoverGroupOn(survivor, sourceGroupID)
 				} else {
 					s.recoverOnCWithoutLoss()
@@ -321,10 +328,47 @@ func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 				s.advance(5 * time.Second)
 				s.recoverLostGroups()
 				s.advance(5 * time.Second)
+				s.assertTrue(unconfirmed.key.stored != nil, "the recovery has dropped the last append of the source")
 				s.expectRecoveredLog(0, endOffset)
 			})
 		})
 	}
+}
+
+// The survivor of the target group has copied a committed append at the offset of the source's uncommitted ones.
+func TestRecoveryCopiesNoUnconfirmedAppendThatTheTargetContradicts(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		s.recoversBesideDownNodes = true
+		s.healNetwork()
+		s.advance(3 * time.Second)
+		survivor := s.getTenantLeader()
+		survivor.setIsolated(true)
+		s.submitTo(survivor, s.newWrite(s.tenant, 500, 10))
+		s.advance(3 * time.Second)
+		for range 8 {
+			s.store(s.newWrite(s.tenant, 12, 60000))
+		}
+		targetLogID := s.startMoveToScriptGroup()
+		s.waitFor("a part of the copy", func() bool { return s.c.process.getEndOffset(targetLogID) > 3 })
+		s.dropGroupMessages(s.c, scriptGroupID)
+		s.advance(8 * time.Second)
+		copiedOffset := s.c.process.getEndOffset(targetLogID)
+		s.assertTrue(copiedOffset < s.tenant.endOffset && s.isTenantInGroup(scriptGroupID), "the move has not ended without node C")
+		for _, m := range s.listMachines() {
+			if m != survivor && m != s.c {
+				m.stopForGood()
+			}
+		}
+		s.healNetwork()
+		s.advance(5 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.recoverGroupOn(s.c, metadata.GroupID)
+		s.recoverGroupOn(survivor, sourceGroupID)
+		s.recoverLostGroups()
+		s.advance(5 * time.Second)
+		s.appendRecords(1)
+		s.expectReadable(0, copiedOffset+1)
+	})
 }
 
 func TestRecoveryKeepsATrimThatOnlyOneSourceHas(t *testing.T) {

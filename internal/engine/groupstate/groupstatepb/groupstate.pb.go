@@ -1134,9 +1134,11 @@ type DetachedLog struct {
 	// The version that the replica required while it had the log, or with its drop.
 	MetadataVersion uint64 `protobuf:"varint,2,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
 	// Since when the node has kept the log for other nodes, or 0.
-	RetainedTime  int64 `protobuf:"fixed64,3,opt,name=retained_time,json=retainedTime,proto3" json:"retained_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetainedTime int64 `protobuf:"fixed64,3,opt,name=retained_time,json=retainedTime,proto3" json:"retained_time,omitempty"`
+	// The last records, which a recovery has applied although they may not be committed. 0 before format version 5.
+	UnconfirmedCount uint64 `protobuf:"varint,4,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DetachedLog) Reset() {
@@ -1186,6 +1188,13 @@ func (x *DetachedLog) GetMetadataVersion() uint64 {
 func (x *DetachedLog) GetRetainedTime() int64 {
 	if x != nil {
 		return x.RetainedTime
+	}
+	return 0
+}
+
+func (x *DetachedLog) GetUnconfirmedCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedCount
 	}
 	return 0
 }
@@ -1292,11 +1301,12 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12)\n" +
 	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\"C\n" +
 	"\fDetachedLogs\x123\n" +
-	"\x04logs\x18\x01 \x03(\v2\x1f.fairlog.groupstate.DetachedLogR\x04logs\"\x92\x01\n" +
+	"\x04logs\x18\x01 \x03(\v2\x1f.fairlog.groupstate.DetachedLogR\x04logs\"\xbf\x01\n" +
 	"\vDetachedLog\x123\n" +
 	"\x03log\x18\x01 \x01(\v2!.fairlog.groupstate.LogDescriptorR\x03log\x12)\n" +
 	"\x10metadata_version\x18\x02 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rretained_time\x18\x03 \x01(\x10R\fretainedTimeBGZEgithub.com/hollowmere/fairlog/internal/engine/groupstate/groupstatepbb\x06proto3"
+	"\rretained_time\x18\x03 \x01(\x10R\fretainedTime\x12+\n" +
+	"\x11unconfirmed_count\x18\x04 \x01(\x04R\x10unconfirmedCountBGZEgithub.com/hollowmere/fairlog/internal/engine/groupstate/groupstatepbb\x06proto3"
 
 var (
 	file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDescOnce sync.Once

@@ -384,6 +384,7 @@ func (m *DetachedLog) CloneVT() *DetachedLog {
 	r.Log = m.Log.CloneVT()
 	r.MetadataVersion = m.MetadataVersion
 	r.RetainedTime = m.RetainedTime
+	r.UnconfirmedCount = m.UnconfirmedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1395,6 +1396,11 @@ func (m *DetachedLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetainedTime != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetainedTime))
@@ -1824,6 +1830,9 @@ func (m *DetachedLog) SizeVT() (n int) {
 	}
 	if m.RetainedTime != 0 {
 		n += 9
+	}
+	if m.UnconfirmedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4131,6 +4140,25 @@ func (m *DetachedLog) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetainedTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCount", wireType)
+			}
+			m.UnconfirmedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6456,6 +6484,25 @@ func (m *DetachedLog) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RetainedTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCount", wireType)
+			}
+			m.UnconfirmedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
