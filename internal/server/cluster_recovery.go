@@ -105,7 +105,7 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 		}
 	}
 	s.writeAuditStart(ctx, describeRecoveryAudit(request, preview))
-	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(plan.Command, done) })
+	failure = s.runEngine(ctx, func(done func(*fairlogv1.Failure)) { s.engine.RecoverGroups(ctx, plan.Command, done) })
 	if failure != nil {
 		return nil, failure
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -319,7 +320,7 @@ func (e *mockEngine) Shutdown(done func()) { done() }
 
 func (e *mockEngine) ConfirmDisk(bool) ([]uint32, *fairlogv1.Failure) { return nil, nil }
 
-func (e *mockEngine) RecoverGroups(_ *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
+func (e *mockEngine) RecoverGroups(_ context.Context, _ *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
 	done(nil)
 }
 

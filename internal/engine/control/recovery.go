@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,13 +21,13 @@ import (
 
 const (
 	recoveryRetryDelay = 200 * time.Millisecond
-	// maxRecoveryDelay limits the time from a request to its command, which can follow the call's timeout.
+	// maxRecoveryDelay limits the time from a request to its command.
 	maxRecoveryDelay = 30 * time.Second
 )
 
 // RecoverGroups implements nodeapi.Engine. A checkpoint first saves the records that the command lists as committed.
 // Otherwise a restart could apply uncommitted entries at their offsets.
-func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
+func (n *Node) RecoverGroups(ctx context.Context, request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure)) {
 	n.loop.PauseSiblings()
 	state, rebuiltGroupIDs := n.selectRecoveryMetadata(request), map[uint32]bool{}
 	for _, lost := range request.Groups {
@@ -41,6 +42,10 @@ func (n *Node) RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairl
 	}
 	requestedAt := n.loop.Now()
 	n.store.RequestCheckpoint(func() {
+		if ctx.Err() != nil { // The operator can have started the lost nodes again.
+			done(fairlogv1.NewRefusal(fairlogv1.Reason_TIMEOUT, "the call has ended during the checkpoint before the recovery"))
+			return
+		}
 		n.submitRecovery(request, requestedAt, func(failure *fairlogv1.Failure) {
 			if failure == nil && request.AllowSingleVoter {
 				n.AllowSingleVoter(done)

@@ -2,6 +2,7 @@
 package nodeapi
 
 import (
+	"context"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -90,7 +91,8 @@ type Engine interface {
 	// maxLogID is the highest one in the nodes' reports.
 	SalvageMetadata(maxLogID uint64) *metadata.State
 	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
-	RecoverGroups(request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
+	// It proposes nothing once ctx has ended.
+	RecoverGroups(ctx context.Context, request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))
 	// AllowSingleVoter durably lets the groups of this node's recoveries so far acknowledge writes without a second voter.
 	AllowSingleVoter(done func(*fairlogv1.Failure))
 	// ConfirmDisk records the operator's statement that this node's disk is not an old copy. If the disk is known

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -122,7 +123,7 @@ func TestMembersThatARecoveryGaveUpAcknowledgeNoAppend(t *testing.T) {
 		plan, failure := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{}, s.a, s.b)
 		s.assertTrue(failure == nil, "failure of the plan = %v, expected none", failure)
 		s.discardLostHistory(s.c, plan.Command)
-		p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), plan.Command, result.setResult) })
 		result.expectSuccess()
 		s.advance(2 * time.Second)
 		s.submitTo(s.c, s.newPayment()).expectSuccess()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -63,7 +64,7 @@ func TestRecoveryDoesNotListAnUnsavedCopyAsCommitted(t *testing.T) {
 		s.metadata = p.metadata
 		command := s.planRecovery(s.c)
 		s.assertTrue(command != nil, "node C has no group to recover")
-		p.Post(func() { p.engine.RecoverGroups(command, (&answer{script: s}).setResult) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, (&answer{script: s}).setResult) })
 		s.advance(time.Second)
 		for _, end := range s.metadata.GetGroup(scriptGroupID).GetRecovery().GetCommittedEnds() {
 			s.assertTrue(end.Offset <= committedOffset, "committed end = %d, but a restart would keep only %d", end.Offset, committedOffset)
@@ -84,7 +85,7 @@ func TestDelayedRecoveryIsRefusedAfterALostNodeHasReturned(t *testing.T) {
 		s.c.disk.isSyncStalled = true
 		p, command, result := s.c.process, s.planRecovery(s.c), &answer{script: s}
 		s.assertTrue(command != nil, "node C has no group to recover")
-		p.Post(func() { p.engine.RecoverGroups(command, result.setResult) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, result.setResult) })
 		s.advance(time.Second)
 		s.a.restartNode()
 		s.b.restartNode()
@@ -105,7 +106,7 @@ func TestDelayedRecoveryExpiresAtAnIsolatedSurvivor(t *testing.T) {
 		s.advance(3 * time.Second)
 		s.c.disk.isSyncStalled = true
 		p, command, result := s.c.process, s.planRecovery(s.c), &answer{script: s}
-		p.Post(func() { p.engine.RecoverGroups(command, result.setResult) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, result.setResult) })
 		s.c.setIsolated(true)
 		s.advance(time.Minute)
 		s.a.restartNode()
@@ -114,6 +115,29 @@ func TestDelayedRecoveryExpiresAtAnIsolatedSurvivor(t *testing.T) {
 		s.appendRecords(5)
 		s.c.disk.isSyncStalled = false
 		result.expectReason(fairlogv1.Reason_UNAVAILABLE)
+		s.c.setIsolated(false)
+	})
+}
+
+// The survivor does not hear that the lost nodes have returned.
+func TestDelayedRecoveryEndsWithItsCall(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.stopNode(false)
+		s.b.stopNode(false)
+		s.advance(3 * time.Second)
+		s.c.disk.isSyncStalled = true
+		p, command, result := s.c.process, s.planRecovery(s.c), &answer{script: s}
+		ctx, cancel := context.WithCancel(context.Background())
+		p.Post(func() { p.engine.RecoverGroups(ctx, command, result.setResult) })
+		s.c.setIsolated(true)
+		s.advance(time.Second)
+		cancel()
+		s.a.restartNode()
+		s.b.restartNode()
+		s.waitForLeader(s.c)
+		s.appendRecords(5)
+		s.c.disk.isSyncStalled = false
+		result.expectReason(fairlogv1.Reason_TIMEOUT)
 		s.c.setIsolated(false)
 	})
 }

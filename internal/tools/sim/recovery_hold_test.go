@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -101,7 +102,7 @@ func TestRetentionWaitsForTheOperatorAfterAMetadataRecovery(t *testing.T) {
 		command, p := s.planRecovery(s.c), s.c.process
 		command.TokenSuspension = &metadatapb.TokenSuspension{IssuedBefore: 1}
 		s.discardLostHistory(s.c, command)
-		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, func(*fairlogv1.Failure) {}) })
 		s.a.restartNode()
 		s.advance(time.Minute)
 		s.expectStartOffset(0)

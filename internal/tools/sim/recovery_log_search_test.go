@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,7 +43,9 @@ func (s *script) recoverMetadataWithout(intactMachines []*machine, lostNodeIDs .
 		command.LostNodes = append(command.LostNodes, &metadatapb.RecoverGroups_LostNode{Id: nodeID, DiskId: s.metadata.GetNode(nodeID).DiskId})
 	}
 	s.discardLostHistory(s.c, command)
-	p.Post(func() { p.engine.RecoverGroups(command, func(failure *fairlogv1.Failure) { isDone = failure == nil }) })
+	p.Post(func() {
+		p.engine.RecoverGroups(context.Background(), command, func(failure *fairlogv1.Failure) { isDone = failure == nil })
+	})
 	s.waitFor("the recovery", func() bool { return isDone })
 	s.advance(3 * time.Second)
 	for _, m := range intactMachines {
@@ -499,7 +502,7 @@ func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
 				plan := &recovery.Plan{Command: s.planRecovery(s.c)}
 				firstEpochID := p.engine.SalvageMetadata(plan.Command.MaxLogId).GetNextID()
 				s.discardLostHistory(s.c, plan.Command)
-				p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+				p.Post(func() { p.engine.RecoverGroups(context.Background(), plan.Command, result.setResult) })
 				result.expectSuccess()
 				actualID, reported := p.metadata.GetTenantByName(request.Name).GetId(), plan.ListAffectedTenants(p.metadata, firstEpochID)
 				s.assertTrue((actualID == s.tenant.id) == storesCommitIndex, "tenant ID = %d, and %d before the recovery", actualID, s.tenant.id)

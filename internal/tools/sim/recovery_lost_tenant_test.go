@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -103,7 +104,7 @@ func TestSalvagedLogOfALostTenantDoesNotReplaceTheIntactTargetOfItsMove(t *testi
 		s.loseCreationAndQuorum(sourceMembers)
 		p, command, result := sourceMembers[0].process, s.planRecovery(sourceMembers[0]), &answer{script: s}
 		s.discardLostHistory(sourceMembers[0], command)
-		p.Post(func() { p.engine.RecoverGroups(command, result.setResult) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, result.setResult) })
 		result.expectSuccess()
 		s.advance(10 * time.Second)
 		s.assertTrue(s.metadata.GetTenant(s.tenant.id) != nil, "tenant %d is not listed", s.tenant.id)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -423,7 +424,7 @@ func (s *script) recoverOnCWithoutLoss() {
 	plan, _ := s.planRequest(s.c, &fairlogv1.RecoverNodeRequest{})
 	s.model.recordRecovery(plan.Command)
 	p, result := s.c.process, &answer{script: s}
-	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+	p.Post(func() { p.engine.RecoverGroups(context.Background(), plan.Command, result.setResult) })
 	result.expectSuccess()
 }
 

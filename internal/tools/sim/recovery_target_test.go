@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -40,7 +41,7 @@ func (s *script) recoverGroupOn(m *machine, groupID uint32) {
 	plan.Command.Groups = slices.DeleteFunc(plan.Command.Groups, func(g *metadatapb.RecoverGroups_LostGroup) bool { return g.Id != groupID })
 	s.discardLostHistory(m, plan.Command)
 	p, result := m.process, &answer{script: s}
-	p.Post(func() { p.engine.RecoverGroups(plan.Command, result.setResult) })
+	p.Post(func() { p.engine.RecoverGroups(context.Background(), plan.Command, result.setResult) })
 	result.expectSuccess()
 	s.advance(3 * time.Second)
 }

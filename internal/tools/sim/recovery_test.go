@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -31,7 +32,9 @@ func (s *simulation) recoverLostGroups() {
 			}
 			s.discardLostHistory(m, command)
 			p, isDone := m.process, false
-			p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) { isDone = true }) })
+			p.Post(func() {
+				p.engine.RecoverGroups(context.Background(), command, func(*fairlogv1.Failure) { isDone = true })
+			})
 			for s.recordEvent("recovery", m.id); !isDone; {
 				s.advance(time.Millisecond)
 			}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -342,7 +343,7 @@ func (s *simulation) recoverUnfoundedGroups() {
 	if command, p := s.planRecovery(source), source.process; command != nil {
 		s.model.recordRecovery(command)
 		s.recordEvent("recovery without a founder", source.id)
-		p.Post(func() { p.engine.RecoverGroups(command, func(*fairlogv1.Failure) {}) })
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, func(*fairlogv1.Failure) {}) })
 	}
 }
 
