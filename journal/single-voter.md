@@ -21,7 +21,7 @@ A group that c141ecf has rebuilt has no mark, and an upgrade does not stop its w
 The metadata group stays writable: the refill and the repeated revocations need it, and every node stores a copy.
 
 **Moves.** Not starting them would block the verification of a tenant after a recovery of the metadata, which waits for the target's first request.
-So a move sends that request, and then waits unless its source is sealed. A sealed tenant would be unavailable even for reads, so that move ends. The source's nodes retain it for up to 6 hours.
+So a move sends that request, and then waits unless its source is sealed. A sealed tenant would be unavailable even for reads, so that move ends. The source's nodes [retain it](bugs/sealed-move-leaves-log-on-one-disk.md) until a majority of the target has it.
 
 **Tests.** `recovery_single_voter_test.go`. The simulator's earlier recovery tests pass `--allow-single-voter`, because they append while the lost nodes are down.
 

@@ -13,4 +13,5 @@ The disk was repaired while its node was partitioned. The recovery then ran, bot
 
 **Test.** `TestDelayedRecoveryIsRefusedAfterALostNodeHasReturned`, `TestDelayedRecoveryExpiresAtAnIsolatedSurvivor`.
 
-**Not covered.** Nodes that return within those 30 s without the survivor hearing them are [given up while they run](recovered-members-keep-serving.md).
+**Second fix.** Nodes could still return within those 30 s without the survivor hearing them. The command is now dropped once its call has ended. Test: `TestDelayedRecoveryEndsWithItsCall`.
+Nodes that run during the call, unheard by any other, are [given up while they run](recovered-members-keep-serving.md).

@@ -11,4 +11,4 @@ It mirrors [the uncommitted fence](recovery-fence-hides-archived-key.md), and pa
 
 **Test.** `TestRecoveryOmitsAnArchivedFenceOfAKeptAppend`.
 
-**Cost.** In that case, other fences that only the archive has are lost too, as with packs.
+**Cost.** In that case, other fences that only the archive has were lost too, as with packs. [They are now kept](recovery-keeps-append-without-version.md).

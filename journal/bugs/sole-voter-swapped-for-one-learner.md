@@ -16,3 +16,7 @@ That instant is included because the entries behind the promotion can be committ
 
 **Review,** by reading. With one returned node the group stays read-only and answers `UNAVAILABLE`, although it has two disks. A second node or `--allow-single-voter` ends that. Promoting the learner beside the leaving voter was not tried.
 The model was looser in one case: a founding recovery exempted any node's disk, even if it was refused. It now accepts only the survivor's disk. The archive ID of seed 467 only adds expected records.
+
+**One returned node,** shown by a model on real processes. That node's replica did not even start: it waited for a majority of the placement, which are not the group's voters.
+An empty replica without such a majority now asks the members, and accepts their sole voter. It is promoted beside the leaving voter, which two refilled replicas then replace.
+Test: `TestGroupThatIsRebuiltOutsideItsPlacementAcceptsWritesWithOneRefilledReplica`.

@@ -8,6 +8,6 @@
 
 **Fix.** The recovery first retains such a log, like one whose drop it has applied. It then skips the log's unapplied commands, because the target's recovery takes all of a source as committed.
 
-**Cost.** As with any source on a replica without a leader, appends that the survivor did not know to be committed are lost, and reported.
+**Cost.** As with any source on a replica without a leader, appends that the survivor did not know to be committed were lost, and reported. [They are now kept](recovery-drops-survivors-appends-after-move.md).
 
 **Test.** `TestRecoveryOfASourceGroupKeepsTheMovedLog`.
