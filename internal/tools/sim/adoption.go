@@ -29,8 +29,11 @@ func (s *simulation) observeSourceAppends() {
 	s.model.sourceAppends = slices.DeleteFunc(s.model.sourceAppends, func(a deferredAppend) bool {
 		t, current := s.model.tenantsByID[a.tenantID], s.metadata.GetTenant(a.tenantID)
 		period := s.model.soleVoters[current.GetGroupId()]
-		if period == nil || s.metadata.GetGroup(current.GroupId).Recovery != nil || a.envelope.FirstOffset != t.endOffset {
-			return a.envelope.FirstOffset < t.endOffset && period != nil && s.metadata.GetGroup(current.GroupId).Recovery == nil
+		if current == nil || period == nil || s.metadata.GetGroup(current.GroupId).Recovery != nil {
+			return false
+		}
+		if a.envelope.FirstOffset != t.endOffset {
+			return a.envelope.FirstOffset < t.endOffset
 		}
 		log := s.getMachine(period.nodeID).findLog(current.GroupId, current.LogId)
 		if log != nil && log.EndOffset >= a.envelope.GetEndOffset() && log.LastTime >= a.envelope.CommitTime {

@@ -106,8 +106,8 @@ func TestRecoveryOmitsAnArchivedFenceOfAKeptAppend(t *testing.T) {
 func TestRecoveryWithAnUncommittedAppendKeepsTheArchivedFenceOfAnotherKey(t *testing.T) {
 	t.Parallel()
 	for _, isOlder := range []bool{false, true} {
-		for _, intervalCount := range []time.Duration{5, 260} { // The fence is in a pack, or in a segment.
-			t.Run(fmt.Sprintf("isOlder=%t,intervalCount=%d", isOlder, intervalCount), func(t *testing.T) {
+		for _, delay := range []time.Duration{5 * archiveInterval, 260 * archiveInterval} { // The fence is in a pack, or in a segment.
+			t.Run(fmt.Sprintf("isOlder=%t,delay=%v", isOlder, delay), func(t *testing.T) {
 				runArchiveScript(t, func(s *script) {
 					s.moveLeader(s.c)
 					s.advance(time.Second)
@@ -118,7 +118,7 @@ func TestRecoveryWithAnUncommittedAppendKeepsTheArchivedFenceOfAnotherKey(t *tes
 					} else {
 						s.appendAsDeposedLeader(uncommitted, func() { s.resolveKey(fenced, s.c) })
 					}
-					s.advance(3*time.Second + intervalCount*archiveInterval)
+					s.advance(3*time.Second + delay)
 					s.loseAllButC()
 					s.assertTrue((uncommitted.key.stored == nil) == isOlder, "the uncommitted append is %v", uncommitted.key.stored)
 					s.submitTo(s.getTenantLeader(), fenced).expectReason(fairlogv1.Reason_KEY_FENCED)
