@@ -37,5 +37,5 @@ func TestStatusReportsAKilledNodeAsDown(t *testing.T) {
 	c := startProcessCluster(t, localcluster.Options{GroupCount: 1})
 	c.waitForOutput("status", " 0 problems")
 	c.applyToNodes(c.Kill, 3)
-	c.waitForOutput("status", "[warning node_down] Node 3")
+	c.checkNodeCommand("status", 0, "[warning node_down] Node 3") // The first status, while the peers still list node 3 as running.
 }
