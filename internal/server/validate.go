@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"time"
 	"unicode/utf8"
 
@@ -35,13 +36,15 @@ type appendSummary struct {
 	fieldCount                        int
 	recordCount, headerCount          int
 	streamCount, expectedVersionCount int
+	streamRunCount                    int // Of the runs of equal elements in streams.
 }
 
 func (s *appendSummary) estimateWork() time.Duration {
 	decodedHeaderCount := min(s.headerCount, fairlogv1.MaxHeaderCount)
 	decodedStreamCount := min(s.streamCount, fairlogv1.MaxStreamRecordCount) + min(s.expectedVersionCount, fairlogv1.MaxAppendStreamCount)
+	maxNameCount := min(s.streamRunCount+s.expectedVersionCount, fairlogv1.MaxAppendStreamCount)
 	return time.Duration(s.fieldCount)*tenantlimit.FieldWork + time.Duration(decodedHeaderCount)*tenantlimit.HeaderWork +
-		time.Duration(decodedStreamCount)*tenantlimit.StreamWork
+		time.Duration(decodedStreamCount)*tenantlimit.StreamWork + time.Duration(maxNameCount)*tenantlimit.StreamNameWork
 }
 
 // startsWithGroup reports whether the first field of data, which is not empty, is a group. proto3 has none, and
@@ -54,6 +57,7 @@ func startsWithGroup(data []byte) bool {
 // scanAppend returns false if data is not a protobuf message.
 func scanAppend(data []byte) (appendSummary, bool) {
 	var summary appendSummary
+	var previousStream []byte
 	for len(data) > 0 {
 		number, wireType, tagBytes := protowire.ConsumeTag(data)
 		if tagBytes < 0 || startsWithGroup(data) {
@@ -70,7 +74,10 @@ func scanAppend(data []byte) (appendSummary, bool) {
 		case number == headersField:
 			summary.headerCount++
 		case number == streamsField:
-			summary.streamCount++
+			if summary.streamCount++; !bytes.Equal(data[:valueBytes], previousStream) {
+				summary.streamRunCount++
+			}
+			previousStream = data[:valueBytes]
 		case number == expectedVersionsField:
 			summary.expectedVersionCount++
 		case number == tenantField && wireType == protowire.BytesType:

@@ -8,8 +8,11 @@
 
 **Fix.** The inbox counts a unit for two streams and for 16 indexed records, and the processor limit 1.5 µs for each name. A search is cached only if it needed the disk.
 
+The first version charged 1.5 µs for each element of `streams`, also for a repeated name. A model that tested it found that a tenant with 100 records of one stream in each append then got 375,000 records/s on 3 cores, instead of 770,000.
+An element now costs 0.5 µs again, and each name that can be distinct 1 µs more.
+
 **Cost.** A transfer between two streams counts as 2 units instead of 1, and 4 µs more toward its tenant's processor limit if it checks both.
 
 **Still open.** A tenant that really writes millions of streams can [evict other tenants' entries](cold-stream-cache-misses-latency.md), because the cache has no part for each tenant.
 
-**Tests.** `TestStreamsOfAppendsCountTowardARound`, `TestCheckOfAnUnusedStreamTakesNoEntryOfTheCache`.
+**Tests.** `TestStreamsOfAppendsCountTowardARound`, `TestOnlyDistinctStreamNamesCostASearch`, `TestCheckOfAnUnusedStreamTakesNoEntryOfTheCache`.

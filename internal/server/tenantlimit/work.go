@@ -11,16 +11,17 @@ import (
 const (
 	CallWork       = 100 * time.Microsecond // A call, or a read.
 	SocketReadWork = 25 * time.Microsecond
-	MessageWork    = 10 * time.Microsecond  // A message of a stream.
-	FrameWork      = 5 * time.Microsecond   // A frame of HTTP/2.
-	AppendWork     = time.Microsecond       // An append on a stream.
-	EngineWork     = 5 * time.Microsecond   // One that is passed to the engine, which also copies and sends its bytes.
-	ReadAppendWork = 2 * time.Microsecond   // An append that storage finds, reads and verifies.
-	HeaderWork     = time.Microsecond       // A header of an append, which is decoded into a map and sorted.
-	StreamWork     = 1500 * time.Nanosecond // An element of streams or expected_versions, which is hashed, checked and indexed.
-	LookupWork     = 10 * time.Microsecond  // A lookup of the index of streams for a read, which can read the disk.
-	FieldWork      = 100 * time.Nanosecond  // A field of an append, such as a record.
-	TextByteWork   = 40 * time.Nanosecond   // A byte of a query, or of JSON other than plain records.
+	MessageWork    = 10 * time.Microsecond // A message of a stream.
+	FrameWork      = 5 * time.Microsecond  // A frame of HTTP/2.
+	AppendWork     = time.Microsecond      // An append on a stream.
+	EngineWork     = 5 * time.Microsecond  // One that is passed to the engine, which also copies and sends its bytes.
+	ReadAppendWork = 2 * time.Microsecond  // An append that storage finds, reads and verifies.
+	HeaderWork     = time.Microsecond      // A header of an append, which is decoded into a map and sorted.
+	StreamWork     = 500 * time.Nanosecond // An element of streams or expected_versions, which is hashed, checked and indexed.
+	StreamNameWork = time.Microsecond      // A distinct name among those, whose version the leader may have to search.
+	LookupWork     = 10 * time.Microsecond // A lookup of the index of streams for a read, which can read the disk.
+	FieldWork      = 100 * time.Nanosecond // A field of an append, such as a record.
+	TextByteWork   = 40 * time.Nanosecond  // A byte of a query, or of JSON other than plain records.
 	ByteWork       = 2 * time.Nanosecond
 
 	ResponseByteWork = 10 * time.Nanosecond // A byte of a response other than a page, which has many small fields.
