@@ -752,6 +752,20 @@ A model that wrote none of them read these changes. It ran no mutation, and its 
 | `TestAppendStreamLeavesTheWrongNodeOrCluster` and three tests of the usage history | `runInOneTerm` repeats their step if the leader has changed, and they then check the last results once |
 | `TestVersion4ArchiveIsRestored` | Its fixture is now that of 2c5a5ba7, which has no consumers. `consumers_archive_test.go` restores those |
 
+A model that wrote none of them read these changes. Its verdicts are model-labelled, and only the first rests on a mutation.
+
+| Test | Verdict |
+|---|---|
+| `TestStatusReportsAKilledNodeAsDown` | **Was weaker, and is restored.** It exists for the first status after the kill. While it polled, it passed 3 of 3 runs without the fix of 4fa65128. It now fails all 3 |
+| The other checks of `status` | As strict: none is about the time until a problem appears |
+| `checkCommand`, `repeatInterruptedChange` | As strict. No test is about the CLI's first connection. The failure of `TestChangeDirectlyAfterTheMetadataLeaderDiesHasAKnownOutcome`, a timeout at a dead leader, is not repeated |
+| `checkNodeCommand` | As strict for a wrong success, and for a wrong message that lasts. **Weaker** for a wrong refusal of `node recover` or `confirm-disk` that ends within a minute |
+| The users of `runInOneTerm` | As strict: a failed check inside a repeated step still fails the test |
+| `TestUsageIsExactUntilItsLeaderCrashes` | Skips half of one check after an extra election. Three runs had none |
+| `TestBinaryPipeOfAFailedProducerStoresNoRecord` | With `AllowFailure`, it no longer reports that its bug is gone |
+| `TestPartsOfATailDivideItsTenants` | Stricter: two more refused queries |
+| `TestConsumeFindsRestoredTenantsAndIgnoresMoves`, `TestTailsFollowATenantWhoseDeletionARecoveryHasLost` | They now start without a stored position, because one needs a put after a restore or a recovery. `TestConsumersOfAnIdleTenantAreRestoredAndErased` checks that refusal |
+
 ## Recovery
 
 | Test | Change |
