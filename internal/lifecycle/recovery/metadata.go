@@ -70,6 +70,9 @@ func listUnappliedCommands(committed *metadata.State, r *replica.Replica) (comma
 // findUnconfirmedAllocation returns the index of the first of commands that allocates an ID which no log shows to have been
 // in use, or -1. A later leader can have given that ID to another tenant. An epoch keeps its ID, which names its archived objects.
 func findUnconfirmedAllocation(committed *metadata.State, commands []unappliedCommand, maxLogID uint64) int {
+	if len(commands) == 0 { // A copy takes time in proportion to the tenants.
+		return -1
+	}
 	trial := copyMetadata(committed)
 	return slices.IndexFunc(commands, func(unapplied unappliedCommand) bool {
 		command, nextID := unapplied.decodeCommand(), trial.GetNextID()

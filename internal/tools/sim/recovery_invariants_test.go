@@ -13,7 +13,8 @@ import (
 )
 
 // The survivor has uncommitted entries as a leader or as a follower, or is a backup from before the last recovery.
-// Days pass meanwhile. The preservation check runs throughout, and the keys and streams are compared after each recovery.
+// Days pass meanwhile, and it can crash during the recovery.
+// The preservation check runs throughout, and the keys and streams are compared after each recovery.
 func TestRepeatedRecoveriesDestroyNothingAndLeaveConsistentLogs(t *testing.T) {
 	t.Parallel()
 	for seed := range *recoverySeedCount {
@@ -39,7 +40,7 @@ func (s *script) runRecoveriesWithUncommittedEntries() {
 		s.advance(5 * time.Second)
 		if old != nil && s.drawChance(0.4) {
 			s.waitForArchive()
-			s.recoverFromBackupOfC(old)
+			s.startRecoveryFromBackup(old)
 			old = nil
 		} else {
 			order := s.random.Perm(3)
@@ -47,7 +48,10 @@ func (s *script) runRecoveriesWithUncommittedEntries() {
 			old = s.c.takeBackup()
 			s.leaveUncommittedEntries()
 			s.changeLogAndClocks(s.c)
-			s.loseAllButC()
+			s.startRecoveryFromC()
+		}
+		if s.advance(s.drawDuration(0, 400*time.Millisecond)); s.drawChance(0.5) {
+			s.c.process.crash(false)
 		}
 		s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
 		s.waitForRest()

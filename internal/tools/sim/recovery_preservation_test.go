@@ -105,8 +105,8 @@ func TestRecoveryGivesAFollowersUncommittedTenantNoArchiveOfAnother(t *testing.T
 	})
 }
 
-// recoverFromBackupOfC loses every disk, and recovers from b.
-func (s *script) recoverFromBackupOfC(b *backup) {
+// startRecoveryFromBackup loses every disk, and starts a recovery from b, which is a backup of c.
+func (s *script) startRecoveryFromBackup(b *backup) {
 	s.a.eraseDisk()
 	s.b.eraseDisk()
 	s.c.rollBackDisk(b, true)
@@ -115,7 +115,6 @@ func (s *script) recoverFromBackupOfC(b *backup) {
 	s.metadata, s.tenant.hasDamagedArchive = s.c.process.metadata, true // The audit would select objects by the backup's epochs.
 	s.startRecoveryFromC()
 	s.tenant.hasDamagedArchive = false
-	s.advance(time.Second)
 }
 
 // The backup precedes a recovery, and can have records that this recovery has discarded.
@@ -146,7 +145,7 @@ func TestRecoveryAdoptsTheArchivedEpochOfALostRecovery(t *testing.T) {
 					}
 					s.waitForArchive()
 					position := nodeapi.ReadRequest{Offset: s.tenant.endOffset, LogEpoch: metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id)), MaxBytes: 1}
-					s.recoverFromBackupOfC(old)
+					s.startRecoveryFromBackup(old)
 					s.appendRecords(1)
 					s.expectReadable(0, position.Offset+1)
 					s.readFrom(s.getTenantLeader(), position).expectSuccess()
@@ -196,7 +195,8 @@ func TestErasureEndsBesideThePackOfALostEpoch(t *testing.T) {
 		s.waitForArchive()
 		mustSucceed(s.openBucketView().archive.DeleteObjects([]string{"catalogs/" + s.listObjects("catalogs/")[0]}))
 		s.model.recoveries.restorableAppends = nil
-		s.recoverFromBackupOfC(old)
+		s.startRecoveryFromBackup(old)
+		s.advance(time.Second)
 		lostEpoch, epoch := s.openBucketView().packed[deleted.id][0].LogEpoch, metadata.GetLogEpoch(s.metadata.GetTenant(deleted.id))
 		s.assertTrue(lostEpoch > epoch, "the pack has epoch %d, expected more than %d", lostEpoch, epoch)
 		s.deleteTenant(deleted, nil)
