@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/server/directgrpc"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -16,6 +17,7 @@ type callHeader struct {
 	clusterID, nodeID string // The expected recipient. Either can be empty.
 	authorization     string
 	source            *connection
+	directCall        *directgrpc.Call // Nil unless it is a direct gRPC call.
 	// getDeadline runs once the call is paid for. It may be nil, or return the zero time.
 	getDeadline   func() time.Time
 	isLogCall     bool // A method of LogService, or its HTTP route.
@@ -97,7 +99,7 @@ func (s *Server) payAnonymously(source *connection, work time.Duration) {
 // finish releases what admitCall has reserved for the call.
 func (c *caller) finish() {
 	c.abort()
-	c.server.limiter.GetAccount(c.TenantID).ChargeWork(time.Duration(c.unpaidWork.Swap(0)))
+	c.chargeUnstartedCall(time.Duration(c.unpaidWork.Swap(0)))
 	c.connection.removeCall(c)
 	if holder := c.callHolder.Swap(nil); holder != nil {
 		holder.Release(tenantlimit.Calls, 1)
@@ -120,12 +122,21 @@ func (s *Server) payForCall(c *caller, work time.Duration, isMultiplexed bool) {
 	c.connection.awaitWork(c.account, s.selectWaitEnd(c.connection), work)
 }
 
-// awaitUnpaidWork precedes the handler of a gRPC call. It charges the call even if ctx ends first.
-func (c *caller) awaitUnpaidWork(ctx context.Context) {
+// awaitUnpaidWork precedes the handler of a gRPC call. It returns false if ctx ends first.
+func (c *caller) awaitUnpaidWork(ctx context.Context) (isPaid bool) {
 	if work := time.Duration(c.unpaidWork.Swap(0)); work > 0 {
 		if c.account.AwaitWork(ctx.Done(), work); ctx.Err() != nil {
-			c.account.ChargeWork(work)
+			c.chargeUnstartedCall(work)
+			return false
 		}
+	}
+	return true
+}
+
+// chargeUnstartedCall takes the unpaidWork of a call that ends before its handler.
+func (c *caller) chargeUnstartedCall(unpaidWork time.Duration) {
+	if unpaidWork > 0 {
+		c.connection.chargeWork(c.server.limiter.GetAccount(c.TenantID), unpaidWork-tenantlimit.CallWork+tenantlimit.UnstartedCallWork)
 	}
 }
 
@@ -175,4 +186,15 @@ func (s *Server) getAccount(ctx context.Context) *tenantlimit.Account {
 		return c.account
 	}
 	return s.limiter.GetAccount(0)
+}
+
+// resetCall ends a call that cannot send its status, and frees its buffers. It closes only a connection that has no other calls.
+func (c *caller) resetCall() {
+	if c.directCall != nil {
+		c.directCall.Reset()
+	} else if streams := c.connection.streams.Load(); streams != nil {
+		streams.resetCall(c)
+	} else {
+		_ = c.connection.Close()
+	}
 }

@@ -52,10 +52,13 @@ func (s *Server) serveAppend(call grpc.ServerStream) error {
 		return newStatusError(failure)
 	}
 	response, failure := s.appendRecords(ctx, request, memory)
-	if failure != nil {
-		return newStatusError(failure)
+	if failure == nil {
+		return call.SendMsg(response)
 	}
-	return call.SendMsg(response)
+	if getCaller(ctx).NodeID == 0 { // A node that forwards an HTTP request needs all versions.
+		failure = limitCurrentVersions(failure, request.ExpectedVersions)
+	}
+	return newStatusError(failure)
 }
 
 // receiveAppend reads an encoded AppendRequest once its memory is reserved. The caller releases that, even after a failure.

@@ -164,7 +164,7 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 	defer checkTimer.Stop()
 	defer context.AfterFunc(ctx, func() { signalWakeup(a.sendWakeup) })()
 	// Only this goroutine's checks postpone the watchdog, so it fires if a send blocks.
-	watchdog := time.AfterFunc(resultSendTimeout, a.closeConnection)
+	watchdog := time.AfterFunc(resultSendTimeout, a.caller.resetCall)
 	defer watchdog.Stop()
 	defer context.AfterFunc(a.server.stopping, func() { a.endReading(newStatusError(a.server.checkStream(a.caller))) })()
 	failedCheckCount := 0
@@ -294,7 +294,7 @@ func (a *appendStream) tryAcceptAppends(appendCount int) (isAccepted, isEnded bo
 	return isAccepted, a.readingEnded
 }
 
-// awaitSender waits until the sender has taken the refusals, or closes the connection.
+// awaitSender waits until the sender has taken the refusals, or resets the call.
 func (a *appendStream) awaitSender(ctx context.Context) {
 	var timeout <-chan time.Time
 	if release, failure := a.caller.stream.reserveWindow(a.caller.account, streamWindowBytes); failure == nil {
@@ -306,12 +306,9 @@ func (a *appendStream) awaitSender(ctx context.Context) {
 	case <-a.spaceWakeup:
 	case <-ctx.Done():
 	case <-timeout:
-		a.closeConnection()
+		a.caller.resetCall()
 	}
 }
-
-// closeConnection ends a stream that cannot send. gRPC would otherwise keep its buffers until the client reads.
-func (a *appendStream) closeConnection() { _ = a.caller.connection.Close() }
 
 func (a *appendStream) addRefusals(refusals []streamRefusal) {
 	if len(refusals) == 0 {

@@ -104,7 +104,7 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 	c := &caller{
 		Claims: claims, server: s, connection: header.source, account: s.limiter.GetAccount(claims.TenantID),
 		mayForward: claims.NodeID == 0 && !header.forbidsForwarding, watchOnly: claims.NodeID != 0 && header.watchOnly,
-		isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
+		directCall: header.directCall, isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
 	}
 	if claims.NodeID != 0 {
 		c.forwardedClient = header.forwardedClient

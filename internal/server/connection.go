@@ -249,6 +249,14 @@ func (c *connection) addCall(call *caller) *fairlogv1.Failure {
 	return c.reserveFor(call.account, call.Claims)
 }
 
+// setPayer takes the account and the token of one of the connection's calls.
+func (c *connection) setPayer(account *tenantlimit.Account, claims *auth.Claims) {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	c.payerClaims = claims
+	c.payer.Store(account)
+}
+
 func (c *connection) removeCall(call *caller) {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()

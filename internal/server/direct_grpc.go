@@ -51,7 +51,7 @@ func (s *Server) newGRPCSocket(socket net.Conn) net.Conn {
 		Refusal:   errUnsentRefusals,
 		IsDirect:  s.isDirectCall,
 		StartCall: func(call *directgrpc.Call, header directgrpc.Header) { s.startDirectCall(meter.source, call, header) },
-		CheckCall: func(call *directgrpc.Call, header directgrpc.Header, refusal error) error {
+		CheckCall: func(call *directgrpc.Call, header directgrpc.Header, refusal error) bool {
 			return s.checkLibraryCall(meter.source, call, header, refusal)
 		},
 		ReportHeaderBlock: table.recordHeaderBlock,
@@ -83,20 +83,39 @@ func estimateExcessHeaderWork(call *directgrpc.Call) time.Duration {
 	return time.Duration(max(call.HeaderBytes-usualHeaderBytes, 0)) * tenantlimit.TextByteWork
 }
 
-// checkLibraryCall is directgrpc.Config.CheckCall. It charges a call that it refuses, and leaves the others to admitGRPCCall.
-func (s *Server) checkLibraryCall(source *connection, call *directgrpc.Call, header directgrpc.Header, refusal error) error {
+// checkLibraryCall is directgrpc.Config.CheckCall. It leaves the admission of a call that it passes to admitGRPCCall.
+func (s *Server) checkLibraryCall(source *connection, call *directgrpc.Call, header directgrpc.Header, refusal error) (isPassed bool) {
 	path := header.GetValue(":path")
 	described := describeGRPCCall(source, path, header.GetValue)
 	described.headerWork = estimateExcessHeaderWork(call)
 	c, failure := s.authenticateCall(described)
 	if failure == nil && refusal == nil && s.grpcMethods[path] {
 		source.chargeWork(c.account, described.headerWork)
-		return nil
+		return true
+	}
+	if failure != nil && s.tryDelayRefusal(described, call, failure, refusal) {
+		return false
 	}
 	if _, failure = s.admitCaller(context.Background(), described, c, failure); failure == nil {
 		c.finish()
 	}
-	return cmp.Or(refusal, newStatusError(failure), errUnknownMethod)
+	call.End(cmp.Or(refusal, newStatusError(failure), errUnknownMethod), func() {})
+	return false
+}
+
+// tryDelayRefusal lets a call without a valid token wait for its processor time, instead of a connection that tenants use too.
+// refusal, if it is not nil, replaces failure.
+func (s *Server) tryDelayRefusal(header callHeader, call *directgrpc.Call, failure *fairlogv1.Failure, refusal error) (isDelayed bool) {
+	source, work, anonymous := header.source, tenantlimit.CallWork+header.headerWork, s.limiter.GetAnonymousAccount()
+	if source.payer.Load() == nil || !anonymous.HasDebt() || !anonymous.GetHolder(tenantlimit.Calls).TryAcquire(1) {
+		return false
+	}
+	s.counters.authenticationFailures.Inc()
+	go func() {
+		anonymous.AwaitWork(s.stopping.Done(), work)
+		call.End(cmp.Or(refusal, newStatusError(failure)), func() { anonymous.Release(tenantlimit.Calls, 1) })
+	}()
+	return true
 }
 
 // startDirectCall runs on the goroutine that reads the connection, as admitGRPCCall does.
@@ -104,14 +123,18 @@ func (s *Server) startDirectCall(source *connection, call *directgrpc.Call, head
 	s.counters.directGRPCCalls.Inc()
 	path := header.GetValue(":path")
 	described := describeGRPCCall(source, path, header.GetValue)
-	described.getDeadline, described.headerWork = func() time.Time { return call.Deadline }, estimateExcessHeaderWork(call)
-	ctx, failure := s.admitCall(context.Background(), described)
+	described.getDeadline = func() time.Time { return call.Deadline }
+	described.directCall, described.headerWork = call, estimateExcessHeaderWork(call)
+	c, failure := s.authenticateCall(described)
+	if failure != nil && s.tryDelayRefusal(described, call, failure, nil) {
+		return
+	}
+	ctx, failure := s.admitCaller(context.Background(), described, c, failure)
 	if failure != nil {
 		call.End(newStatusError(failure), func() {})
 		return
 	}
-	c := getCaller(ctx)
-	c.directCall, c.directRequest = call, call.Request
+	c.directRequest = call.Request
 	call.SetCancel(c.abort)
 	s.ownHandlers.Add(1)
 	s.workers.Go(func() {

@@ -1,11 +1,15 @@
 package server
 
 import (
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
@@ -60,12 +64,50 @@ func getStatusCodes(failure *fairlogv1.Failure) statusCodes {
 	return statusCodes{codes.Internal, http.StatusInternalServerError}
 }
 
+// These keep a gRPC status within the 4 KiB that nginx accepts by default. Stock clients accept 8 KiB.
+const (
+	maxStatusMessageBytes   = 512
+	maxFailureMessageBytes  = 1536
+	maxCurrentVersionsBytes = 2560
+)
+
+// limitCurrentVersions returns failure with those of its current_versions that fit a gRPC status: first the ones that differ from expected.
+func limitCurrentVersions(failure *fairlogv1.Failure, expected map[string]uint64) *fairlogv1.Failure {
+	if len(failure.CurrentVersions) == 0 {
+		return failure
+	}
+	var differing, matching []string
+	for _, name := range slices.Sorted(maps.Keys(failure.CurrentVersions)) {
+		if failure.CurrentVersions[name] != expected[name] {
+			differing = append(differing, name)
+		} else {
+			matching = append(matching, name)
+		}
+	}
+	limited, sizeBytes := failure.CloneVT(), 0
+	for _, name := range append(differing, matching...) {
+		entryBytes := protowire.SizeTag(entryKeyField) + protowire.SizeBytes(len(name)) + protowire.SizeTag(entryValueField) + protowire.SizeVarint(failure.CurrentVersions[name])
+		if sizeBytes += 1 + protowire.SizeBytes(entryBytes); sizeBytes > maxCurrentVersionsBytes {
+			delete(limited.CurrentVersions, name)
+		}
+	}
+	if count := len(limited.CurrentVersions); count < len(failure.CurrentVersions) {
+		limited.Message = fmt.Sprintf("%d of %d streams differ from expected_versions; current_versions has only %d, those that differ first",
+			len(differing), len(failure.CurrentVersions), count)
+	}
+	return limited
+}
+
 // newStatusError returns the gRPC error that carries failure, or nil if failure is nil.
 func newStatusError(failure *fairlogv1.Failure) error {
 	if failure == nil {
 		return nil
 	}
-	plain := status.New(getStatusCodes(failure).grpc, failure.Reason.String()+": "+failure.Message)
+	if len(failure.Message) > maxFailureMessageBytes {
+		failure = failure.CloneVT()
+		failure.Message = truncateText(failure.Message, maxFailureMessageBytes)
+	}
+	plain := status.New(getStatusCodes(failure).grpc, truncateText(failure.Reason.String()+": "+failure.Message, maxStatusMessageBytes))
 	detailed, err := plain.WithDetails(failure)
 	if err != nil {
 		return plain.Err()
@@ -75,8 +117,12 @@ func newStatusError(failure *fairlogv1.Failure) error {
 
 // formatError returns a short UTF-8 form of an error that may quote a client's bytes.
 func formatError(err error) string {
-	text := err.Error()
-	return strings.ToValidUTF8(text[:min(len(text), 256)], "?")
+	return truncateText(err.Error(), 256)
+}
+
+// truncateText returns valid UTF-8.
+func truncateText(text string, maxBytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "?")
 }
 
 // isMisrouted reports whether another node may be able to serve the request.

@@ -15,7 +15,7 @@ import (
 // A forwarding node cannot know the size of a page before it has it. So it states the memory that it has reserved,
 // and the leader answers with a page that fits, or with the memory that the page needs.
 const (
-	// freeForwardedBytes is the memory of a forwarded read without a reservation. tenantlimit.ForwardedReads bounds their count.
+	// freeForwardedBytes is the memory of a forwarded read without a reservation. The slots of forwarded reads bound their count.
 	freeForwardedBytes = 256 << 10
 	// usualForwardedFactor times max_bytes is the memory of a full page whose records are not tiny.
 	usualForwardedFactor = 3
@@ -72,10 +72,11 @@ func (s *Server) readFromLeaderOrYield(
 
 // readFromLeader is readLocally for a tenant that another node leads.
 func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
-	if failure := startRead(ctx, target.account, tenantlimit.ForwardedReads); failure != nil {
+	slot := mode.selectSlot(tenantlimit.ForwardedReads, tenantlimit.ForwardedArchivedReads)
+	if failure := startRead(ctx, target.account, slot); failure != nil {
 		return 0, failure
 	}
-	defer target.account.Release(tenantlimit.ForwardedReads, 1)
+	defer target.account.Release(slot, 1)
 	peers := s.selectReadPeers(target.account)
 	if peers == s.largePagePeers {
 		usualBytes := usualForwardedFactor * int(request.MaxBytes)

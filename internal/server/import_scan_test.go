@@ -3,7 +3,9 @@ package server
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	grpcmetadata "google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
@@ -26,14 +28,8 @@ func TestImportScanGivesAnAppendTokenOnlyTheKeyOfItsImport(t *testing.T) {
 	expected := &fairlogv1.ReadResponse{Records: []*fairlogv1.Record{{}, {Offset: 2, IdempotencyKey: "import/daily/0/1"}, {Offset: 4}}}
 	for _, node := range []*testNode{f.leader, f.follower} {
 		actual := &fairlogv1.ReadResponse{Records: must(node.log.Read(scanContext, request)).Records}
-		for _, record := range actual.Records {
-			if record.CommitTime == nil {
-				t.Errorf("record %d has no commit time, expected one", record.Offset)
-			}
-			record.CommitTime = nil
-		}
 		if !proto.Equal(actual, expected) {
-			t.Errorf("records without commit times = %v, expected %v", actual, expected)
+			t.Errorf("records = %v, expected %v", actual, expected)
 		}
 		const denied = fairlogv1.Reason_PERMISSION_DENIED
 		f.expectRefusal("Read without an import ID", getError(node.log.Read(appendContext, request)), denied)
@@ -66,4 +62,27 @@ func TestImportScanComparesOneKeyForEachAppend(t *testing.T) {
 	if matchIndex != 1 || allocationCount >= 1000 {
 		t.Errorf("matchIndex = %d and allocationCount = %v, expected 1 and less than one for each of 1000 records", matchIndex, allocationCount)
 	}
+}
+
+func TestImportScanEndsAfterTheFirstSecondsOfTheLog(t *testing.T) {
+	const pageCount = 4
+	f := startFixture(t)
+	for index := range pageCount {
+		must(f.leader.log.Append(f.admin, newAppend("alpha", strings.Repeat("k", index+1), strings.Repeat("x", defaultReadBytes))))
+	}
+	f.runOnLoop(func() {
+		log := f.cluster.logs[f.leader.metadata.GetTenantByName("alpha").Id]
+		for index, age := range []time.Duration{0, sdk.MaxUnmarkedTime, sdk.MaxUnmarkedTime + 1, time.Hour} {
+			log[index].CommitTime = log[0].CommitTime + int64(age)
+		}
+	})
+	scanContext := grpcmetadata.AppendToOutgoingContext(f.withToken(f.createToken("alpha", "append").Token), sdk.ImportIDHeader, "daily")
+	for _, node := range []*testNode{f.leader, f.follower} {
+		for offset, expected := range []uint64{1, 2, pageCount, pageCount} {
+			if actual := must(node.log.Read(scanContext, &fairlogv1.ReadRequest{Tenant: "alpha", Offset: uint64(offset)})).NextOffset; actual != expected {
+				t.Errorf("next_offset of the page at offset %d = %d, expected %d", offset, actual, expected)
+			}
+		}
+	}
+	f.waitUntilReleased()
 }

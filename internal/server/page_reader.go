@@ -198,7 +198,7 @@ func (r *pageReader) copyFromPart(buffer []byte) (byteCount int, err error) {
 }
 
 // sendPieces passes prefix, the records and suffix to write, in pieces of pieceBytes but for the last.
-// It closes the connection if it cannot complete the response, which no status can follow.
+// It resets the call if it cannot complete the response, which no status can follow.
 func (r *pageReader) sendPieces(prefix, suffix []byte, pieceBytes int, write func(piece []byte, isLast bool) error) error {
 	buffer := bufferpool.Allocate(pieceBytes)
 	for filledBytes, isLast := copy(buffer.Data, prefix), false; !isLast; filledBytes = 0 {
@@ -213,8 +213,10 @@ func (r *pageReader) sendPieces(prefix, suffix []byte, pieceBytes int, write fun
 			}
 		}
 		if err != nil {
-			if r.ctx.Err() == nil {
-				_ = getCaller(r.ctx).connection.Close()
+			if c := getCaller(r.ctx); r.ctx.Err() == nil {
+				if c.resetCall(); c.stream != nil {
+					<-r.ctx.Done() // Until gRPC has dropped the stream, it would send a status.
+				}
 			}
 			return err
 		}

@@ -55,8 +55,17 @@ type page struct {
 // readMode has the options of a Tail's reads. See nodeapi.ReadRequest.
 type readMode struct {
 	isTailing, skipsArchive bool
+	isArchived              bool // An earlier read has shown that it needs the archive.
 	isSingleAttempt         bool // A forwarded read is not repeated until the deadline, and can fail with sdk.LeaderUnknown.
 	isLocalOnly             bool // The read is not forwarded.
+}
+
+// selectSlot returns archived if the read can wait for the bucket.
+func (m readMode) selectSlot(local, archived tenantlimit.Resource) tenantlimit.Resource {
+	if m.skipsArchive {
+		return local
+	}
+	return archived
 }
 
 func (p *page) release() {
@@ -167,6 +176,9 @@ func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, 
 	result.shortenedCount = s.connections.shortenedPageCount.Load()
 	holder := result.account.GetHolder(tenantlimit.ResponseBytes)
 	request.MaxBytes = uint32(min(int(request.MaxBytes), computePageLimit(holder.Pool)))
+	// A read that needs the archive can wait for the bucket, so the first attempt only finds that out.
+	mayReadArchive := !mode.skipsArchive
+	mode.skipsArchive = !mode.isArchived
 	for previousBytes, holdTime := math.MaxInt, minForwardedHoldTime; ; {
 		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
 		if result.isForwarded = !mode.isLocalOnly && shouldForward(ctx, failure); result.isForwarded {
@@ -175,6 +187,10 @@ func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, 
 				holdTime *= 2
 				continue
 			}
+		}
+		if failure == nodeapi.ArchiveSkipped && mayReadArchive && mode.skipsArchive {
+			mode.skipsArchive = false
+			continue
 		}
 		// The page can have records that were appended after the token had ended.
 		if failure = cmp.Or(s.checkCallToken(ctx), failure); failure != nil {
@@ -217,10 +233,11 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 		// The engine collects the page from many reads of storage, whose reservations do not cover it.
 		query.MaxBytes = min(query.MaxBytes, max(smallResponseBytes, target.reservedBytes))
 	}
-	if failure := startRead(ctx, target.account, tenantlimit.Reads); failure != nil {
+	slot := mode.selectSlot(tenantlimit.Reads, tenantlimit.ArchivedReads)
+	if failure := startRead(ctx, target.account, slot); failure != nil {
 		return 0, failure
 	}
-	result, failure := s.readFromEngine(ctx, target.account, query)
+	result, failure := s.readFromEngine(ctx, target.account, slot, query)
 	if failure != nil {
 		return 0, failure
 	}
@@ -247,10 +264,10 @@ func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest
 	return sizeBytes, nil
 }
 
-// readFromEngine takes over a reservation of tenantlimit.Reads. The engine cannot cancel a read, so it is the engine's answer,
+// readFromEngine takes over a reservation of slot. The engine cannot cancel a read, so it is the engine's answer,
 // even after ctx has ended, that releases the reservation and charges for what was read.
 func (s *Server) readFromEngine(
-	ctx context.Context, account *tenantlimit.Account, query nodeapi.ReadRequest,
+	ctx context.Context, account *tenantlimit.Account, slot tenantlimit.Resource, query nodeapi.ReadRequest,
 ) (nodeapi.ReadResult, *fairlogv1.Failure) {
 	var isClaimed atomic.Bool // By the side that releases the reservation.
 	result, failure := callTenantShard(ctx, s, query.TenantID, func(shard nodeapi.Shard, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
@@ -261,12 +278,12 @@ func (s *Server) readFromEngine(
 			byteCount := sumBodyBytes(result.Appends)
 			account.ChargeWork(time.Duration(len(result.Appends))*tenantlimit.ReadAppendWork + time.Duration(byteCount)*tenantlimit.ByteWork +
 				time.Duration(result.LookupCount)*tenantlimit.LookupWork)
-			account.Release(tenantlimit.Reads, 1)
+			account.Release(slot, 1)
 			done(result, failure)
 		})
 	})
 	if !isClaimed.Swap(true) {
-		account.Release(tenantlimit.Reads, 1)
+		account.Release(slot, 1)
 	}
 	return result, failure
 }

@@ -43,15 +43,15 @@ func TestDataOfAStreamThatIsNoLongerReadIsReserved(t *testing.T) {
 	const sentBytes = 1 << 20
 	c.sendData(streamID, sentBytes)
 	f.waitUntil("the data is reserved", func() bool { return account.GetHolder(tenantlimit.UnreadBytes).GetUsed() == sentBytes-freeUnreadBytes })
-	f.waitUntil("a client that never accepts the end of its call is disconnected", func() bool {
+	f.waitUntil("a client that never accepts the end of its call loses it", func() bool {
 		f.leader.sweepConnections(time.Now().Add(2 * sendTimeout))
-		return account.GetHolder(tenantlimit.Connections).GetUsed() == 0
+		return account.GetHolder(tenantlimit.Calls).GetUsed() == 0
 	})
 	f.waitUntilReleased()
 }
 
-func TestFailedCallsOnAnUnreadSocketStayReserved(t *testing.T) {
-	f := startFixture(t)
+// dialWithoutReading returns a client to which the leader cannot write.
+func (f *fixture) dialWithoutReading() *windowlessClient {
 	local, remote := net.Pipe() // It has no buffer, so the first frame blocks the node's writer.
 	listener := &singleListener{sockets: make(chan net.Conn, 1), Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 	listener.sockets <- pipeSocket{remote}
@@ -62,6 +62,12 @@ func TestFailedCallsOnAnUnreadSocketStayReserved(t *testing.T) {
 	must(c.ReadFrame())
 	must(0, c.WriteSettings())
 	must(local.Read(make([]byte, 1))) // The write of the acknowledgment has begun, so it has no call's trailers.
+	return c
+}
+
+func TestFailedCallsOnAnUnreadSocketStayReserved(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialWithoutReading()
 	const callCount, sentBytes = 3, 1 << 20
 	for range callCount {
 		c.sendData(c.sendHeaders(fairlogv1.LogService_Append_FullMethodName), sentBytes)
@@ -70,7 +76,7 @@ func TestFailedCallsOnAnUnreadSocketStayReserved(t *testing.T) {
 	f.waitUntil("the calls and their data are reserved", func() bool {
 		return account.GetHolder(tenantlimit.Calls).GetUsed() > 0 && account.GetHolder(tenantlimit.UnreadBytes).GetUsed() >= sentBytes-freeUnreadBytes
 	})
-	must(0, local.Close())
+	must(0, c.socket.Close())
 	f.waitUntilReleased()
 }
 

@@ -20,8 +20,8 @@ func formatClusterID(keys *clusterkey.Store) string {
 // formatNodeID returns the value of sdk.NodeIDHeader.
 func (s *Server) formatNodeID() string { return strconv.FormatUint(uint64(s.options.NodeID), 10) }
 
-// checkRecipient refuses a call that is meant for another cluster or node. It then closes the connection, so that the
-// client looks the name up again. A valid token overrides the cluster ID, because a client can outlive its first cluster.
+// checkRecipient refuses a call that is meant for another cluster or node. It then makes the client dial again, and so
+// look the name up again. A valid token overrides the cluster ID, because a client can outlive its first cluster.
 func (s *Server) checkRecipient(header callHeader, isTokenValid bool) (failure *fairlogv1.Failure) {
 	switch {
 	case !isTokenValid && header.clusterID != "" && header.clusterID != s.clusterID:
@@ -32,7 +32,22 @@ func (s *Server) checkRecipient(header callHeader, isTokenValid bool) (failure *
 		return nil
 	}
 	if !header.source.isMisdirected.Swap(true) {
-		time.AfterFunc(misdirectedCloseDelay, func() { _ = header.source.Close() })
+		time.AfterFunc(misdirectedCloseDelay, func() { header.source.endMisdirected(isTokenValid) })
 	}
 	return failure
+}
+
+// endMisdirected ends no other call, because a proxy pools tenants on one connection. Once that has had a valid token for this node,
+// a caller without one has no effect on it.
+func (c *connection) endMisdirected(isTokenValid bool) {
+	if c.payer.Load() != nil && !isTokenValid {
+		c.isMisdirected.Store(false)
+		return
+	}
+	c.streams.Load().direct.SendGoAway()
+	time.AfterFunc(misdirectedCloseDelay, func() {
+		if c.payer.Load() == nil {
+			_ = c.Close()
+		}
+	})
 }

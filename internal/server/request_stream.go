@@ -27,6 +27,8 @@ const (
 	queuedMessageBytes = 256
 )
 
+var errUnstartedCall = newStatusError(newTimeoutRefusal())
+
 // streamRegistrar registers every unary method with a stream handler, which is the same on the wire,
 // so that a requestStream sees each request before it is buffered.
 type streamRegistrar struct{ *grpc.Server }
@@ -63,7 +65,9 @@ func wrapHandler(method grpc.StreamDesc) grpc.StreamHandler {
 			}
 			defer c.stream.endHandler()
 		}
-		c.awaitUnpaidWork(stream.Context())
+		if !c.awaitUnpaidWork(stream.Context()) {
+			return errUnstartedCall
+		}
 		wrapped := &requestStream{ServerStream: stream, caller: c, account: c.account, isClientStream: method.ClientStreams, isServerStream: method.ServerStreams}
 		defer wrapped.finishCall()
 		return method.Handler(implementation, wrapped)

@@ -43,6 +43,3 @@ func (c *caller) watchForEviction(resource tenantlimit.Resource, sizeBytes int) 
 
 // isOperator reports whether the token may administer the cluster.
 func (c *caller) isOperator() bool { return c.TenantID == 0 && c.HasScope(auth.ScopeAdmin) }
-
-// resetCall ends a call whose client does not accept its responses.
-func (c *caller) resetCall() { _ = c.connection.Close() }

@@ -166,22 +166,11 @@ func TestEachReflectionRequestAndResponseIsCharged(t *testing.T) {
 	}
 }
 
-// readingShard replaces the reads of a shard.
-type readingShard struct {
-	nodeapi.Shard
-	read func(nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure)
-}
-
-func (s readingShard) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-	done(s.read(request))
-}
-
-func replaceLeaderReads(read func(nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure)) func(*Options) {
-	return func(options *Options) {
-		if options.NodeID == 1 {
-			options.Shards = []nodeapi.Shard{readingShard{options.Shards[0], read}}
-		}
-	}
+func startFixtureWithReads(t *testing.T, read func(nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure)) *fixture {
+	return startFixtureWithReadHook(t, func(_ *fixture, request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		done(read(request))
+		return true
+	})
 }
 
 // newStoredAppend returns an append of one record, whose body is a new buffer of bufferBytes.
@@ -193,10 +182,10 @@ func newStoredAppend(offset uint64, dataBytes, bufferBytes int) record.Append {
 func TestUnreadPageDoesNotKeepTheBufferOfItsStorageRead(t *testing.T) {
 	const callCount, bufferBytes = 8, 8 << 20
 	for _, dataBytes := range []int{minAliasedBytes, 2 * smallResponseBytes, defaultReadBytes * 3 / 4} {
-		f := startFixture(t, replaceLeaderReads(func(nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure) {
+		f := startFixtureWithReads(t, func(nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure) {
 			appends := []record.Append{newStoredAppend(0, dataBytes, bufferBytes), newStoredAppend(1, defaultReadBytes, 0)}
 			return nodeapi.ReadResult{Appends: appends, EndOffset: 2, LogEpoch: mockLogEpoch}, nil
-		}))
+		})
 		c := f.dialWithoutWindow()
 		c.token = f.createToken("alpha", "read").Token
 		initialBytes := f.measureUnreservedBytes()
@@ -216,7 +205,7 @@ func TestStreamReadAboveASmallPageIsReservedBeforeItStarts(t *testing.T) {
 	const dataBytes = 1000
 	var account atomic.Pointer[tenantlimit.Account]
 	var streamVersion, readCount atomic.Uint64
-	f := startFixture(t, replaceLeaderReads(func(request nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure) {
+	f := startFixtureWithReads(t, func(request nodeapi.ReadRequest) (nodeapi.ReadResult, *fairlogv1.Failure) {
 		readCount.Add(1)
 		if reservedBytes := account.Load().GetHolder(tenantlimit.ResponseBytes).GetUsed(); request.MaxBytes > max(smallResponseBytes, reservedBytes) {
 			t.Errorf("MaxBytes = %d with a reservation of %d bytes", request.MaxBytes, reservedBytes)
@@ -231,7 +220,7 @@ func TestStreamReadAboveASmallPageIsReservedBeforeItStarts(t *testing.T) {
 			result.Appends = append(result.Appends, stored)
 		}
 		return result, nil
-	}))
+	})
 	account.Store(f.getLeaderAccount("alpha"))
 	for _, isBackward := range []bool{false, true} {
 		for recordCount, expectedReadCount := range map[uint64]uint64{0: 1, 20: 1, 500: 2} {

@@ -127,7 +127,7 @@ func (p *polledStream) trySendResults() bool {
 		return false
 	}
 	if err := a.writeTakenResults(framed.QueuingSender{Connection: p.frames}); err != nil {
-		a.closeConnection()
+		a.caller.resetCall()
 	}
 	return true
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bufio"
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,12 +19,10 @@ const (
 	// freeUnreadBytes is what gRPC buffers for a call without a reservation. It has room for one more frame of 16 KiB
 	// while a handler waits for pieceBytes, so a handler that reads always gets its data.
 	freeUnreadBytes = 2 * pieceBytes
-	// unreadTimeout is how long a connection may be stopped by a frame that has no room.
+	// unreadTimeout is how long a connection may be stopped by a frame that has no room, or by the RST_STREAM of a reset.
 	unreadTimeout       = 5 * time.Second
 	unreadRetryInterval = 20 * time.Millisecond
 )
-
-var errUnreadBytes = errors.New("a call has more unread data than its part of unread_bytes")
 
 // streamTable is the socket of a gRPC connection. It follows each call from its first frame to its last, because gRPC
 // keeps a call, and buffers a window of data for it, until its trailers are written: even if the handler has returned.
@@ -33,6 +30,7 @@ var errUnreadBytes = errors.New("a call has more unread data than its part of un
 // A read returns at most one frame, so that gRPC has handled each earlier one.
 type streamTable struct {
 	net.Conn
+	direct *directgrpc.Connection // The same as Conn.
 	source *connection
 	wakeup chan struct{}
 
@@ -53,6 +51,7 @@ type streamTable struct {
 // table.mutex protects its fields.
 type trackedStream struct {
 	table   *streamTable
+	id      uint32
 	caller  *caller
 	account *tenantlimit.Account // Of the token.
 
@@ -60,6 +59,7 @@ type trackedStream struct {
 	hasHandler     bool
 	isReleased     bool
 	handlerEndTime time.Time
+	resetTime      time.Time // Zero unless the node has reset it.
 
 	unreadBytes   int
 	reservedBytes int // Of tenantlimit.UnreadBytes, for the unreadBytes above freeUnreadBytes and windowBytes.
@@ -74,9 +74,8 @@ func newStreamTable(source *connection) *streamTable {
 	return table
 }
 
-// setSocket takes a socket with a buffer of its own.
-func (t *streamTable) setSocket(socket net.Conn) {
-	t.Conn, t.reader = socket, bufio.NewReaderSize(socket, http2frame.HeaderBytes+1)
+func (t *streamTable) setSocket(socket *directgrpc.Connection) {
+	t.Conn, t.direct, t.reader = socket, socket, bufio.NewReaderSize(socket, http2frame.HeaderBytes+1)
 }
 
 // recordHeaderBlock implements directgrpc.Config.ReportHeaderBlock.
@@ -128,21 +127,38 @@ func (t *streamTable) startFrame() error {
 			}
 			dataBytes -= 1 + int(peeked[http2frame.HeaderBytes])
 		}
+		t.selectPayer(header.GetStreamID())
 		return t.awaitRoom(header.GetStreamID(), max(dataBytes, 0))
 	default:
 	}
 	return nil
 }
 
-// awaitRoom stops the connection until dataBytes are counted for a stream.
+// selectPayer makes a stream's account pay for the reads that follow its data, instead of that of the connection's last call.
+func (t *streamTable) selectPayer(streamID uint32) {
+	if !t.source.hasSeveralPayers.Load() {
+		return
+	}
+	t.mutex.Lock()
+	s := t.streams[streamID]
+	t.mutex.Unlock()
+	if s != nil && s.account != t.source.payer.Load() {
+		t.source.setPayer(s.account, s.caller.Claims)
+	}
+}
+
+// awaitRoom stops the connection until dataBytes are counted for a stream. It resets the stream after unreadTimeout,
+// or at once if other tenants use the connection too.
 func (t *streamTable) awaitRoom(streamID uint32, dataBytes int) error {
 	var deadline time.Time
 	for blocked := t.addData(streamID, dataBytes); blocked != nil; blocked = t.addData(streamID, dataBytes) {
-		// A handler that waits for processor time will read again.
-		if now := time.Now(); deadline.IsZero() || blocked.account.GetDelay() > 0 {
+		now := time.Now()
+		if deadline.IsZero() || blocked.account.GetDelay() > 0 { // A handler that waits for processor time will read again.
 			deadline = now.Add(unreadTimeout)
-		} else if now.After(deadline) {
-			return errUnreadBytes
+		}
+		if now.After(deadline) || t.source.hasSeveralPayers.Load() {
+			t.resetCall(blocked.caller)
+			break
 		}
 		select {
 		case <-t.wakeup:
@@ -159,7 +175,7 @@ func (t *streamTable) addData(streamID uint32, dataBytes int) (blocked *trackedS
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := t.streams[streamID]
-	if s == nil { // gRPC discards the frame.
+	if s == nil || !s.resetTime.IsZero() { // gRPC discards the frame.
 		return nil
 	}
 	if missingBytes := s.unreadBytes + dataBytes - s.getCoveredBytes() - s.reservedBytes; missingBytes > 0 {
@@ -197,10 +213,8 @@ func (t *streamTable) Close() error {
 
 // addStream tracks the call of the last HEADERS frame. It runs on the goroutine that reads.
 func (t *streamTable) addStream(c *caller) {
-	if direct, ok := t.Conn.(*directgrpc.Connection); ok {
-		direct.RecordAdmittedCall()
-	}
-	s := &trackedStream{table: t, caller: c, account: c.account}
+	t.direct.RecordAdmittedCall()
+	s := &trackedStream{table: t, id: t.lastHeadersID, caller: c, account: c.account}
 	s.changeState(func() {
 		c.stream = s
 		if s.isClosed = t.streams == nil; !s.isClosed {
@@ -230,16 +244,36 @@ func (t *streamTable) hasExpiredHeaders(now time.Time) bool {
 	return startTime != nil && now.Sub(*startTime) >= handshakeTimeout
 }
 
-// hasStalledStream reports whether the client has not accepted the end of a call whose handler returned before endTime.
-func (t *streamTable) hasStalledStream(endTime time.Time) bool {
+// resetCall makes gRPC drop the call of c with its buffers, and cancel its context.
+func (t *streamTable) resetCall(c *caller) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c.stream != nil {
+		c.stream.reset()
+	}
+}
+
+// resetStalledStreams resets each call whose client has not accepted its end within sendTimeout.
+// isSocketStalled is true if the client does not even accept the reset of a stream.
+func (t *streamTable) resetStalledStreams(now time.Time) (isSocketStalled bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, s := range t.streams {
-		if !s.handlerEndTime.IsZero() && s.handlerEndTime.Before(endTime) {
-			return true
+		if !s.resetTime.IsZero() {
+			isSocketStalled = isSocketStalled || now.Sub(s.resetTime) > unreadTimeout
+		} else if !s.handlerEndTime.IsZero() && now.Sub(s.handlerEndTime) > sendTimeout {
+			s.reset()
 		}
 	}
-	return false
+	return isSocketStalled
+}
+
+// reset requires table.mutex.
+func (s *trackedStream) reset() {
+	if !s.isClosed && s.resetTime.IsZero() {
+		s.resetTime = time.Now()
+		s.table.direct.ResetStream(s.id)
+	}
 }
 
 func (s *trackedStream) getCoveredBytes() int { return freeUnreadBytes + s.windowBytes }

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A call is aborted callAbortDelay after its token has ended. If gRPC still holds it connectionCloseDelay after
-	// that, because the client does not read, its connection is closed.
+	// that, because the client does not read, it is reset.
 	callAbortDelay       = defaultTimeout
 	connectionCloseDelay = time.Second
 )
@@ -42,7 +42,7 @@ func (s *Server) sweepConnections(now time.Time) {
 			s.sweepCall(c, now)
 		}
 		swept.releaseEndedTokens(isValid)
-		if streams := swept.streams.Load(); streams != nil && (streams.hasStalledStream(now.Add(-sendTimeout)) || streams.hasExpiredHeaders(now)) {
+		if streams := swept.streams.Load(); streams != nil && (streams.resetStalledStreams(now) || streams.hasExpiredHeaders(now)) {
 			_ = swept.Close()
 		}
 	}
@@ -76,6 +76,6 @@ func (s *Server) sweepCall(c *caller, now time.Time) {
 		c.abort()
 	}
 	if age >= callAbortDelay+connectionCloseDelay && c.NodeID == 0 {
-		_ = c.connection.Close()
+		c.resetCall()
 	}
 }

@@ -343,7 +343,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 		MaxBytes: min(readBytes, t.maxBytes),
 	}
 	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
-	mode := readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived, isSingleAttempt: true}
+	mode := readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived, isArchived: position.isArchived, isSingleAttempt: true}
 	mode.isLocalOnly = !position.mayForward
 	result, failure := t.server.readPage(t.ctx, request, mode)
 	if mode.isLocalOnly && shouldForward(t.ctx, failure) {

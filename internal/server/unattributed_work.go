@@ -61,9 +61,12 @@ func (m *unattributedMeter) awaitExcess(canceled <-chan struct{}) {
 
 // chargeWork charges account, or the connection if account is the shared one.
 func (c *connection) chargeWork(account *tenantlimit.Account, work time.Duration) {
-	if account.IsShared() {
+	switch {
+	case account.IsShared():
 		c.unattributed.addWork(work)
-	} else {
+	case c.hasSeveralPayers.Load():
+		account.ChargeMultiplexed(work)
+	default:
 		account.ChargeWork(work)
 	}
 }

@@ -95,6 +95,9 @@ func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *f
 				done(nodeapi.ReadResult{}, failure)
 			case request.Stream != nil:
 				t.readStream(request, done)
+			case request.SinceTime != 0 && request.SkipsArchive &&
+				endsInArchive(t.getApplied(), logstore.BoundaryLimit{CommitTime: t.getApplied().Timeline.Cuts.FindCommitTime(request.SinceTime)}):
+				done(nodeapi.ReadResult{}, nodeapi.ArchiveSkipped)
 			case request.SinceTime != 0:
 				t.readSince(request, done)
 			default:

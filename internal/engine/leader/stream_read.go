@@ -187,6 +187,7 @@ func (r *streamRead) readAppend(step *streamReadStep, finish func()) {
 	}
 	request := nodeapi.ReadRequest{
 		LogEpoch: metadata.GetClientLogEpoch(r.tenant.record), Offset: step.location.FirstOffset, MaxBytes: 1, ReadAccount: r.request.ReadAccount,
+		SkipsArchive: r.request.SkipsArchive,
 	}
 	r.tenant.readApplied(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 		if step.failure = failure; len(result.Appends) > 0 {
@@ -228,6 +229,8 @@ func (r *streamRead) addAppends(steps []streamReadStep) {
 func (r *streamRead) handleFailure(failure *fairlogv1.Failure) {
 	selection, isTrimmed := r.request.Stream, failure.Reason == fairlogv1.Reason_OFFSET_TRIMMED
 	switch {
+	case failure == nodeapi.ArchiveSkipped:
+		r.finish(failure)
 	case len(r.result.Appends) > 0 || isTrimmed && selection.IsBackward:
 		r.finish(nil)
 	case isTrimmed && selection.FromVersion == 0: // A trim has overtaken the read.

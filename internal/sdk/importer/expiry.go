@@ -29,8 +29,6 @@ const (
 	finalMarkerTimeout = 2 * time.Second
 	// pendingMarkerInterval is the period of the marker's renewal while an append has no result.
 	pendingMarkerInterval = time.Second
-	// maxUnmarkedTime bounds the time from an import's last marker to its last append, with slack above maxUncheckedIdleTime.
-	maxUnmarkedTime = 10 * time.Second
 )
 
 // beforeAllKeys is a FirstSentTime with which a missing key is KeyExpired if the tenant has forgotten any.
@@ -83,7 +81,7 @@ func (m *Importer) checkUnstarted(ctx context.Context, firstKey client.KeyReques
 }
 
 // resumeAfterPause precedes the append of records. After a pause, it checks that the import still owns its run, and
-// renews the marker, so that the append follows one within maxUnmarkedTime.
+// renews the marker, so that the append follows one within sdk.MaxUnmarkedTime.
 func (m *Importer) resumeAfterPause(ctx context.Context, records [][]byte) error {
 	last := m.getLastAppend()
 	// The monotonic clock stops while the machine is suspended.
@@ -206,7 +204,7 @@ func (m *Importer) probeMarker(ctx context.Context, suffix string, ignoredToken 
 	return false, err
 }
 
-// hasRetainedKey reports whether the log's first maxUnmarkedTime has an append of the import whose key is still stored.
+// hasRetainedKey reports whether the log's first sdk.MaxUnmarkedTime has an append of the import whose key is still stored.
 // That finds the appends after the last marker of a killed process: once the marker has expired, the log starts after it.
 // Only appends from before format version 3 need this, because they have no append marker.
 func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
@@ -226,8 +224,8 @@ func (m *Importer) hasRetainedKey(ctx context.Context) (bool, error) {
 				break // Keys expire in order.
 			}
 		}
-		if endTime.IsZero() {
-			endTime = page.Records[0].CommitTime.Add(maxUnmarkedTime)
+		if endTime.IsZero() { // Only a node of format version 4 or earlier returns commit times, and does not end the search itself.
+			endTime = page.Records[0].CommitTime.Add(sdk.MaxUnmarkedTime)
 		}
 		if page.NextOffset >= page.EndOffset || page.Records[len(page.Records)-1].CommitTime.After(endTime) {
 			return false, nil

@@ -59,6 +59,12 @@ func (c *Call) parseHeader() bool {
 		(contentType == "application/grpc" || contentType == "application/grpc+proto") && (encoding == "" || encoding == "identity")
 }
 
+// takeHeader ends the call's reference to the fields, whose buffer the next call reuses.
+func (c *Call) takeHeader() (header Header) {
+	header, c.header = c.header, nil
+	return header
+}
+
 // SetCancel registers what a reset of the stream or the end of the connection calls, even if that has happened already.
 func (c *Call) SetCancel(cancel context.CancelFunc) {
 	c.connection.mutex.Lock()
@@ -118,7 +124,7 @@ func (c *Call) sendData(ctx context.Context, prefix []byte, reader *mem.Reader, 
 	connection.mutex.Lock()
 	defer connection.unlock()
 	for c.unsentBytes = len(prefix) + reader.Remaining() + laterBytes; c.unsentBytes > laterBytes; {
-		if err := connection.await(ctx, connection.config.SendTimeout, isReady); err != nil {
+		if err := c.awaitSendable(ctx, isReady); err != nil {
 			return err
 		} else if c.isReset {
 			return context.Canceled
@@ -137,6 +143,22 @@ func (c *Call) sendData(ctx context.Context, prefix []byte, reader *mem.Reader, 
 		connection.windowBytes, connection.withheldBytes = connection.windowBytes-sizeBytes, connection.withheldBytes+sizeBytes
 	}
 	return nil
+}
+
+// awaitSendable is Connection.await, but a timeout ends only the call if only its own window is exhausted.
+func (c *Call) awaitSendable(ctx context.Context, isReady func() bool) error {
+	connection := c.connection
+	if connection.err != nil || isReady() {
+		return connection.err
+	}
+	timeoutContext, cancel := context.WithTimeout(ctx, connection.config.SendTimeout)
+	defer cancel()
+	err := connection.await(timeoutContext, 0, isReady)
+	isOnlyStreamStalled := connection.streamWindowBytes+c.windowOffsetBytes <= 0 && connection.windowBytes > 0
+	if err != nil && ctx.Err() == nil && connection.err == nil && !isOnlyStreamStalled {
+		connection.config.Go(func() { connection.closeSocket(errSendTimeout) })
+	}
+	return err
 }
 
 // End queues the status of err, which is nil after a response. Unless the client has stopped reading, release runs

@@ -23,6 +23,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -42,7 +43,7 @@ type Config struct {
 	MaxHeaderBytes  int // The library's limit of a header list.
 	// HoldTimeout is how long a call waits for its next frame before the library gets it.
 	HoldTimeout time.Duration
-	// SendTimeout closes a connection whose client accepts no part of a direct response for that long.
+	// SendTimeout resets a direct call whose stream has no send window for that long. If the connection accepts nothing, it closes that.
 	SendTimeout time.Duration
 	// Refusal is the status of the calls that arrive while the library has too many unsent frames.
 	Refusal error
@@ -51,9 +52,9 @@ type Config struct {
 	IsDirect func(Header) bool
 	// StartCall takes a call whose request is complete. It must lead to one call of Call.End, and must not retain the Header.
 	StartCall func(*Call, Header)
-	// CheckCall gets every other call, and must not retain the Header. It returns the call's refusal, or nil to pass it to the library.
-	// If refusal is not nil, CheckCall must return it.
-	CheckCall func(call *Call, header Header, refusal error) error
+	// CheckCall gets every other call, and must not retain the Header. If it returns true, the library gets the call.
+	// Otherwise it must lead to one call of Call.End. It must do so if refusal is not nil.
+	CheckCall func(call *Call, header Header, refusal error) (isPassed bool)
 	// ReportHeaderBlock is called with true before a header block is read, and with false afterwards.
 	ReportHeaderBlock func(isUnfinished bool)
 	// ReserveBytes returns nil if the connection's client may not have byteCount more bytes of memory. Neither function may block,
@@ -81,6 +82,10 @@ type Connection struct {
 	isFlushing    bool
 	isFlushPosted bool // Config.Go has flushTask.
 	waiters       []*waiter
+
+	resetIDs        []uint32    // Of ResetStream, until the library gets them.
+	hasResets       atomic.Bool // resetIDs is not empty.
+	isAwaitingFrame bool        // The goroutine that reads is between two frames, so its read may be interrupted.
 
 	markerCount        int  // The markers in pendingSettings.
 	isWritingData      bool // The library's Write is at a DATA frame that needs the send window.

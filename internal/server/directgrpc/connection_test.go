@@ -63,6 +63,7 @@ type fixture struct {
 	*testing.T
 	freeBytes                  atomic.Int64 // For Config.ReserveBytes.
 	server                     *grpc.Server
+	connection                 atomic.Pointer[Connection]
 	unblock                    chan struct{}
 	directCount, canceledCount atomic.Int32
 
@@ -92,7 +93,8 @@ type clientStream struct {
 
 type wrappingListener struct {
 	net.Listener
-	config Config
+	config   Config
+	accepted *atomic.Pointer[Connection]
 }
 
 func (l wrappingListener) Accept() (net.Conn, error) {
@@ -100,14 +102,20 @@ func (l wrappingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewConnection(socket, l.config), nil
+	l.accepted.Store(NewConnection(socket, l.config))
+	return l.accepted.Load(), nil
 }
 
 func newTestConfig(start func(*Call, Header)) Config {
 	return Config{
 		ReadBufferBytes: 2 << 10, MaxHeaderBytes: testMaxHeaderBytes, HoldTimeout: time.Millisecond, SendTimeout: time.Minute,
 		IsDirect: func(header Header) bool { return header.GetValue(":path") == directPath }, StartCall: start,
-		CheckCall:         func(_ *Call, _ Header, refusal error) error { return refusal },
+		CheckCall: func(call *Call, _ Header, refusal error) bool {
+			if refusal != nil {
+				call.End(refusal, func() {})
+			}
+			return refusal == nil
+		},
 		ReportHeaderBlock: func(bool) {}, Go: func(task func()) { go task() },
 		ReserveBytes: func(int) func() { return nil }, Refusal: status.Error(codes.ResourceExhausted, "full"),
 	}
@@ -172,7 +180,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		listener := bufconn.Listen(1 << 12)
 		config := newTestConfig(f.startCall)
 		config.ReserveBytes = f.reserveBytes
-		go func() { _ = f.server.Serve(wrappingListener{listener, config}) }()
+		go func() { _ = f.server.Serve(wrappingListener{listener, config, &f.connection}) }()
 		f.socket = must(listener.Dial())
 		defer time.Sleep(time.Minute)
 		defer f.server.Stop()
@@ -592,5 +600,42 @@ func TestStatusMessageEscapesOnlyWhatTheProtocolRequires(t *testing.T) {
 	fields := must(hpack.NewDecoder(0, nil).DecodeFull(encodeStatus(status.Error(codes.Aborted, "a, b/c; d? #100% é\n"))))
 	if actual, expected := Header(fields).GetValue("grpc-message"), "a, b/c; d? #100%25 %C3%A9%0A"; actual != expected {
 		t.Errorf("grpc-message = %q, expected %q", actual, expected)
+	}
+}
+
+func TestStreamWithoutAWindowIsResetAlone(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.growWindow(0, 1<<20)
+		stalled := f.call(directPath, 1<<20)
+		time.Sleep(time.Minute + time.Second)
+		f.settle()
+		expectEqual(f, "status", stalled.status, http2.ErrCodeCancel.String())
+		f.expectResponse(f.call(directPath, 1), 1)
+	})
+}
+
+func TestResetStreamEndsOnlyThatCall(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.growWindow(0, 1<<20)
+		unread, running, other := f.call(libraryPath, 1<<20), f.call(libraryPath, blockedSize), f.call(libraryPath, blockedSize)
+		for _, s := range []*clientStream{unread, running} {
+			f.connection.Load().ResetStream(s.id)
+			f.settle()
+			expectEqual(f, "status", s.status, http2.ErrCodeInternal.String())
+		}
+		expectEqual(f, "canceled calls", f.canceledCount.Load(), 1)
+		expectEqual(f, "status of the other call", other.status, "")
+		f.expectResponse(f.call(libraryPath, 1), 1)
+		f.expectResponse(f.call(directPath, 1), 1)
+	})
+}
+
+func TestSettingsPassOnOneWindowSize(t *testing.T) {
+	frames := bytes.NewBufferString(http2.ClientPreface)
+	must(0, http2.NewFramer(frames, nil).WriteSettings(slices.Repeat([]http2.Setting{{ID: http2.SettingInitialWindowSize}, {ID: http2.SettingInitialWindowSize, Val: 7}}, 1000)...))
+	passed, _ := io.ReadAll(NewConnection(recordedSocket{input: frames}, newTestConfig(nil)))
+	frame := must(http2.NewFramer(nil, bytes.NewReader(passed[len(http2.ClientPreface):])).ReadFrame()).(*http2.SettingsFrame)
+	if frame.NumSettings() != 1 || frame.Setting(0).Val != 7 {
+		t.Errorf("the library got %d settings, of which the first is %v, expected only the window size 7", frame.NumSettings(), frame.Setting(0))
 	}
 }

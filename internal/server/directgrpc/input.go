@@ -55,9 +55,14 @@ type input struct {
 // Read returns the client's frames that are for the library, and serves the others meanwhile.
 func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 	for c.queued == nil && c.passedBytes == 0 && err == nil {
-		if c.unmarkedCount >= framesPerMarker {
+		switch {
+		case c.hasResets.Load():
+			c.passResets()
+		case c.unmarkedCount >= framesPerMarker:
 			err = c.pacePassedFrames()
-		} else {
+		case c.reader.Buffered() < http2frame.HeaderBytes:
+			err = c.awaitFrame()
+		default:
 			err = c.handleFrame()
 		}
 	}
@@ -78,21 +83,33 @@ func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 	return byteCount, err
 }
 
-func (c *Connection) handleFrame() error {
-	hasDeadline := len(c.held) > 0 && c.reader.Buffered() < http2frame.HeaderBytes
-	if hasDeadline {
+// awaitFrame returns once a frame's header is buffered, the held calls have timed out, or ResetStream has been called.
+func (c *Connection) awaitFrame() (err error) {
+	if len(c.held) > 0 {
 		_ = c.SetReadDeadline(time.Now().Add(c.config.HoldTimeout)) // A closed socket fails the read too.
 	}
-	peeked, err := c.reader.Peek(http2frame.HeaderBytes)
-	if hasDeadline {
+	if !c.setAwaitingFrame(true) {
+		_, err = c.reader.Peek(http2frame.HeaderBytes)
+	}
+	if hasResets := c.setAwaitingFrame(false); hasResets || len(c.held) > 0 {
 		if _ = c.SetReadDeadline(time.Time{}); os.IsTimeout(err) {
 			c.passHeldCalls()
 			return nil
 		}
 	}
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (c *Connection) setAwaitingFrame(isAwaiting bool) (hasResets bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isAwaitingFrame = isAwaiting
+	return c.hasResets.Load()
+}
+
+// handleFrame requires a buffered header.
+func (c *Connection) handleFrame() error {
+	peeked, _ := c.reader.Peek(http2frame.HeaderBytes)
 	header := http2frame.Header(peeked)
 	if c.hasSettings = c.hasSettings || header.GetType() == http2.FrameSettings; !c.hasSettings {
 		return fmt.Errorf("the first frame is %v, expected SETTINGS", header.GetType())
@@ -172,7 +189,7 @@ func (c *Connection) readHeaderBlock() error {
 		refusal = c.config.Refusal
 	}
 	if refusal != nil {
-		call.End(c.config.CheckCall(call, call.header, refusal), func() {})
+		c.config.CheckCall(call, call.takeHeader(), refusal)
 		c.fields = c.fields[:firstIndex]
 		return nil
 	}
@@ -211,11 +228,11 @@ func (c *Connection) decodeFields() (first http2.FrameHeader, blockBytes int, er
 // passHeldCalls queues what has arrived of each held call for the library, unless the call is refused.
 func (c *Connection) passHeldCalls() {
 	for _, call := range c.held {
-		if refusal := c.config.CheckCall(call, call.header, call.header.validate()); refusal != nil {
-			call.End(refusal, func() {})
+		header := call.takeHeader()
+		if !c.config.CheckCall(call, header, header.validate()) {
 			continue
 		}
-		for _, field := range call.header {
+		for _, field := range header {
 			_ = c.encoder.WriteField(field)
 		}
 		queued := c.addPassedFrame()
@@ -258,10 +275,9 @@ func (c *Connection) handleData(frame *http2.DataFrame, heldIndex int) {
 		c.passHeldCalls()
 		return
 	}
-	header := call.header
-	call.header, c.answersPings = nil, true
+	c.answersPings = true
 	c.removeHeldCalls(heldIndex, heldIndex+1)
-	c.config.StartCall(call, header)
+	c.config.StartCall(call, call.takeHeader())
 }
 
 func (c *Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame, heldIndex int) {

@@ -190,6 +190,10 @@ func (c *Connection) queueLibraryFrames(frames []byte) error {
 	switch {
 	case isSettingsAck:
 		c.clientSettings, c.pendingSettings = c.pendingSettings[0], c.pendingSettings[1:]
+	case header.GetType() == http2.FrameRSTStream: // Only passResets causes PROTOCOL_ERROR, after which a client may avoid the connection.
+		if payload := output.Bytes()[output.Len()-header.GetLength():]; http2.ErrCode(binary.BigEndian.Uint32(payload)) == http2.ErrCodeProtocol {
+			binary.BigEndian.PutUint32(payload, uint32(http2.ErrCodeInternal))
+		}
 	case header.GetType() == http2.FrameGoAway: // A client repeats each call above the last stream ID as unprocessed.
 		payload := output.Bytes()[output.Len()-header.GetLength():]
 		binary.BigEndian.PutUint32(payload, max(binary.BigEndian.Uint32(payload), c.lastCallID))

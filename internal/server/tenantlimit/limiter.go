@@ -149,7 +149,7 @@ func (l *Limiter) GetAnonymousAccount() *Account { return l.anonymous }
 func (l *Limiter) GetFrameAccount() *Account { return l.frames }
 
 // GetUnattributedAccount returns the account that pays for a connection of the shared account whose frames and requests
-// mostly have no valid tenant.
+// mostly have no valid tenant, and for the excess in Account.AwaitMultiplexed.
 func (l *Limiter) GetUnattributedAccount() *Account { return l.unattributed }
 
 // GetHandshakeAccount returns the account that pays for new connections.

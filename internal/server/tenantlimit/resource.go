@@ -25,6 +25,9 @@ const (
 	Calls
 	Reads          // Running reads, whose size is not yet known.
 	ForwardedReads // They can wait for an election, or for a node that is forwarding to this one.
+	// A read that can wait for the bucket holds one of these instead, so that it delays no read of local records.
+	ArchivedReads
+	ForwardedArchivedReads
 	TailPositions
 	RemoteWatches
 	resourceCount
@@ -46,19 +49,21 @@ func (l *Limiter) createPools() {
 		name     string
 		capacity int
 	}{
-		AppendBytes:    {"append_bytes", 2 * tenthBytes},
-		KeyChecks:      {"key_checks", 8 * roundWork},
-		MessageBytes:   {"message_bytes", 2 * tenthBytes},
-		BulkBytes:      {"bulk_bytes", 3 * tenthBytes},
-		UnreadBytes:    {"unread_bytes", tenthBytes},
-		ResponseBytes:  {"response_bytes", 3 * tenthBytes / 2},
-		DeliveryBytes:  {"delivery_bytes", tenthBytes / 2},
-		Connections:    {"connections", l.options.ConnectionCount},
-		Calls:          {"calls", l.options.CallCount},
-		Reads:          {"reads", 256},
-		ForwardedReads: {"forwarded_reads", 32},
-		TailPositions:  {"tail_positions", 1 << 18},
-		RemoteWatches:  {"remote_watches", 1024},
+		AppendBytes:            {"append_bytes", 2 * tenthBytes},
+		KeyChecks:              {"key_checks", 8 * roundWork},
+		MessageBytes:           {"message_bytes", 2 * tenthBytes},
+		BulkBytes:              {"bulk_bytes", 3 * tenthBytes},
+		UnreadBytes:            {"unread_bytes", tenthBytes},
+		ResponseBytes:          {"response_bytes", 3 * tenthBytes / 2},
+		DeliveryBytes:          {"delivery_bytes", tenthBytes / 2},
+		Connections:            {"connections", l.options.ConnectionCount},
+		Calls:                  {"calls", l.options.CallCount},
+		Reads:                  {"reads", 256},
+		ForwardedReads:         {"forwarded_reads", 32},
+		ArchivedReads:          {"archived_reads", 256},
+		ForwardedArchivedReads: {"forwarded_archived_reads", 32},
+		TailPositions:          {"tail_positions", 1 << 18},
+		RemoteWatches:          {"remote_watches", 1024},
 	} {
 		created := &l.pools[resource]
 		created.Pool, created.name = fairpool.New(described.capacity), described.name

@@ -24,7 +24,8 @@ const (
 	TextByteWork   = 40 * time.Nanosecond  // A byte of a query, or of JSON other than plain records.
 	ByteWork       = 2 * time.Nanosecond
 
-	ResponseByteWork = 10 * time.Nanosecond // A byte of a response other than a page, which has many small fields.
+	UnstartedCallWork = 20 * time.Microsecond // A call that ends before its handler starts.
+	ResponseByteWork  = 10 * time.Nanosecond  // A byte of a response other than a page, which has many small fields.
 
 	// Admission charges only for what it stores. UnstoredWork is the price of an append that the engine refuses or finds
 	// to be a duplicate, perhaps after a disk read. RefusalWork is that of one which does not reach the engine,
@@ -40,7 +41,7 @@ const workBurstTime = 20 * time.Millisecond
 // maxStartedWorkDelay is the delay up to which work that has started continues, so that it precedes new work.
 const maxStartedWorkDelay = workBurstTime / 4
 
-// maxMultiplexedDelay is the delay above which a tenant stops a connection that other tenants use too.
+// maxMultiplexedDelay is the delay up to which a tenant pays for the reads of a connection that other tenants use too.
 const maxMultiplexedDelay = 250 * time.Millisecond
 
 // workMeter is a token bucket of processor time, kept as the time at which its debt is paid.
@@ -131,13 +132,23 @@ func (a *Account) AwaitDecoding(canceled <-chan struct{}, work time.Duration) {
 	}
 }
 
-// AwaitMultiplexed is AwaitWork for a connection that other tenants use too. The tenant's calls wait for themselves,
-// so it waits only for a debt that they did not prevent, such as that of frames and refused calls.
+// AwaitMultiplexed is AwaitWork for a connection that other tenants use too. The tenant's calls wait for themselves, so the
+// connection never waits for its debt. Above maxMultiplexedDelay, as with a flood of frames or of calls that end before
+// they start, the unattributed account pays and paces the connection.
 func (a *Account) AwaitMultiplexed(canceled <-chan struct{}, work time.Duration) {
 	if a.meter.getDelay() <= maxMultiplexedDelay {
 		a.ChargeWork(work)
 	} else {
-		a.AwaitWork(canceled, work)
+		a.limiter.unattributed.AwaitWork(canceled, work)
+	}
+}
+
+// ChargeMultiplexed is AwaitMultiplexed without the wait.
+func (a *Account) ChargeMultiplexed(work time.Duration) {
+	if a.meter.getDelay() <= maxMultiplexedDelay {
+		a.ChargeWork(work)
+	} else {
+		a.limiter.unattributed.ChargeWork(work)
 	}
 }
 
