@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,23 +105,14 @@ func TestEndedCallsAreCountedUntilTheirResponsesAreWritten(t *testing.T) {
 	waitForReservations(0)
 
 	capacity := f.leader.getCapacity(tenantlimit.UnreadBytes)
-	var isReset atomic.Bool
-	go func() {
-		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
-			if reset, ok := frame.(*http2.RSTStreamFrame); ok && reset.ErrCode == http2.ErrCodeInternal {
-				isReset.Store(true)
-			}
-		}
-	}()
-	for index := 0; index < capacity/streamWindowBytes && !isReset.Load(); index++ {
+	for range capacity / streamWindowBytes {
 		c.startCall(fairlogv1.LogService_Upload_FullMethodName, false)
 		c.sendData(c.nextStreamID-2, streamWindowBytes-pieceBytes)
 		if actual := f.leader.getUsed(tenantlimit.UnreadBytes); actual > capacity/4+pieceBytes {
 			t.Fatalf("unread_bytes = %d, expected at most a quarter of %d", actual, capacity)
 		}
 	}
-	f.waitUntil("the call without room is reset", isReset.Load)
-	must(0, c.socket.Close())
+	f.waitUntil("the connection is closed", func() bool { return account.GetHolder(tenantlimit.Connections).GetUsed() == 0 })
 	f.waitUntilReleased()
 }
 

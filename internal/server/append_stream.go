@@ -47,6 +47,7 @@ type appendStream struct {
 
 	mutex           sync.Mutex
 	completed       []*streamAppend
+	failureBytes    int // Of the failures in completed.
 	refusals        []streamRefusal
 	unansweredCount int   // Appends that were accepted and whose result is not sent.
 	readingEnded    bool  // No further append is accepted.
@@ -85,7 +86,7 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 	if a.result = result; a.isByName {
 		a.result.Failure = convertStaleNameFailure(result.Failure)
 	}
-	stream := a.stream
+	stream, failureBytes := a.stream, a.result.Failure.SizeVT()
 	stream.mutex.Lock()
 	if stream.closed {
 		stream.mutex.Unlock()
@@ -94,6 +95,7 @@ func (a *streamAppend) CompleteAppend(_ *nodeapi.Append, result nodeapi.AppendRe
 		return
 	}
 	stream.completed = append(stream.completed, a)
+	stream.failureBytes += failureBytes
 	isFirst := len(stream.completed) == 1
 	stream.mutex.Unlock()
 	if isFirst && stream.polled != nil {
@@ -201,14 +203,14 @@ func (a *appendStream) dropLargeBuffers() {
 }
 
 // takeResults requires sendMutex. For a worker of the streamPoller, it takes nothing and returns false unless the results
-// are few and the stream continues.
+// are few and small, and the stream continues.
 func (a *appendStream) takeResults(isWorker bool) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if isWorker && (a.readingEnded || len(a.refusals) > 0 || len(a.completed) > maxPolledResultCount) {
+	if isWorker && (a.readingEnded || len(a.refusals) > 0 || len(a.completed) > maxPolledResultCount || a.failureBytes > maxPolledBytes) {
 		return false
 	}
-	a.takenCompleted, a.completed = a.completed, a.takenCompleted[:0]
+	a.takenCompleted, a.completed, a.failureBytes = a.completed, a.takenCompleted[:0], 0
 	a.takenRefusals, a.refusals = a.refusals, a.takenRefusals[:0]
 	a.unansweredCount -= len(a.takenCompleted) + len(a.takenRefusals)
 	return true

@@ -15,7 +15,7 @@ import (
 // A few workers serve the small messages and results of all framed streams. They never wait. A stream's own two goroutines
 // get everything else: a large message, a ping, a debt, a refusal, a full socket or the end. See journal/polled-streams.md.
 const (
-	// maxPolledBytes is what a worker reads of a stream in one turn.
+	// maxPolledBytes is what a worker reads of a stream in one turn, and the most that it writes of failures.
 	maxPolledBytes = 8 << 10
 	// maxPolledResultCount is what a worker writes to a stream in one turn.
 	maxPolledResultCount = maxSubmittedAppends

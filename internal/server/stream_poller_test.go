@@ -162,3 +162,19 @@ func TestPolledStreamOfATenantInDebtWaits(t *testing.T) {
 		t.Errorf("received %d bytes, expected no result", byteCount)
 	}
 }
+
+func TestWorkerLeavesResultsThatCanExceedTheBacklogToTheSender(t *testing.T) {
+	for messageBytes, expected := range map[int]bool{100: true, connectionBytes / 4: false} {
+		stream := &appendStream{sendWakeup: make(chan struct{}, 1)}
+		for range 8 {
+			(&streamAppend{stream: stream}).CompleteAppend(nil, nodeapi.AppendResult{Failure: newInvalidArgument("%s", strings.Repeat("x", messageBytes))})
+		}
+		if actual := stream.takeResults(true); actual != expected {
+			t.Errorf("a worker takes failures of %d bytes = %t, expected %t", messageBytes, actual, expected)
+		}
+		stream.takeResults(false)
+		if (&streamAppend{stream: stream}).CompleteAppend(nil, nodeapi.AppendResult{}); !stream.takeResults(true) {
+			t.Errorf("a worker does not take the result after failures of %d bytes", messageBytes)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	unreadTimeout       = 5 * time.Second
 	unreadRetryInterval = 20 * time.Millisecond
 )
+
+var errUnreadBytes = errors.New("a call has more unread data than its part of unread_bytes")
 
 // streamTable is the socket of a gRPC connection. It follows each call from its first frame to its last, because gRPC
 // keeps a call, and buffers a window of data for it, until its trailers are written: even if the handler has returned.
@@ -147,18 +150,19 @@ func (t *streamTable) selectPayer(streamID uint32) {
 	}
 }
 
-// awaitRoom stops the connection until dataBytes are counted for a stream. It resets the stream after unreadTimeout,
-// or at once if other tenants use the connection too.
+// awaitRoom stops the connection until dataBytes are counted for a stream. If other tenants use it too, it resets the stream instead.
 func (t *streamTable) awaitRoom(streamID uint32, dataBytes int) error {
 	var deadline time.Time
 	for blocked := t.addData(streamID, dataBytes); blocked != nil; blocked = t.addData(streamID, dataBytes) {
-		now := time.Now()
-		if deadline.IsZero() || blocked.account.GetDelay() > 0 { // A handler that waits for processor time will read again.
-			deadline = now.Add(unreadTimeout)
-		}
-		if now.After(deadline) || t.source.hasSeveralPayers.Load() {
+		if t.source.hasSeveralPayers.Load() {
 			t.resetCall(blocked.caller)
-			break
+			return nil
+		}
+		// A handler that waits for processor time will read again.
+		if now := time.Now(); deadline.IsZero() || blocked.account.GetDelay() > 0 {
+			deadline = now.Add(unreadTimeout)
+		} else if now.After(deadline) {
+			return errUnreadBytes
 		}
 		select {
 		case <-t.wakeup:
