@@ -4,6 +4,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
@@ -72,4 +73,27 @@ func TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged(t *testing.T) {
 	}
 	actual := payer.GetTotalWork()
 	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected most of %v", actual, 3000*tenantlimit.CallWork)
+}
+
+func TestFloodAboveTwoPartsDoesNotStopAPooledConnection(t *testing.T) {
+	f := startFixture(t)
+	flooder := f.getLeaderAccount("alpha")
+	flooder.ChargeWork(24 * time.Hour)
+	flooder.ChargeMultiplexed(24 * time.Hour)
+	hasRead := make(chan struct{})
+	go func() {
+		flooder.AwaitMultiplexed(t.Context().Done(), tenantlimit.SocketReadWork)
+		close(hasRead)
+	}()
+	isStopped := false
+	f.waitUntil("the socket is read or waits", func() bool {
+		select {
+		case <-hasRead:
+			return true
+		default:
+			isStopped = f.leader.limiter.GetDelayedCount() > 0
+			return isStopped
+		}
+	})
+	knownissue.ExpectFailure(t, "pooled-flood-above-two-parts", isStopped, "the connection waits = %t, expected false", isStopped)
 }

@@ -7,5 +7,7 @@ and computed its size from `next_offset`, within 13 bytes in 3 of 3 cases. No co
 
 **Change.** Only the documentation: docs/security.md and the changelog name the sizes. The search still reveals them, and no test covers that.
 
+Since [the node ends the search](append-token-reads-commit-times.md), a page that reaches beyond the log's first 10 s does not show its end in `next_offset`. The offset of its last record still does.
+
 **Considered, not built.** The search already ignores `max_bytes`. A random page size only adds noise that repeated searches average out.
 Hiding the page's end needs an opaque cursor, or a request whose work is not bounded by a page.

@@ -1,0 +1,34 @@
+# Charge input first, reserve responses, and end only the faulty call
+
+Models that tested 2c5a5ba7 found 15 ways for a client to exceed a limit or to disturb other tenants. They have three causes.
+
+| Cause | Invariant | Where |
+|---|---|---|
+| grpc-go and `http.ServeMux` answered requests before admission | They get only valid input, and each request is charged by its size. A refusal has a small size | `directgrpc.Header.validate`, `checkLibraryCall`, `refuseUncleanPaths`, `payForAnonymousRead` |
+| Only pages had a reservation | A call keeps a small constant reachable, and reserves the rest until it is written | `requestStream.SendMsg`, `reserveResponse`, `detachAppends` |
+| The node could only close a connection | A call's fault resets its stream | `caller.resetCall` |
+
+The tests take their cases from the service descriptions, the routes and the frame types, so a new method or route is tested without an edit.
+They assert charged work, reserved bytes and the live heap. Each failed when its part of the change was removed.
+
+## Options
+
+All but the last were judged by reading, and not built.
+
+| Option | Decision |
+|---|---|
+| Admit every call in `directgrpc`, and let the tap handler look the result up | No. grpc-go can drop a call before the tap handler, which would leak its reservations, and the context must derive from its own. The token is looked up twice instead |
+| Let a large response wait for its reservation | No. It exists already, so the waiting ones would be unbounded. It tries `response_bytes`, then `message_bytes`, and is otherwise refused |
+| Limit each field that a response can repeat | No. The next method would add another |
+| Send `RST_STREAM` to both sides | No. grpc-go's queued frames would follow it, and the reservation would end while its writer still has the buffers |
+| Give grpc-go a `WINDOW_UPDATE` of 0 bytes | Yes. That is a stream error, so it drops the stream and writes the reset in order. `directgrpc` changes the code to `INTERNAL_ERROR`, because Go's HTTP/2 client avoids a connection after `PROTOCOL_ERROR` |
+
+## The cost for an ordinary append
+
+@@COST@@
+
+## Not covered
+
+- A response is unreserved while its handler builds it. `/metrics` and the profiles have no reservation, and need a token for all tenants.
+- With a valid token, a byte of an HTTP body costs 2 ns even in chunks of one byte.
+- A tenant's tails can fill its own part of `calls`.
