@@ -239,6 +239,7 @@ type Failure struct {
 	// The log's current epoch, with start_offset or end_offset.
 	LogEpoch uint64 `protobuf:"varint,11,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// With VERSION_MISMATCH: the version of each stream in expected_versions.
+	// The status of a unary Append has up to 2.5 KiB of them, those that differ first.
 	CurrentVersions map[string]uint64 `protobuf:"bytes,12,rep,name=current_versions,json=currentVersions,proto3" json:"current_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With GENERATION_MISMATCH: the consumer's generation, or 0 if it does not exist.
 	CurrentGeneration *uint64 `protobuf:"varint,13,opt,name=current_generation,json=currentGeneration,proto3,oneof" json:"current_generation,omitempty"`

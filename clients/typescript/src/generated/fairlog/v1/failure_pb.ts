@@ -83,6 +83,7 @@ export type Failure = Message<"fairlog.v1.Failure"> & {
 
   /**
    * With VERSION_MISMATCH: the version of each stream in expected_versions.
+   * The status of a unary Append has up to 2.5 KiB of them, those that differ first.
    *
    * @generated from field: map<string, uint64> current_versions = 12;
    */
