@@ -31,8 +31,8 @@ func (s *Server) checkRecipient(header callHeader, isTokenValid bool) (failure *
 	default:
 		return nil
 	}
-	if !header.source.isMisdirected.Swap(true) {
-		time.AfterFunc(misdirectedCloseDelay, func() { header.source.endMisdirected(isTokenValid) })
+	if source := header.source; !source.isMisdirected.Swap(true) {
+		time.AfterFunc(misdirectedCloseDelay, func() { source.endMisdirected(isTokenValid) })
 	}
 	return failure
 }
