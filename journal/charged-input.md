@@ -25,7 +25,18 @@ All but the last were judged by reading, and not built.
 
 ## The cost for an ordinary append
 
-@@COST@@
+One client sent sequential appends to the server with a mock engine, in one process on 4 cores of a machine that other jobs overloaded.
+The builds alternated, for three runs of 10,000 calls each. The processor time includes the client.
+
+| Append | Processor time in µs, before | After | Allocations | Charged work in µs |
+|---|---|---|---|---|
+| Unary gRPC, 1 KB | 205, 185, 162 | 204, 166, 149 | 114, unchanged | 87.5, then 87.6 |
+| Unary gRPC, 20 KB, through grpc-go | 376, 393, 375 | 368, 389, 384 | 172, then 173 | 130.6, unchanged |
+| HTTP, 1 byte | 178, 201, 141 | 195, 208, 196 | 114, unchanged | 54.6, unchanged |
+
+The noise exceeds any difference for gRPC. HTTP was slower in these pairs, and in two of three earlier ones. Its only new step is the check of the path, and a quiet machine has not settled that.
+The SDKs' streams were not measured: they get one addition for each result.
+A first version allocated once more for each call, because a closure captured the grown `callHeader` by reference.
 
 ## Not covered
 

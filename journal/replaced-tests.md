@@ -784,3 +784,15 @@ A leader now [uploads again](archive-gaps.md) the appends of a missing segment. 
 | `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | Waits for the eviction of the record that the copy lacks. The assertions are the same |
 | `TestBootHistoryIsBoundedAndKeepsReplayedEpochs` | Expects one more boot: the one that has written |
 | The users of `expectNoCopyAtEraseTime` | The archive must confirm within the same 20 s, and the bucket is checked then too. `erase_time` gets 60 s more, because a node that has just erased a moved replica pauses by design. With the earlier archiver, that failed 5 of 30 script seeds |
+
+## Input that precedes admission
+
+The node now [refuses invalid headers itself, and resets single calls](charged-input.md). No other model has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `TestUnusualCallsGoToTheLibrary` | Now `TestUnusualCallsAreNotDirect`. A header list above the limit gets the status `INTERNAL` instead of a reset |
+| `TestManyRefusalsBeforeAWindowUpdateKeepTheConnection` | A tap handler refuses its calls, because an invalid binary header no longer reaches the library. The assertions are the same |
+| `TestParseTimeout` | A timeout that overflows is valid, as in the library, and gives the largest duration |
+| `TestDataOfAStreamThatIsNoLongerReadIsReserved` | Expects the end of the call, not of the connection. `TestConnectionThatAcceptsNoResetIsClosed` has the closure |
+| `TestImportScanGivesAnAppendTokenOnlyTheKeyOfItsImport` | It required commit times, and now forbids them |
