@@ -750,6 +750,8 @@ A model that wrote none of them read these changes. It ran no mutation, and its 
 | Single checks of `status` for a problem | They poll, as the other 22 did |
 | `waitForLog`, `waitForProblem` | Stricter: they ignore the log of earlier processes |
 | `TestAppendStreamLeavesTheWrongNodeOrCluster` and three tests of the usage history | `runInOneTerm` repeats their step if the leader has changed, and they then check the last results once |
+| `TestUsageIsExactUntilItsLeaderCrashes` | Always makes two transfers. It permits `incomplete` without an outage only if the group has had another term, as after a pause of its leader |
+| `TestAppendReturnsToARestartedLeaderWithoutALookup` | Blocks the lookups instead of counting them, because the count included late ones of the previous search |
 | `TestVersion4ArchiveIsRestored` | Its fixture is now that of 2c5a5ba7, which has no consumers. `consumers_archive_test.go` restores those |
 
 A model that wrote none of them read these changes. Its verdicts are model-labelled, and only the first rests on a mutation.

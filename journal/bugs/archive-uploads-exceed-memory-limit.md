@@ -1,0 +1,18 @@
+# Uploads of large appends exceeded the memory limit
+
+**Found by** a model that tested sizes.
+
+**Symptom.** With `--memory-limit 256MiB`, imports of 16 MiB appends beside an archive took the leader to 337 MiB. A cgroup of that size killed up to all three nodes, with no fault.
+
+**Cause.** An upload reserved at most 2 MiB there, and four could run. But an object takes a whole append, which was read into a new buffer, copied to the pending block, and compressed into a growing object: about 200 MiB against a budget of 8.
+
+**Fix.** A read for an upload allocates no append above 1 MiB, and reports its size instead. The upload then reserves its buffer and the object's growth from one budget of all shards, which admits a larger reservation only alone.
+The append is compressed from that buffer. An upload reserves once, so it never waits while it holds memory of that budget: a larger append, or one that does not fit the object, starts the next object.
+
+The budget is the archive's own. With one for all background work, a silent bucket would keep the memory that sorts need.
+
+**Cost.** At 256 MiB a node uploads one large append at a time. Each such append is planned twice. Objects end before a large append instead of after it.
+
+**Not covered.** Redactions, and the copies of a move of the archive, hold one whole object each without this reservation.
+
+**Test.** `TestNodeUploadsOneOversizedAppendAtATime`, with 1 and 16 shards.
