@@ -48,6 +48,8 @@ Turns in a probe for all point backlogs, and ignoring the sample of a shard with
 |---|---|---|---|---|---|
 | Seeds | 0 | 5 | 2 | 2 | 1 |
 
+With five shards, 2 of 12 seeds miss it in the fourth and fifth second, with 20.2 and 29.8 ms; the others have 13 to 19. Seed 1 had 14 until a response of the metadata leader grew by four bytes.
+
 The load starts before the first probe, and the least rates of three leaders, 64 MB/s, exceed the disk. A trace of the worst run, with two shards, showed this:
 
 - The floods stayed within their shares: 20 MB/s passed the in-share bands, against 2 with one shard. Their fair rate stayed at 2.4 MB/s, above what they got, because a shard's few floods often have no backlog.

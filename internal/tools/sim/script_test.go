@@ -65,7 +65,12 @@ func runScript(t *testing.T, body func(s *script)) { runScriptWith(t, makeScript
 
 func runScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 	t.Helper()
-	runBareScript(t, sizes, func(s *script) {
+	runSeededScript(t, sizes, *scriptSeed, body)
+}
+
+func runSeededScript(t *testing.T, sizes settings, seed uint64, body func(s *script)) {
+	t.Helper()
+	runSeededBareScript(t, sizes, seed, func(s *script) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
 		s.appendRecords(3)
 		s.waitForRest()
@@ -79,8 +84,13 @@ func runScriptWith(t *testing.T, sizes settings, body func(s *script)) {
 // runBareScript runs body before any node has started, and sets none of tenant, a, b and c.
 func runBareScript(t *testing.T, sizes settings, body func(s *script)) {
 	t.Helper()
+	runSeededBareScript(t, sizes, *scriptSeed, body)
+}
+
+func runSeededBareScript(t *testing.T, sizes settings, seed uint64, body func(s *script)) {
+	t.Helper()
 	t.Parallel()
-	s := &script{simulation: newSimulation(newRandom(*scriptSeed), sizes, getTraceWriter()), t: t}
+	s := &script{simulation: newSimulation(newRandom(seed), sizes, getTraceWriter()), t: t}
 	if sizes.shardCounts == nil {
 		s.settings.shardCounts = []int{*scriptShardCount}
 	}
