@@ -191,6 +191,7 @@ func (s *Shard) Tick(now time.Duration) {
 	s.TickUploads(now)
 	s.publishMoveCount()
 	s.Indexes.Logs.SetCopiesUrgent(slices.ContainsFunc(s.groups, (*Group).needsSnapshotToCommit))
+	s.Indexes.Logs.SetFeedsCatchUp(slices.ContainsFunc(s.peers.ListPeers(), func(p *peers.Peer) bool { return s.isCatchUpLimitedByDisk(p.ID) }))
 	s.Copies.Tick()
 	s.Archiver.Tick(now)
 	s.tickScheduler(now)

@@ -33,9 +33,21 @@ type sortDemand struct {
 // appends, even of those that are about to expire.
 func (s *Store) SetCopiesUrgent(isUrgent bool) { s.maintenance.hasUrgentCopies = isUrgent }
 
+// SetFeedsCatchUp states whether a peer's catch-up waits for this disk.
+func (s *Store) SetFeedsCatchUp(feedsCatchUp bool) { s.maintenance.feedsCatchUp = feedsCatchUp }
+
 // refuseDemand lets the waiting reads proceed, because no compaction will sort their appends.
 func (d *sortDemand) refuseDemand(now time.Duration) {
 	*d = sortDemand{refusedUntil: now + sortDemandLifetime}
+}
+
+// chooseSortPriority returns the priority of a run's sort. While reads depend on sorted appends, a skipped run would be
+// compacted at that priority anyway, after a further read. Only a catch-up is worth that.
+func (s *Store) chooseSortPriority() ioscheduler.Priority {
+	if s.loop.Now() < s.maintenance.sortsOverdueUntil && !s.maintenance.feedsCatchUp {
+		return ioscheduler.OverdueMerge
+	}
+	return ioscheduler.Sort
 }
 
 // findScatteredPosition returns the first WAL position of batches if they are scattered, or noPosition.
@@ -71,7 +83,10 @@ func (r *readScheduler) awaitSort(request *readRequest) bool {
 	if now >= demand.expiresAt || position < demand.position {
 		demand.position = position
 	}
-	demand.expiresAt, request.sortDeadline = now+sortDemandLifetime, cmp.Or(request.sortDeadline, now+sortTimeout)
+	if demand.expiresAt = now + sortDemandLifetime; s.maintenance.hasOtherTask {
+		return false
+	}
+	request.sortDeadline = cmp.Or(request.sortDeadline, now+sortTimeout)
 	if s.maintenance.timerNumber != 0 {
 		s.planMaintenance()
 	}

@@ -154,7 +154,7 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 // getStepDelay implements delayedTask.
 func (c *compaction) getStepDelay(s *Store) time.Duration {
 	const yieldTime = 50 * time.Millisecond // Sorts that never end still leave it about 5 MB/s.
-	if c.yieldsToSorts && !s.maintenance.hasUrgentCopies && s.ioScheduler.HasJobs(ioscheduler.Sort) {
+	if c.yieldsToSorts && !s.maintenance.hasUrgentCopies && s.options.Siblings.hasSorts() && s.ioScheduler.IsCongested() {
 		return yieldTime
 	}
 	return 0

@@ -14,6 +14,7 @@ import (
 type maintenanceState struct {
 	isStarted           bool
 	isSpaceLow          bool
+	feedsCatchUp        bool
 	hasUrgentCopies     bool
 	isPunchingRequested bool
 	writtenBytes        uint64
@@ -22,6 +23,10 @@ type maintenanceState struct {
 	unsortedReadCount int
 	readPosition      uint64
 	demand            sortDemand
+	// hasOtherTask is set from a plan that does not serve readers until the next plan or timer. Such a task can be slow.
+	hasOtherTask bool
+	// sortsOverdueUntil is a minute, by default, after the last plan of a compaction that reads have waited for.
+	sortsOverdueUntil time.Duration
 	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
 	timerCount        uint64
 	outputChangeCount uint64 // Store.changeCount after the last merge or compaction.
@@ -75,7 +80,7 @@ func (s *Store) scheduleMaintenance() {
 	state := &s.maintenance
 	state.timerCount++
 	number := state.timerCount
-	state.timerNumber = number
+	state.timerNumber, state.hasOtherTask = number, false
 	s.loop.After(max(time.Millisecond, time.Duration(interval*(0.5+s.options.Random.Float64()))), func() {
 		if state.timerNumber == number {
 			s.planMaintenance()
@@ -116,7 +121,7 @@ func (s *Store) planMaintenance() {
 		rules.retiredPosition = s.erasure.walPosition
 	}
 	rules.siblingDensities = s.options.Siblings.listOtherDensities(s)
-	state.timerNumber, state.unsortedReadCount = 0, 0
+	state.timerNumber, state.unsortedReadCount, state.hasOtherTask = 0, 0, false
 	s.closeOldRun(&rules)
 	tables := s.tables.current
 	if len(tables) == 0 {
@@ -152,9 +157,11 @@ func (s *Store) planMaintenance() {
 			inputs = makeInputs(plan, tables, logs)
 		}
 	}, func() {
-		state.unsortedBytes, state.backlogAt = unsortedBytes, backlogAt
+		state.unsortedBytes, state.backlogAt, state.hasOtherTask = unsortedBytes, backlogAt, !plan.isForReaders
 		s.options.Siblings.publishDensities(s, densities)
-		if rules.awaitedPosition != 0 && !plan.isForReaders {
+		if rules.awaitedPosition != 0 && plan.isForReaders {
+			state.sortsOverdueUntil = s.loop.Now() + rules.getMergeAge()
+		} else if rules.awaitedPosition != 0 {
 			state.demand.refuseDemand(s.loop.Now())
 		}
 		state.isPunchingRequested = state.isPunchingRequested && (!mayPunch || punching != nil)

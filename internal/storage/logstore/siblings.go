@@ -52,6 +52,12 @@ func (s *Siblings) addSort(sort runningSort, maxHeldBytes uint64) bool {
 	return true
 }
 
+func (s *Siblings) hasSorts() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sorts) > 0
+}
+
 func (s *Siblings) removeSort(sort runningSort) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -3,8 +3,6 @@ package logstore
 import (
 	"slices"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -160,7 +158,7 @@ func (s *Store) startSort(sources []*table) bool {
 	rules, logs := s.makePolicy(), s.snapshotLogs()
 	s.loop.Go(func() { task.inputs, task.isPartial = selectSortInputs(&rules, sources, logs) }, func() {
 		if len(task.inputs) > 0 && !s.isClosed {
-			s.runCompaction(ioscheduler.Sort, task, finishSort)
+			s.runCompaction(s.chooseSortPriority(), task, finishSort)
 			return
 		}
 		s.options.WAL.ReleaseView(&task.view)
