@@ -9,12 +9,20 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
+// With an archive, a node that has caught up takes no load while it has over maxUnsortedSegmentCount segments of
+// unsorted records, for up to maxSortingTime. Its uploads would wait for their compaction, unlike those of the leaders.
+const (
+	maxUnsortedSegmentCount = 8
+	maxSortingTime          = 5 * time.Minute
+)
+
 // balancer connects the node to package balance.
 type balancer struct {
 	leaders balance.Leaders
 	view    balance.View // Of the last tick.
 	// hasSpaceAt is the last time at which the disk was not full.
 	hasSpaceAt time.Duration
+	unreadyAt  time.Duration // The last time at which the node was not ready.
 
 	shutdownDeadline time.Duration
 	shutdownDone     []func()
@@ -50,7 +58,22 @@ func (n *Node) measureSelf(now time.Duration) {
 	status.LeaderCount, status.Load = load.LeaderCount, uint64(load.PointRate)
 	status.CommitDelayMicroseconds = uint64(load.WeightedDelay / max(load.MeasuredRate, 1))
 	status.DiskDelayMicroseconds = uint64(max(n.store.WAL.GetDelay(), n.store.GetStalledReadAge()).Microseconds())
-	status.Stable = !n.balance.leaders.IsExcluded(now) && n.isReady() && !isWarmingUp
+	isReady := n.isReady()
+	if !isReady {
+		n.balance.unreadyAt = now
+	}
+	status.Stable = !n.balance.leaders.IsExcluded(now) && isReady && !isWarmingUp && !n.isSortingCatchUp(now)
+}
+
+func (n *Node) isSortingCatchUp(now time.Duration) bool {
+	if n.metadata.GetArchiveID() == "" || now-n.balance.unreadyAt > maxSortingTime {
+		return false
+	}
+	unsortedBytes := uint64(0)
+	for _, s := range n.shards {
+		unsortedBytes += s.Indexes.Logs.GetUnsortedBytes()
+	}
+	return unsortedBytes > maxUnsortedSegmentCount*n.store.WAL.GetSegmentBytes()
 }
 
 // tickStalls lists this node's stalled groups in its status.

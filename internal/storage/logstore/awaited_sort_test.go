@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const scatteredLogCount, scatteredRoundCount = 50, 100
@@ -72,5 +74,26 @@ func TestUrgentCopyHasExpiringAppendsCompacted(t *testing.T) {
 	})
 	if limit := scatteredLogCount * scatteredRoundCount / 20; readCount > limit {
 		t.Errorf("disk reads of the WAL = %d, expected at most %d", readCount, limit)
+	}
+}
+
+// congestDisk makes the I/O scheduler see delayed flushes from now on.
+func (h *harness) congestDisk() {
+	h.store.ioScheduler.RecordFlush(ioscheduler.Flush{DeviceTime: 100 * time.Millisecond, Baseline: time.Millisecond})
+	h.loop.After(5*time.Millisecond, h.congestDisk)
+}
+
+func TestCongestedDiskSortsNewRunsAfterAnUploadHasWaitedUnlessItFeedsACatchUp(t *testing.T) {
+	for _, feedsCatchUp := range []bool{false, true} {
+		h := newScatteredHarness(t, 0)
+		h.readForUpload()
+		h.store.SetFeedsCatchUp(feedsCatchUp)
+		h.congestDisk()
+		h.loop.Advance(time.Second)
+		h.writeSteadily(60, 10_000)
+		h.runIdle(10 * time.Second)
+		if actual := h.store.GetUnsortedBytes(); (actual > 0) != feedsCatchUp {
+			t.Errorf("feedsCatchUp=%t: unsorted bytes = %d, expected some only beside a catch-up", feedsCatchUp, actual)
+		}
 	}
 }

@@ -39,6 +39,9 @@ func (s *Store) HasBacklog() bool {
 	return s.maintenance.backlogAt != 0 && s.loop.Now() >= s.maintenance.backlogAt
 }
 
+// GetUnsortedBytes returns Stats.UnsortedBytes.
+func (s *Store) GetUnsortedBytes() uint64 { return s.maintenance.unsortedBytes }
+
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
 func (s *Store) isDiskBusy() bool {
 	return s.ioScheduler.IsCongested() || s.options.WAL.IsSlow() || s.loop.Now() < s.sorting.behindUntil
