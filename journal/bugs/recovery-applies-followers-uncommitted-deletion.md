@@ -18,3 +18,7 @@ Reading the bucket first, for marks of deletions or for the names of IDs: the me
 **Cost.** The operator repeats a committed change that the survivor had not applied. A follower's unapplied creation without a log on any running node gets a new ID, and its archive returns as `recovered-ID`.
 
 **Tests.** `TestRecoveryOmitsAndListsTheDestructiveEntriesOfAFollower`, `TestRecoveryGivesAFollowersUncommittedTenantNoArchiveOfAnother`, and the simulator's `preservation` check.
+
+**Open.** A log shows that its ID was in use, but not by which tenant. The ID is still reused if a running node has the later tenant's log, and none has its metadata.
+That needs a replica that receives a data group's entries and no metadata, or restarts of all replicas within 2 s of the creation. `TestLogOfAnotherTenantDoesNotConfirmAnUncommittedCreation` is expected to fail.
+Never trusting a log would rename every committed tenant that the survivor has not applied. An exact fix records the metadata's term or the tenant's name in the log's creation, and reports it with each log.
