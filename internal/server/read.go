@@ -180,13 +180,18 @@ func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, 
 	mayReadArchive := !mode.skipsArchive
 	mode.skipsArchive = !mode.isArchived
 	for previousBytes, holdTime := math.MaxInt, minForwardedHoldTime; ; {
-		sizeBytes, failure := s.readLocally(ctx, request, mode, result)
-		if result.isForwarded = !mode.isLocalOnly && shouldForward(ctx, failure); result.isForwarded {
-			var hasYielded bool
-			if sizeBytes, failure, hasYielded = s.readFromLeaderOrYield(ctx, request, mode, result, holdTime); hasYielded {
-				holdTime *= 2
-				continue
-			}
+		readContext, cancel := limitArchiveWait(ctx, mode)
+		sizeBytes, failure := s.readLocally(readContext, request, mode, result)
+		hasYielded := false
+		if result.isForwarded = !mode.isLocalOnly && shouldForward(readContext, failure); result.isForwarded {
+			sizeBytes, failure, hasYielded = s.readFromLeaderOrYield(readContext, request, mode, result, holdTime)
+		}
+		if failure.GetReason() == fairlogv1.Reason_TIMEOUT && readContext.Err() != nil && ctx.Err() == nil {
+			failure = fairlogv1.NewRefusal(fairlogv1.Reason_THROTTLED, "the read needs the archive, which has not answered in time").WithRetryAfter(time.Second)
+		}
+		if cancel(); hasYielded {
+			holdTime *= 2
+			continue
 		}
 		if failure == nodeapi.ArchiveSkipped && mayReadArchive && mode.skipsArchive {
 			mode.skipsArchive = false
@@ -217,6 +222,15 @@ func (s *Server) fetchPage(ctx context.Context, request *fairlogv1.ReadRequest, 
 		}
 		result.reservedBytes = requiredBytes
 	}
+}
+
+// limitArchiveWait ends a read of the archive before the deadline of ctx, so that its refusal still reaches the client.
+func limitArchiveWait(ctx context.Context, mode readMode) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	if mode.skipsArchive || !hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/10))
 }
 
 // readLocally returns the memory of the engine's response, and puts it in target if it fits.
