@@ -4,11 +4,13 @@ package archiver
 // the rest, once, from a budget of all shards. See journal/bugs/archive-uploads-exceed-memory-limit.md.
 
 // copyLargeAppend continues p with its next append, of sizeBytes, or else ends the object before it.
+// Keys alone do not end the object, because each later one can start with new keys too.
 func (p *part) copyLargeAppend(sizeBytes int) {
 	u := p.upload
 	objectBytes := u.contentBytes + sizeBytes
+	hasAppends := p.progress.End.Offset > max(p.from.End.Offset, p.log.Start.Offset)
 	switch {
-	case u.contentBytes > 0 && sizeBytes > u.getFreeBytes(), u.large.reservedBytes > 0 && sizeBytes > len(u.large.buffer):
+	case hasAppends && sizeBytes > u.getFreeBytes(), u.large.reservedBytes > 0 && sizeBytes > len(u.large.buffer):
 		u.large.endsObject = true
 		p.finish(nil)
 	case u.large.reservedBytes > 0:

@@ -40,3 +40,19 @@ func testOversizedUploads(t *testing.T, shardCount int) {
 		s.waitForArchive()
 	})
 }
+
+// Each segment starts with the new fences, beside which the append does not fit.
+func TestOversizedAppendIsUploadedBesideNewFences(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.resolveKey(s.newPayment())
+		s.waitForArchive()
+		s.resolveKey(s.newPayment())
+		expected := s.tenant.endOffset + 2
+		s.storeWrite(s.newWrite(s.tenant, 2, 1<<20), func() {})
+		for deadline := s.now + 50*archiveInterval; s.now < deadline; {
+			s.resolveKey(s.newPayment())
+		}
+		actual := s.getAppliedLog().GetArchive().Uploaded.End.Offset
+		s.assertTrue(actual == expected, "uploaded offset = %d, expected %d", actual, expected)
+	})
+}
