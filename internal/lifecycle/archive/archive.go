@@ -102,30 +102,39 @@ func newCorruptError(name, format string, arguments ...any) error {
 	return fmt.Errorf("%w: object %s %s", ErrCorrupt, name, fmt.Sprintf(format, arguments...))
 }
 
+// readManifestFrame takes the frame and its footer from one response, because the object can be replaced between two.
+func (a *Archive) readManifestFrame(name string) ([]byte, error) {
+	for requestedBytes := suffixBytes; ; {
+		suffix, err := a.bucket.GetSuffix(a.root+name, requestedBytes)
+		if err != nil {
+			return nil, err
+		}
+		if len(suffix) < footerBytes || string(suffix[len(suffix)-len(magic):]) != magic {
+			return nil, newCorruptError(name, "does not end with %q", magic)
+		}
+		footer := suffix[len(suffix)-footerBytes:]
+		if version := binary.LittleEndian.Uint32(footer[4:]); version < baseVersion || version > latestVersion {
+			return nil, fmt.Errorf("object %s has format version %d, expected %d to %d", name, version, baseVersion, latestVersion)
+		}
+		neededBytes := int(binary.LittleEndian.Uint32(footer)) + footerBytes
+		if neededBytes <= len(suffix) {
+			return suffix[len(suffix)-neededBytes : len(suffix)-footerBytes], nil
+		}
+		if len(suffix) < requestedBytes || neededBytes > maxFrameBytes {
+			return nil, newCorruptError(name, "lacks its manifest of %d bytes", neededBytes-footerBytes)
+		}
+		requestedBytes = neededBytes
+	}
+}
+
 // ReadManifest returns the manifest of an object.
 func (a *Archive) ReadManifest(name string) (*archivepb.Manifest, error) {
-	suffix, err := a.bucket.GetSuffix(a.root+name, suffixBytes)
+	frame, err := a.readManifestFrame(name)
 	if err != nil {
 		return nil, err
 	}
-	if len(suffix) < footerBytes || string(suffix[len(suffix)-len(magic):]) != magic {
-		return nil, newCorruptError(name, "does not end with %q", magic)
-	}
-	footer := suffix[len(suffix)-footerBytes:]
-	if version := binary.LittleEndian.Uint32(footer[4:]); version < baseVersion || version > latestVersion {
-		return nil, fmt.Errorf("object %s has format version %d, expected %d to %d", name, version, baseVersion, latestVersion)
-	}
-	neededBytes := int(binary.LittleEndian.Uint32(footer)) + footerBytes
-	if neededBytes > len(suffix) && neededBytes <= maxFrameBytes {
-		if suffix, err = a.bucket.GetSuffix(a.root+name, neededBytes); err != nil {
-			return nil, err
-		}
-	}
-	if neededBytes > len(suffix) {
-		return nil, newCorruptError(name, "lacks its manifest of %d bytes", neededBytes-footerBytes)
-	}
 	manifest := new(archivepb.Manifest)
-	encoded, err := getDecoder().DecodeAll(suffix[len(suffix)-neededBytes:len(suffix)-footerBytes], nil)
+	encoded, err := getDecoder().DecodeAll(frame, nil)
 	if err == nil {
 		err = manifest.UnmarshalVT(encoded)
 	}
