@@ -773,6 +773,10 @@ A model that wrote none of them read these changes. Its verdicts are model-label
 | Test | Change |
 |---|---|
 | `TestRecoveryKeepsAnUnappliedTrimThatFollowsASetting` | It required [a trim that nothing showed to be committed](bugs/recovery-applies-trim-after-hold.md). `TestRecoveryKeepsOrListsAnUnappliedTrim` requires it if the archive has it, and its listing otherwise |
+| Four tests of an archived fence of a kept append | A complete archived state now [refutes that append](bugs/recovery-keeps-append-without-version.md), so they archive the fence in an unfinished export. The assertions are the same, and each fails without its filter |
+| `TestRecoveryOfASourceGroupKeepsTheMovedLog` | It also requires the source's unapplied append, and has a case in which every node answers |
+| `TestLeavingSoleVoterIsReplacedByAtLeastTwoVoters` | With one current learner it expects two voters, instead of the leaving one alone |
+| The script `sealed-move-leaves-log-on-one-disk` | It found a move's last round by a 503, which a node no longer returns at once. It now finds it by a timeout, with the same checks |
 | The simulator's audit of the bucket | Stricter: it skipped every tenant that had been through a recovery. It now skips only a running recovery, and a tenant whose objects a script has damaged |
 
 ## Chains that lack segments
