@@ -38,6 +38,11 @@ The noise exceeds any difference for gRPC. HTTP was slower in these pairs, and i
 The SDKs' streams were not measured: they get one addition for each result.
 A first version allocated once more for each call, because a closure captured the grown `callHeader` by reference.
 
+## Stock clients and proxies
+
+grpcio sent 30 calls each of small and large appends, invalid tokens, mismatches of 100 streams, reads and an unknown method, beside a `Tail`: directly, through nginx 1.22 and through HAProxy 2.6.
+Each got its status. The exception is as before the change: HAProxy cancels most refused calls whose request of 300 KB is still arriving.
+
 ## Not covered
 
 - A response is unreserved while its handler builds it. `/metrics` and the profiles have no reservation, and need a token for all tenants.
