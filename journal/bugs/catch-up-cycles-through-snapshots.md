@@ -9,10 +9,10 @@ Each group's lag therefore grew until it got a snapshot. Several were copied at 
 
 **Fix.** A group that has caught up needs no more reads. Replays that take turns end after `lag × (exp(append rate / send rate) − 1)`, at any send rate above that of one group.
 
-| Change | Catch-up, s, one run each |
+| Change | Catch-up, s |
 |---|---|
 | `strategySelector` measures three ways to read, and uses the one that it expects to end first: the pass, the pass with its gaps, and one group after another. No snapshot replaces a replay that waits for the disk | 104 |
-| While the replays take turns, the peer also gets one snapshot at a time, and a group at most one. That is less than its replay if the retention is short | 58 |
+| While the replays take turns, the peer also gets one snapshot at a time, and a group at most one. That is less than its replay if the retention is short | 58, and 72 in a later run |
 
 The limit is 17 s: the missing 1 GB at the 60 MB/s that both sources have left. The selector starts only once a catch-up waits for the disk, and tries a strategy only if the best known one would take over 10 s.
 
