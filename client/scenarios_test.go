@@ -200,6 +200,19 @@ var sdkScenarios = map[string]func(*scenario){
 		s.storeAppend("1")
 		s.startTail("a").receiveBatch()
 	},
+	"slow-uplink-livelock": func(s *scenario) {
+		s.injectFaults(fault{windowBytes: 1})
+		s.storeAppend("1")
+		s.update(func() { s.nodes[1].isPaused = true })
+		late := s.getDriver().startCall(driverRequest{Method: "Append", Timeout: driverTimeout.Seconds(), AttemptTimeout: 0.3}, newAppend("2"))
+		time.Sleep(time.Second)
+		s.update(func() { s.nodes[1].isPaused = false })
+		late.requireOutcomes("stored")
+		// The Go SDK omits a resend only while its stream shows progress.
+		if actual := len(s.getRequests()); actual != 2 && driverCommand != "" {
+			s.t.Errorf("2 appends were sent %d times, expected no resend after a late result", actual)
+		}
+	},
 	"token-with-newline-times-out": func(s *scenario) {
 		s.getDriver().setToken(mockToken + "\n")
 		s.storeAppend("1")

@@ -109,7 +109,7 @@ class AsyncWriter:
     def _record_submit_error(self, error: BaseException) -> None:
         """Refuse the appends behind one that was not issued."""
         if not self._refusal:
-            message = f"the writer's earlier append was not issued: {error!r}"
+            message = f"the writer's earlier append was not issued: {type(error).__name__}: {error}"
             self._refusal = create_refusal(Reason.PREDECESSOR_MISSING, message)
             self._submit_error = error if isinstance(error, Exception) else create_error(self._refusal)
 
