@@ -80,6 +80,7 @@ type compaction struct {
 	files         fileCache
 	window        window
 	windowBytes   int
+	reservedBytes int // Of window.excessBytes.
 	windowCount   int
 	entryCount    int
 	selectedBytes int      // Of the entries of all windows.
@@ -97,6 +98,10 @@ type window struct {
 	scratch   []byte // Holds the appends that are being verified and written.
 	// hasUnreadable is set if buffer has zeros for a block that could not be read.
 	hasUnreadable bool
+	// readLengths has the sizes of the parts that are not in the view, which sum to readBytes, until planReads.
+	readLengths []uint32
+	readBytes   int
+	excessBytes int // What scratch and buffer need for large appends.
 }
 
 type windowEntry struct {
@@ -118,6 +123,7 @@ func (s *Store) runCompaction(priority ioscheduler.Priority, task *compaction, d
 		task.releaseWALReader()
 		s.options.WAL.ReleaseView(&task.view)
 		s.recordDamages(task.damages, task.window.hasUnreadable)
+		task.releaseWindow(s)
 		var replaced []*table
 		if len(task.logs) == 0 && !task.isPartial {
 			replaced = task.sources
@@ -136,6 +142,8 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 	}
 	c.releaseWALReader()
 	switch {
+	case len(c.window.readLengths) > 0:
+		return ioscheduler.Cost{}
 	case len(c.window.batches) > 0:
 		c.walReader = s.options.WAL.NewReader()
 		return c.window.batches[0].cost
@@ -143,8 +151,10 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 		c.jobBytes = s.ioScheduler.GetJobBytes()
 		return ioscheduler.GetSequentialCost(c.jobBytes)
 	case !c.isOpened || c.hasNextWindow():
+		c.releaseWindow(s)
 		return ioscheduler.Cost{}
 	default:
+		c.releaseWindow(s)
 		c.window.parts, c.unwritten = nil, nil
 		s.options.WAL.ReleaseView(&c.view)
 		return ioscheduler.GetSequentialCost(stepBytes)
@@ -171,6 +181,9 @@ func (c *compaction) runStep() (bool, error) {
 	switch {
 	case !c.isOpened:
 		return false, c.openCursors()
+	case len(c.window.readLengths) > 0:
+		c.window.planReads()
+		return false, nil
 	case len(c.window.batches) > 0:
 		return false, c.readBatch()
 	case c.hasUnwritten():
@@ -222,7 +235,7 @@ func (c *compaction) hasNextWindow() bool {
 	return c.hasNextEntry() && (c.windowCount == 0 || !c.isStopping && (c.isRun || !isLong))
 }
 
-// selectWindow takes the next entries, and plans the reads of their pieces that are not in the view.
+// selectWindow takes the next entries, and lists their pieces that are not in the view.
 func (c *compaction) selectWindow() error {
 	w := &c.window
 	w.entries, w.doneCount, w.parts, w.fragments, w.hasUnreadable = w.entries[:0], 0, w.parts[:0], w.fragments[:0], false
@@ -231,10 +244,10 @@ func (c *compaction) selectWindow() error {
 		maxEntryCount = maxRunWindowEntryCount
 	}
 	var readLengths []uint32
-	readBytes := 0
+	readBytes, maxAppendBytes := 0, 0
 	for c.hasNextEntry() && readBytes < c.windowBytes && len(w.entries) < maxEntryCount {
 		next := &c.logs[0].entries.entry
-		c.selectedBytes += next.getSizeBytes()
+		c.selectedBytes, maxAppendBytes = c.selectedBytes+next.getSizeBytes(), max(maxAppendBytes, next.getSizeBytes())
 		w.entries = append(w.entries, windowEntry{c.logs[0], next.start, next.end, len(w.parts), len(w.parts) + len(next.pieces)})
 		for index, piece := range next.pieces {
 			part, isCached := findCached(c.view, piece)
@@ -247,7 +260,12 @@ func (c *compaction) selectWindow() error {
 			return err
 		}
 	}
-	w.planReads(readLengths, readBytes)
+	w.readLengths, w.readBytes = readLengths, readBytes
+	if maxAppendBytes > maxUnreservedAppendBytes {
+		w.excessBytes = maxAppendBytes + max(readBytes-c.windowBytes, 0)
+	} else {
+		w.planReads()
+	}
 	if !c.isRun {
 		slices.SortFunc(w.entries, func(a, b windowEntry) int {
 			return cmp.Or(compareLogs(a.log, b.log), cmp.Compare(a.start.Offset, b.start.Offset))
@@ -272,8 +290,10 @@ func (c *compaction) advanceFirstLog() error {
 	return err
 }
 
-// planReads divides the buffer among the parts that are nil, whose sizes are lengths and sum to sizeBytes.
-func (w *window) planReads(lengths []uint32, sizeBytes int) {
+// planReads divides the buffer among the parts that are nil.
+func (w *window) planReads() {
+	lengths, sizeBytes := w.readLengths, w.readBytes
+	w.readLengths = nil
 	if cap(w.buffer) < sizeBytes && w.buffer != nil {
 		w.buffer = make([]byte, sizeBytes+sizeBytes/16) // Windows differ by up to one append.
 	}

@@ -32,6 +32,34 @@ func (e *AppendSizeError) Error() string {
 	return fmt.Sprintf("the append has %d bytes, which exceed the destination", e.SizeBytes)
 }
 
+func (c *compaction) getBudget(s *Store) *memorybudget.Budget {
+	if c.isRun {
+		return s.options.Siblings.budgets.sorts
+	}
+	return s.options.Siblings.budgets.compactions
+}
+
+// awaitMemory implements reservingTask.
+func (c *compaction) awaitMemory(s *Store, resume func()) bool {
+	sizeBytes := c.window.excessBytes
+	if sizeBytes == c.reservedBytes {
+		return false
+	}
+	c.getBudget(s).Reserve(s.loop, sizeBytes, func() {
+		c.reservedBytes = sizeBytes
+		resume()
+	})
+	return true
+}
+
+// releaseWindow frees a finished window that has needed a reservation.
+func (c *compaction) releaseWindow(s *Store) {
+	if c.reservedBytes > 0 {
+		c.getBudget(s).Release(c.reservedBytes)
+		c.window, c.unwritten, c.reservedBytes = window{}, nil, 0
+	}
+}
+
 // takeGrant reports whether request has got the memory of its large append. Otherwise a later activateReads gets it.
 func (r *readScheduler) takeGrant(request *readRequest) bool {
 	sizeBytes := request.reservedBytes
