@@ -11,6 +11,8 @@ A budget admits a reservation above its limit only alone, so that minimum applie
 
 Sorts, compactions, tenants' reads and copies have a budget each. With one, a compaction at the lowest disk priority would keep its memory for seconds, while a sort or a tenant's read waits for it.
 
+The changed timing then failed the simulator's bound of 128 jobs: each shard also ran 64 disk lookups of keys. The shards now divide those, down to 17 each.
+
 **Cost.** Large windows run in sequence: at 1 GiB, four sorts and one compaction of 8 MB appends at a time. Each allocates its buffers anew. Small appends reserve nothing.
 
 **Tests.** `TestCompactionsOfSiblingsAllocateLargeAppendsWithinOneBudget`, `TestOversizedReadsOfSiblingsShareOneBudget`.

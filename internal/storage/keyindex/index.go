@@ -43,6 +43,8 @@ type Options struct {
 	// MemtableKeys is the number of unflushed keys at which NeedsFlush returns true. The default is 524,288,
 	// or the power of two whose memtables fit half of the budget.
 	MemtableKeys int
+	// ShardCount is the number of indexes that share the disk. Default 1.
+	ShardCount int
 	// MergeFanout is the minimum ratio of a merge's output to its largest input. Default 8, at least 2.
 	MergeFanout int
 	// MaxRunKeys limits a merge's output, and so its temporary memory and disk space. Default and maximum 2^30.

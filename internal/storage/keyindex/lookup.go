@@ -13,7 +13,7 @@ import (
 // ErrBusy means that a lookup of LoadBefore did not start in time.
 var ErrBusy = errors.New("too many key lookups wait for the disk")
 
-// maxConcurrentLoads limits the jobs of Load. It allows 40,000 reads a second that take 1.5 ms each.
+// maxConcurrentLoads limits the jobs of Load in all of a node's shards. It allows 40,000 reads a second that take 1.5 ms each.
 const maxConcurrentLoads = 64
 
 // maxLogConcurrentLoads limits those of one log, and so the reads that one tenant puts ahead of a WAL write.
@@ -203,7 +203,8 @@ func (x *Index) takeLoad(log *logState) loadRequest {
 }
 
 func (x *Index) startLoads() {
-	for x.loadCount < maxConcurrentLoads && len(x.waitingLogs) > 0 {
+	maxLoadCount := max(maxConcurrentLoads/max(x.options.ShardCount, 1), maxLogConcurrentLoads+1) // One log never has all.
+	for x.loadCount < maxLoadCount && len(x.waitingLogs) > 0 {
 		log := x.waitingLogs[0]
 		log.isWaiting, x.waitingLogs = false, x.waitingLogs[1:]
 		if x.failLateLoads(log); len(log.loads) == 0 {
