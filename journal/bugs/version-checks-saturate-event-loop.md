@@ -13,6 +13,6 @@ An element now costs 0.5 µs again, and each name that can be distinct 1 µs mor
 
 **Cost.** A transfer between two streams counts as 2 units instead of 1, and 4 µs more toward its tenant's processor limit if it checks both.
 
-**Still open.** A tenant that really writes millions of streams can [evict other tenants' entries](cold-stream-cache-misses-latency.md), because the cache has no part for each tenant.
+Tenants that really write millions of streams needed [another fix](version-checks-evict-stream-cache.md).
 
 **Tests.** `TestStreamsOfAppendsCountTowardARound`, `TestOnlyDistinctStreamNamesCostASearch`, `TestCheckOfAnUnusedStreamTakesNoEntryOfTheCache`.

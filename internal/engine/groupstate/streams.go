@@ -94,6 +94,14 @@ func (l *Log) InitializeExpiryLimit() {
 	}
 }
 
+// EstimateStreamIndexBytes returns the disk space that the streams of l, whose ID is logID, take in keys.
+func (l *Log) EstimateStreamIndexBytes(keys *keyindex.Index, logID uint64) uint64 {
+	if l.ExpiryLimit == 0 {
+		return 0
+	}
+	return keys.EstimateStreamBytes(logID)
+}
+
 // GetExpiryHorizon returns the commit time below which nothing of a trimmed append is needed: neither its key, nor the
 // index entries of its streams. The archive deletes by it.
 func (l *Log) GetExpiryHorizon() int64 { return min(l.KeyHorizon, cmp.Or(l.ExpiryLimit, l.KeyHorizon)) }

@@ -83,6 +83,12 @@ func (c *consumerChange) addToBatch() bool {
 		op.refuseConfirmed(failure)
 		return false
 	}
+	if current.Generation == 0 && !t.leadership.tryReserveConsumer(c.Name, len(consumers.GetList()) == 0) {
+		op.refuseConfirmed(fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED,
+			"the consumers of group %d have used their %d bytes of memory: delete consumers, raise --memory-limit, or add nodes",
+			t.leadership.groupID, t.leadership.consumerMemory.maxBytes))
+		return false
+	}
 	t.leadership.requireFormatVersion()
 	t.ensureLog()
 	commitTime := t.assignCommitTime()

@@ -43,7 +43,7 @@ func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse,
 				done(nil, failure)
 				return
 			}
-			t.loadKey(t.makeKey(query.Key), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+			t.loadKey(t.makeKey(query.Key), keyindex.Paced, func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
 				if failure != nil {
 					done(nil, failure)
 					return
@@ -55,8 +55,8 @@ func (s *Set) QueryKey(query nodeapi.KeyQuery, done func(*fairlogv1.KeyResponse,
 }
 
 // loadKey looks a key up in the applied state, on disk if need be.
-func (t *tenant) loadKey(key keyindex.Key, done func(value keyindex.Value, found bool, failure *fairlogv1.Failure)) {
-	t.set.keys.LoadBefore(t.set.loop.Now()+maxLookupQueueTime, t.logID, key, func(value keyindex.Value, found bool, err error) {
+func (t *tenant) loadKey(key keyindex.Key, pacing keyindex.Pacing, done func(value keyindex.Value, found bool, failure *fairlogv1.Failure)) {
+	t.set.keys.LoadBefore(t.set.loop.Now()+maxLookupQueueTime, pacing, t.logID, key, func(value keyindex.Value, found bool, err error) {
 		done(value, found, t.checkLookupResult(err))
 	})
 }

@@ -37,6 +37,8 @@ type Group interface {
 	IsReadOnly() bool
 	// HasRunningPeer reports whether the node of another desired replica runs.
 	HasRunningPeer() bool
+	// GetMaxConsumerBytes returns the memory that every replica has for the consumers of the group's tenants.
+	GetMaxConsumerBytes() int
 	// HasMajoritySavedID reports whether a majority with the leader has a checkpoint of the metadata that allocated id.
 	HasMajoritySavedID(id uint64) bool
 }
@@ -63,6 +65,8 @@ type Leadership struct {
 	readBarriers, proposalBarriers barrierQueue
 
 	startedAt, unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
+
+	consumerMemory consumerMemory
 
 	isHeld                   bool
 	spaceLevel               storage.SpaceLevel

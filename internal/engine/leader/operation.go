@@ -73,6 +73,7 @@ type operation struct {
 
 	streams            []*pinnedStream // One for each of request.Streams, once it is accepted.
 	unknownStreamCount int
+	diskLookupCount    int // Not yet in its tenant's unpaidLookups.
 }
 
 // allocateOperation returns an operation that has only its Set.
@@ -202,7 +203,8 @@ func (op *operation) loadKey(key keyindex.Key, resume func(value keyindex.Value,
 		return
 	}
 	expectedStage := op.stage
-	op.tenant.loadKey(key, func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+	op.tenant.loadKey(key, op.tenant.selectLookupPacing(), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+		op.countLookups(1)
 		switch {
 		case op.stage != expectedStage:
 		case failure != nil:
@@ -248,6 +250,7 @@ func (op *operation) endUnproposed(answer func()) {
 	if op.stage < stageProposed {
 		op.leavePending(stageEnded)
 		op.unpinStreams()
+		op.countLookups(0)
 		answer()
 		op.unlockKey()
 	}

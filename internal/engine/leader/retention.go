@@ -103,7 +103,7 @@ func (leadership *Leadership) MaintainLogs(logIDs []uint64, largeLogBytes uint64
 			continue
 		}
 		if t := leadership.getTenant(record, logID); t.closed == nil {
-			t.isLargest = log.GetLocalBytes() >= largeLogBytes
+			t.isLargest = log.GetLocalBytes()+log.EstimateStreamIndexBytes(leadership.set.keys, logID) >= largeLogBytes
 			t.cutFutureTimes(log)
 			// Until a move is complete, a change of the settings waits only for the source's group. While tokens are
 			// suspended, the operator may not have repeated a hold or a higher limit that the metadata has lost.

@@ -21,6 +21,8 @@ const (
 	maxStreamPageTime    = time.Second
 	// maxCopiedAppendBytes bounds a copy on the loop. A smaller append would keep its whole block or page in memory.
 	maxCopiedAppendBytes = 256 << 10
+	// In one round of the loop, a tenant starts to read at most maxCopiedAppendBytes plus one append, and each counts as at least this.
+	minAppendReadBytes = 4 << 10
 )
 
 // streamRead collects the appends with the records of one stream, from the log as it was at the read's barrier.
@@ -54,7 +56,7 @@ func (t *tenant) readStream(request nodeapi.ReadRequest, done func(nodeapi.ReadR
 	if version, isCached := t.set.keys.GetStreamCache().GetVersion(streams.cacheOwner, r.key); isCached {
 		r.start(version, 0, nil)
 	} else {
-		t.findStreamVersion(r.key, 0, maxLookupQueueTime, r.start)
+		t.findStreamVersion(r.key, 0, maxLookupQueueTime, keyindex.Paced, r.start)
 	}
 }
 
@@ -149,7 +151,7 @@ func (r *streamRead) locateNext() {
 		})
 	}, func() {
 		steps = r.selectSteps(steps)
-		runSteps(steps, r.readAppend, func() { r.addAppends(steps) })
+		runSteps(steps, r.queueRead, func() { r.addAppends(steps) })
 	})
 }
 
@@ -180,8 +182,36 @@ func (r *streamRead) selectSteps(steps []streamReadStep) []streamReadStep {
 	return steps
 }
 
+// queuedAppendRead has the arguments of readAppend.
+type queuedAppendRead struct {
+	read   *streamRead
+	step   *streamReadStep
+	finish func()
+}
+
+// queueRead defers readAppend. A recent append is copied on the loop, so concurrent pages would otherwise add up in one round.
+func (r *streamRead) queueRead(step *streamReadStep, finish func()) {
+	t := r.tenant
+	if t.streams.queuedReads = append(t.streams.queuedReads, queuedAppendRead{r, step, finish}); len(t.streams.queuedReads) == 1 {
+		t.set.loop.Post(t.startQueuedReads)
+	}
+}
+
+func (t *tenant) startQueuedReads() {
+	streams, startedCount := t.streams, 0
+	for sizeBytes := 0; startedCount < len(streams.queuedReads) && sizeBytes < maxCopiedAppendBytes; startedCount++ {
+		queued := streams.queuedReads[startedCount]
+		sizeBytes += max(int(queued.step.location.BodyBytes), minAppendReadBytes)
+		queued.read.readAppend(queued.step, queued.finish)
+	}
+	clear(streams.queuedReads[:startedCount])
+	if streams.queuedReads = streams.queuedReads[startedCount:]; len(streams.queuedReads) > 0 {
+		t.set.loop.Post(t.startQueuedReads)
+	}
+}
+
 func (r *streamRead) readAppend(step *streamReadStep, finish func()) {
-	if step.failure != nil {
+	if step.failure = cmp.Or(step.failure, r.tenant.closed); step.failure != nil {
 		finish()
 		return
 	}
@@ -222,7 +252,7 @@ func (r *streamRead) addAppends(steps []streamReadStep) {
 		r.result.Appends, r.nextVersion = append(r.result.Appends, step.stored), r.skipVersion(lastVersion)
 		r.bodyBytes += len(step.stored.Key) + len(step.stored.Headers)
 	}
-	r.tenant.set.loop.Post(r.locateNext) // A page from memory would otherwise be one long event.
+	r.locateNext()
 }
 
 // handleFailure ends the page before nextVersion. The next page reports the failure, if this one has records.

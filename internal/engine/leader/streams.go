@@ -18,10 +18,11 @@ import (
 // An append pins its streams from its acceptance until it is applied or refused. So a stream that is not pinned has no
 // unapplied record, and the cache or the key index has its version. Appends share a pin, and do not wait for each other.
 type tenantStreams struct {
-	pins       pinTable
-	cacheOwner uint64
-	cachedLog  *groupstate.Log // The applied log of cacheOwner. Nil before the log exists.
-	isRenewing bool
+	pins        pinTable
+	cacheOwner  uint64
+	cachedLog   *groupstate.Log // The applied log of cacheOwner. Nil before the log exists.
+	isRenewing  bool
+	queuedReads []queuedAppendRead // Oldest first. startQueuedReads is posted while there are any.
 }
 
 type pinnedStream struct {
@@ -118,7 +119,7 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 	t := op.tenant
 	maxWait := min(maxLookupQueueTime, (op.deadline-t.set.loop.Now())/2) // The lookup of op's key may have waited already.
 	stream.isSearching, stream.pinCount = true, stream.pinCount+1
-	t.findStreamVersion(stream.key, probableVersion, maxWait, func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
+	t.findStreamVersion(stream.key, probableVersion, maxWait, t.selectLookupPacing(), func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
 		waiters := stream.waiters
 		stream.version, stream.isKnown, stream.isSearching, stream.waiters = version, failure == nil, false, nil
 		// The appends to the stream have waited, so this is still its applied version. Unused names cost no disk lookup,
@@ -127,6 +128,7 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 			t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, version)
 		}
 		op.chargeLookups(diskLookupCount)
+		op.countLookups(diskLookupCount)
 		for _, op := range waiters {
 			if failure != nil {
 				op.refuse(failure)
@@ -139,10 +141,12 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 }
 
 // findStreamVersion passes done the version of a stream in the log that is applied at the time of the call.
-func (t *tenant) findStreamVersion(key keyindex.StreamKey, probableVersion uint64, maxWait time.Duration, done func(uint64, int, *fairlogv1.Failure)) {
+func (t *tenant) findStreamVersion(
+	key keyindex.StreamKey, probableVersion uint64, maxWait time.Duration, pacing keyindex.Pacing, done func(uint64, int, *fairlogv1.Failure),
+) {
 	t.set.keys.FindStreamVersion(keyindex.StreamQuery{
 		LogID: t.logID, Stream: key, EndOffset: t.getApplied().EndOffset, ProbableVersion: probableVersion,
-		StartDeadline: t.set.loop.Now() + maxWait,
+		StartDeadline: t.set.loop.Now() + maxWait, Pacing: pacing,
 	}, func(version uint64, diskLookupCount int, err error) {
 		done(version, diskLookupCount, t.checkLookupResult(err))
 	})

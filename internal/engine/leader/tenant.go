@@ -41,6 +41,7 @@ type tenant struct {
 	acceptedBytes int
 
 	fenceLimit    admission.Bucket
+	unpaidLookups lookupDebt
 	queryCount    int            // Unanswered reads, lookups and trims.
 	subscriptions []subscription // Each has received the applied log up to its end.
 	isLargest     bool           // Among the first to be refused when space is low.
@@ -195,6 +196,14 @@ func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 			}
 			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "tenant %q stores %d bytes, and %d more would exceed its storage_quota of %d",
 				t.record.Name, storedBytes, envelope.GetStoredSize(), quota)
+		}
+		if !op.request.Streams.HasRecords() {
+			return nil
+		}
+		// The index has a limit of its own, because a trim does not shrink it before the keys expire.
+		if indexBytes := t.getApplied().EstimateStreamIndexBytes(t.set.keys, t.logID); indexBytes >= quota {
+			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "the stream index of tenant %q has %d bytes, and its storage_quota is %d: "+
+				"raise the quota, or trim and wait for key_retention", t.record.Name, indexBytes, quota)
 		}
 	}
 	return nil

@@ -40,7 +40,8 @@ func (g *Group) publishRetention(logIDs []uint64) {
 		if log == nil {
 			continue
 		}
-		g.scannedSizes = g.scannedSizes.add(logSizes{log.GetLocalBytes(), log.GetLocalBytes(), 1})
+		sizeBytes := log.GetLocalBytes() + log.EstimateStreamIndexBytes(g.Shard.Indexes.Keys, logID)
+		g.scannedSizes = g.scannedSizes.add(logSizes{sizeBytes, sizeBytes, 1})
 		if record := g.Shard.metadata.GetTenantByLog(logID); record != nil {
 			ageNs, sizeBytes := metadata.GetRetention(record)
 			g.Shard.Indexes.Logs.SetRetention(logID, time.Duration(ageNs), sizeBytes)
@@ -53,7 +54,7 @@ func (g *Group) publishRetention(logIDs []uint64) {
 	}
 }
 
-// logSizes summarizes the local bytes of some logs.
+// logSizes summarizes the local bytes of some logs, with their stream indexes.
 type logSizes struct{ totalBytes, maxBytes, logCount uint64 }
 
 func (a logSizes) add(b logSizes) logSizes {

@@ -174,7 +174,7 @@ func (x *Index) changeFilters(changes []filterChange, isPartial bool) {
 func (x *Index) runFilterStep(step *filterStep, done func()) {
 	var err error
 	startJob := func(work, done func()) { x.ioScheduler.Go(ioscheduler.Read, step.readBytes, work, done) }
-	if x.queuedCount > 0 {
+	if x.loadQueues[Urgent].queuedCount > 0 {
 		startJob = x.loop.Go // Lookups saturate the disk, which slows the I/O scheduler, and only the filters end that.
 	}
 	startJob(func() { err = step.makeFilters() }, func() {

@@ -82,10 +82,8 @@ type Stats struct {
 // logState holds what the index caches for one log.
 type logState struct {
 	logLookup
-	loads     []loadRequest // Waiting for a job.
-	loadCount int           // Running.
-	isWaiting bool          // In waitingLogs.
-	demand    demand
+	loads  [pacingCount]logLoads
+	demand demand
 }
 
 // logPolicy is what the jobs that merge runs and plan filters know of a log. Index.policies.PrepareChange must precede
@@ -215,7 +213,7 @@ func (x *Index) SetHorizon(logID uint64, commitTime int64) {
 // Drop removes the log's keys, streams and horizons. The log may be filled again.
 func (x *Index) Drop(logID uint64) {
 	x.dropNamespace(logID)
-	delete(x.streamCacheOwners, logID)
+	x.releaseStreamCacheOwner(logID)
 	if x.logs.Get(logID|streamsBit) != nil || x.hasFlushedStreams(logID) {
 		x.dropNamespace(logID | streamsBit)
 	}

@@ -242,11 +242,11 @@ func TestOneLogLeavesLoadJobsForOthers(t *testing.T) {
 	for _, logID := range append(slices.Repeat([]uint64{1}, 1000), 2) {
 		f.Load(logID, makeTestKey(0), func(Value, bool, error) {})
 	}
-	if actual, expected := f.loadCount, maxLogConcurrentLoads+1; actual != expected {
+	if actual, expected := f.loadQueues[Urgent].loadCount, maxLogConcurrentLoads+1; actual != expected {
 		t.Fatalf("loadCount = %d, expected %d", actual, expected)
 	}
-	if f.manual.RunUntilIdle(); f.queuedCount != 0 || f.loadCount != 0 {
-		t.Fatalf("queuedCount = %d and loadCount = %d, expected 0", f.queuedCount, f.loadCount)
+	if f.manual.RunUntilIdle(); f.loadQueues[Urgent].queuedCount != 0 || f.loadQueues[Urgent].loadCount != 0 {
+		t.Fatalf("queuedCount = %d and loadCount = %d, expected 0", f.loadQueues[Urgent].queuedCount, f.loadQueues[Urgent].loadCount)
 	}
 }
 
@@ -254,13 +254,13 @@ func TestLateLoadsDoNotDelayANewOne(t *testing.T) {
 	f := newFixture(t, Options{})
 	busyCount, isLoaded := 0, false
 	for range 1000 {
-		f.LoadBefore(f.manual.Now(), 1, makeTestKey(0), func(_ Value, _ bool, err error) {
+		f.LoadBefore(f.manual.Now(), Urgent, 1, makeTestKey(0), func(_ Value, _ bool, err error) {
 			if errors.Is(err, ErrBusy) {
 				busyCount++
 			}
 		})
 	}
-	f.LoadBefore(f.manual.Now()+1, 1, makeTestKey(0), func(_ Value, _ bool, err error) { isLoaded = err == nil })
+	f.LoadBefore(f.manual.Now()+1, Urgent, 1, makeTestKey(0), func(_ Value, _ bool, err error) { isLoaded = err == nil })
 	if f.manual.RunUntilIdle(); busyCount != 1000 || !isLoaded {
 		t.Fatalf("busyCount = %d and isLoaded = %t, expected 1000 and true", busyCount, isLoaded)
 	}

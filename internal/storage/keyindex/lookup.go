@@ -13,7 +13,18 @@ import (
 // ErrBusy means that a lookup of LoadBefore did not start in time.
 var ErrBusy = errors.New("too many key lookups wait for the disk")
 
-// maxConcurrentLoads limits the jobs of Load in all of a node's shards. It allows 40,000 reads a second that take 1.5 ms each.
+// Pacing selects the queue of a disk lookup. Each has its own jobs, so a paced lookup never delays an urgent one.
+type Pacing uint8
+
+const (
+	// Urgent lookups do not wait for the disk's budget. They are for appends.
+	Urgent Pacing = iota
+	// Paced lookups get what the WAL leaves of that budget, like other cold reads.
+	Paced
+	pacingCount
+)
+
+// maxConcurrentLoads limits the jobs of one Pacing in all of a node's shards. It allows 40,000 reads a second that take 1.5 ms each.
 const maxConcurrentLoads = 64
 
 // maxLogConcurrentLoads limits those of one log, and so the reads that one tenant puts ahead of a WAL write.
@@ -40,7 +51,22 @@ type loadRequest struct {
 	key   Key
 	done  func(Value, bool, error)
 
+	pacing        Pacing
 	startDeadline time.Duration
+}
+
+// loadQueue has the loads of one Pacing.
+type loadQueue struct {
+	waitingLogs []*logLoads // Logs that may start a load, served round-robin.
+	loadCount   int         // Running jobs.
+	queuedCount int         // Loads that have not started.
+}
+
+// logLoads is one log's part of a loadQueue.
+type logLoads struct {
+	requests  []loadRequest // Waiting for a job.
+	loadCount int           // Running.
+	isWaiting bool          // In waitingLogs.
 }
 
 // lookupState is the part of Index that serves Get and Load.
@@ -52,9 +78,7 @@ type lookupState struct {
 	summarizedLogs  []*logState // Those whose FilterSnapshot has a summary.
 	withdrawalCount uint64      // Calls of withdrawSummaries.
 
-	waitingLogs []*logState // Logs that may start a load, served round-robin.
-	loadCount   int         // Running jobs.
-	queuedCount int         // Loads that have not started.
+	loadQueues  [pacingCount]loadQueue
 	idleReaders []*runReader
 }
 
@@ -165,67 +189,67 @@ func (x *Index) searchMemory(logID uint64, log *logState, key Key) (value Value,
 }
 
 // Load looks up a key in memory and on disk. The result covers every Put before the call. Reads are
-// not paced, and logs take turns. The caller bounds the number of its outstanding calls.
+// Urgent, and logs take turns. The caller bounds the number of its outstanding calls.
 func (x *Index) Load(logID uint64, key Key, done func(value Value, found bool, err error)) {
-	x.LoadBefore(math.MaxInt64, logID, key, done)
+	x.LoadBefore(math.MaxInt64, Urgent, logID, key, done)
 }
 
 // LoadBefore is Load, but fails with ErrBusy if the lookup is still queued at startDeadline. Under overload, the
 // disk would otherwise read only for callers that have timed out.
-func (x *Index) LoadBefore(startDeadline time.Duration, logID uint64, key Key, done func(Value, bool, error)) {
-	log := x.getLog(logID)
-	x.failLateLoads(log) // This bounds the queue of a stalled disk.
-	log.loads = append(log.loads, loadRequest{logID, key, done, startDeadline})
-	x.queuedCount++
-	x.scheduleLog(log)
-	x.startLoads()
+func (x *Index) LoadBefore(startDeadline time.Duration, pacing Pacing, logID uint64, key Key, done func(Value, bool, error)) {
+	queue, log := &x.loadQueues[pacing], &x.getLog(logID).loads[pacing]
+	x.failLateLoads(queue, log) // This bounds the queue of a stalled disk.
+	log.requests = append(log.requests, loadRequest{logID, key, done, pacing, startDeadline})
+	queue.queuedCount++
+	queue.scheduleLog(log)
+	x.startLoads(queue)
 }
 
 // scheduleLog adds log to waitingLogs if it may start a load.
-func (x *Index) scheduleLog(log *logState) {
-	if !log.isWaiting && len(log.loads) > 0 && log.loadCount < maxLogConcurrentLoads {
-		log.isWaiting, x.waitingLogs = true, append(x.waitingLogs, log)
+func (q *loadQueue) scheduleLog(log *logLoads) {
+	if !log.isWaiting && len(log.requests) > 0 && log.loadCount < maxLogConcurrentLoads {
+		log.isWaiting, q.waitingLogs = true, append(q.waitingLogs, log)
 	}
 }
 
-func (x *Index) failLateLoads(log *logState) {
-	for len(log.loads) > 0 && log.loads[0].startDeadline <= x.loop.Now() {
-		done := x.takeLoad(log).done
+func (x *Index) failLateLoads(queue *loadQueue, log *logLoads) {
+	for len(log.requests) > 0 && log.requests[0].startDeadline <= x.loop.Now() {
+		done := queue.takeLoad(log).done
 		x.loop.Post(func() { done(Value{}, false, ErrBusy) })
 	}
 }
 
-func (x *Index) takeLoad(log *logState) loadRequest {
-	x.queuedCount--
-	request := log.loads[0]
-	log.loads[0], log.loads = loadRequest{}, log.loads[1:]
+func (q *loadQueue) takeLoad(log *logLoads) loadRequest {
+	q.queuedCount--
+	request := log.requests[0]
+	log.requests[0], log.requests = loadRequest{}, log.requests[1:]
 	return request
 }
 
-func (x *Index) startLoads() {
+func (x *Index) startLoads(queue *loadQueue) {
 	maxLoadCount := max(maxConcurrentLoads/max(x.options.ShardCount, 1), maxLogConcurrentLoads+1) // One log never has all.
-	for x.loadCount < maxLoadCount && len(x.waitingLogs) > 0 {
-		log := x.waitingLogs[0]
-		log.isWaiting, x.waitingLogs = false, x.waitingLogs[1:]
-		if x.failLateLoads(log); len(log.loads) == 0 {
+	for queue.loadCount < maxLoadCount && len(queue.waitingLogs) > 0 {
+		log := queue.waitingLogs[0]
+		log.isWaiting, queue.waitingLogs = false, queue.waitingLogs[1:]
+		if x.failLateLoads(queue, log); len(log.requests) == 0 {
 			continue
 		}
-		x.startLoad(log, x.takeLoad(log))
-		x.scheduleLog(log)
+		x.startLoad(log, queue.takeLoad(log))
+		queue.scheduleLog(log)
 	}
 }
 
-// startLoad starts a load of owner, which may have been dropped.
-func (x *Index) startLoad(owner *logState, request loadRequest) {
-	log := x.getLog(request.logID)
+// startLoad starts a load of owner, whose log may have been dropped.
+func (x *Index) startLoad(owner *logLoads, request loadRequest) {
+	queue, log := &x.loadQueues[request.pacing], x.getLog(request.logID)
 	value, found := x.searchMemory(request.logID, log, request.key)
 	candidates := x.acquireCandidates(x.matchedProbes)
 	horizon, reader := log.horizon, x.takeReader()
 	var err error
-	x.loadCount++
+	queue.loadCount++
 	owner.loadCount++
-	x.ioScheduler.ChargeUrgent(ioscheduler.Cost{Bytes: len(candidates) * searchBlocks * blockBytes, OperationCount: len(candidates)})
-	x.loop.Go(func() {
+	job := ioscheduler.Job{Cost: ioscheduler.Cost{Bytes: len(candidates) * searchBlocks * blockBytes, OperationCount: len(candidates)}}
+	job.Work = func() {
 		// Newest first, so that an older run wins a tie.
 		for index := len(candidates) - 1; index >= 0 && err == nil; index-- {
 			var stored Value
@@ -235,18 +259,25 @@ func (x *Index) startLoad(owner *logState, request loadRequest) {
 				value, found = stored, true
 			}
 		}
-	}, func() {
-		x.loadCount--
+	}
+	job.Done = func() {
+		queue.loadCount--
 		owner.loadCount--
-		x.scheduleLog(owner)
+		queue.scheduleLog(owner)
 		x.idleReaders = append(x.idleReaders, reader)
 		x.releaseCandidates(candidates)
-		x.startLoads()
+		x.startLoads(queue)
 		if err != nil {
 			value, found = Value{}, false
 		}
 		request.done(value, found, err)
-	})
+	}
+	if request.pacing == Paced && len(candidates) > 0 {
+		x.ioScheduler.Submit(ioscheduler.SmallRead, job)
+	} else {
+		x.ioScheduler.ChargeUrgent(job.Cost)
+		x.loop.Go(job.Work, job.Done)
+	}
 }
 
 func (x *Index) takeReader() *runReader {

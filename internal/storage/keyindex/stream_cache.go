@@ -14,6 +14,12 @@ const (
 	streamCacheTableCount = 1 << 12
 	// promotionInterval is that of the bimodal insertion of OfferVersion. Without it, the entries of an earlier owner would stay.
 	promotionInterval = 16
+	// ownerClassCount is the number of groups of owners whose entries are counted.
+	ownerClassCount = 1 << 12
+	// An owner with over 1/largeOwnerFactor of the entries replaces none of an owner that has under 1/largeOwnerFactor of its own.
+	// Equal parts would give the logs that a node follows as much as those that it leads.
+	largeOwnerFactor = 4
+	bucketEntryCount = 7
 )
 
 // StreamCache is a set-associative cache of the versions of streams. It grows with its content, up to its budget.
@@ -21,12 +27,17 @@ const (
 // An entry belongs to an owner, which must store each change of the version before it reads the entry again.
 // The entries of an earlier owner are replaced in time.
 type StreamCache struct {
-	tables     []streamCacheTable // Nil before the first entry.
+	tables     []streamCacheTable           // Nil before the first entry.
+	classes    *[ownerClassCount]ownerClass // Nil before the first owner or entry.
+	entryCount int
 	sizeBytes  int
 	maxBytes   int
 	ownerCount uint64
 	offerCount uint64
 }
+
+// ownerClass counts the current owners with one remainder of ownerClassCount, and the entries of those and of earlier ones.
+type ownerClass struct{ ownerCount, entryCount int }
 
 type streamCacheOwner struct {
 	identity any
@@ -38,8 +49,11 @@ type streamCacheTable struct {
 	entryCount int
 }
 
-// streamCacheBucket has its entries from the newest to the oldest.
-type streamCacheBucket [8]streamCacheEntry
+// streamCacheBucket has its entries from the newest to the oldest, in two cache lines.
+type streamCacheBucket struct {
+	entries [bucketEntryCount]streamCacheEntry
+	classes [bucketEntryCount]uint16 // Of the entries' owners.
+}
 
 // streamCacheEntry has 96 bits of the hash. The choice of its table has 12 more.
 type streamCacheEntry struct {
@@ -62,11 +76,27 @@ func (x *Index) GetStreamCacheOwner(logID uint64, identity any) uint64 {
 		if x.streamCacheOwners == nil {
 			x.streamCacheOwners = map[uint64]streamCacheOwner{}
 		}
+		x.releaseStreamCacheOwner(logID)
 		x.streamCache.ownerCount++
+		x.streamCache.getClass(x.streamCache.ownerCount).ownerCount++
 		current = streamCacheOwner{identity, x.streamCache.ownerCount}
 		x.streamCacheOwners[logID] = current
 	}
 	return current.owner
+}
+
+func (x *Index) releaseStreamCacheOwner(logID uint64) {
+	if current, found := x.streamCacheOwners[logID]; found {
+		x.streamCache.getClass(current.owner).ownerCount--
+		delete(x.streamCacheOwners, logID)
+	}
+}
+
+func (c *StreamCache) getClass(owner uint64) *ownerClass {
+	if c.classes == nil {
+		c.classes = new([ownerClassCount]ownerClass)
+	}
+	return &c.classes[owner%ownerClassCount]
 }
 
 func (c *StreamCache) findTable(owner uint64, stream StreamKey) (*streamCacheTable, streamCacheEntry) {
@@ -85,11 +115,11 @@ func (t *streamCacheTable) getBucket(key streamCacheEntry) *streamCacheBucket {
 // freed, so the second has none of key before that. With one bucket, a table at its usual load would miss 7% of its entries.
 func (t *streamCacheTable) findEntry(key streamCacheEntry) (bucket *streamCacheBucket, index int, found bool) {
 	bucket = t.getBucket(key)
-	if index, found = bucket.findIndex(key); found || bucket[index].versionPlusOne == 0 {
+	if index, found = bucket.findIndex(key); found || bucket.entries[index].versionPlusOne == 0 {
 		return bucket, index, found
 	}
 	second := &t.buckets[int(key.tag>>32)&(len(t.buckets)-1)]
-	if secondIndex, found := second.findIndex(key); found || second[secondIndex].versionPlusOne == 0 {
+	if secondIndex, found := second.findIndex(key); found || second.entries[secondIndex].versionPlusOne == 0 {
 		return second, secondIndex, found
 	}
 	return bucket, index, false
@@ -97,11 +127,11 @@ func (t *streamCacheTable) findEntry(key streamCacheEntry) (bucket *streamCacheB
 
 // findIndex returns the index of the entry of key, or else of the first free entry, or else of the oldest.
 func (b *streamCacheBucket) findIndex(key streamCacheEntry) (index int, found bool) {
-	for index = range b {
-		if b[index].versionPlusOne == 0 {
+	for index = range b.entries {
+		if b.entries[index].versionPlusOne == 0 {
 			return index, false
 		}
-		if b[index].tag == key.tag && b[index].bucketBits == key.bucketBits {
+		if b.entries[index].tag == key.tag && b.entries[index].bucketBits == key.bucketBits {
 			return index, true
 		}
 	}
@@ -127,14 +157,15 @@ func (c *StreamCache) GetVersion(owner uint64, stream StreamKey) (version uint64
 	if len(table.buckets) == 0 {
 		return 0, false
 	}
-	if bucket, index, found := table.findEntry(key); found && bucket[index].versionPlusOne != math.MaxUint32 {
+	if bucket, index, found := table.findEntry(key); found && bucket.entries[index].versionPlusOne != math.MaxUint32 {
 		bucket.promoteEntry(index)
-		return uint64(bucket[0].versionPlusOne - 1), true
+		return uint64(bucket.entries[0].versionPlusOne - 1), true
 	}
 	return 0, false
 }
 
-// SetVersion stores the version of a stream as the newest entry. One that does not fit an entry is not found later.
+// SetVersion stores the version of a stream as the newest entry. It is not found later if it does not fit an entry, or
+// could only replace those of much smaller owners.
 func (c *StreamCache) SetVersion(owner uint64, stream StreamKey, version uint64) {
 	c.storeVersion(owner, stream, version, true)
 }
@@ -150,39 +181,57 @@ func (c *StreamCache) storeVersion(owner uint64, stream StreamKey, version uint6
 	const bucketBytes = int(unsafe.Sizeof(streamCacheBucket{}))
 	table, added := c.findTable(owner, stream)
 	addedCount := max(len(table.buckets), 1)
-	isCrowded := table.entryCount >= len(table.buckets)*len(streamCacheBucket{})*5/8
+	isCrowded := table.entryCount >= len(table.buckets)*bucketEntryCount*5/8
 	if isCrowded && c.sizeBytes+addedCount*bucketBytes <= c.maxBytes {
 		c.sizeBytes += addedCount * bucketBytes
-		table.resize(len(table.buckets) + addedCount)
+		c.resizeTable(table, len(table.buckets)+addedCount)
 	}
 	if added.versionPlusOne = uint32(min(version+1, math.MaxUint32)); len(table.buckets) > 0 {
-		table.putEntry(added, isNewest)
+		c.putEntry(table, added, uint16(owner%ownerClassCount), isNewest)
 	}
 }
 
-func (t *streamCacheTable) putEntry(added streamCacheEntry, isNewest bool) {
-	bucket, index, _ := t.findEntry(added)
-	if bucket[index].versionPlusOne == 0 {
-		t.entryCount++
+func (c *StreamCache) putEntry(table *streamCacheTable, added streamCacheEntry, class uint16, isNewest bool) {
+	owner := c.getClass(uint64(class))
+	bucket, index, found := table.findEntry(added)
+	if bucket.entries[index].versionPlusOne == 0 {
+		table.entryCount++
+		c.entryCount++
+	} else {
+		for !found && !c.mayReplace(owner, &c.classes[bucket.classes[index]]) {
+			if index--; index < 0 {
+				return
+			}
+		}
+		c.classes[bucket.classes[index]].entryCount--
 	}
-	if bucket[index] = added; isNewest {
+	owner.entryCount++
+	if bucket.entries[index], bucket.classes[index] = added, class; isNewest {
 		bucket.promoteEntry(index)
 	}
 }
 
-func (b *streamCacheBucket) promoteEntry(index int) {
-	promoted := b[index]
-	copy(b[1:index+1], b[:index])
-	b[0] = promoted
+func (c *StreamCache) mayReplace(owner, victim *ownerClass) bool {
+	return victim.ownerCount == 0 || owner.entryCount <= max(c.entryCount/largeOwnerFactor, victim.entryCount*largeOwnerFactor)
 }
 
-func (t *streamCacheTable) resize(bucketCount int) {
-	previous := t.buckets
-	t.buckets, t.entryCount = make([]streamCacheBucket, bucketCount), 0
+func (b *streamCacheBucket) promoteEntry(index int) {
+	promoted, class := b.entries[index], b.classes[index]
+	copy(b.entries[1:index+1], b.entries[:index])
+	copy(b.classes[1:index+1], b.classes[:index])
+	b.entries[0], b.classes[0] = promoted, class
+}
+
+func (c *StreamCache) resizeTable(table *streamCacheTable, bucketCount int) {
+	previous := table.buckets
+	c.entryCount -= table.entryCount
+	table.buckets, table.entryCount = make([]streamCacheBucket, bucketCount), 0
 	for bucketIndex := range previous {
-		for index := len(streamCacheBucket{}) - 1; index >= 0; index-- {
-			if stored := previous[bucketIndex][index]; stored.versionPlusOne != 0 {
-				t.putEntry(stored, true)
+		bucket := &previous[bucketIndex]
+		for index := bucketEntryCount - 1; index >= 0; index-- {
+			if stored, class := bucket.entries[index], bucket.classes[index]; stored.versionPlusOne != 0 {
+				c.classes[class].entryCount--
+				c.putEntry(table, stored, class, true)
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func (s *floorScan) checkCandidate() {
 }
 
 func (s *floorScan) loadEntry(stream StreamKey, version uint64, resume func(Value)) {
-	s.index.Load(s.logID, stream.makeEntryKey(version), func(value Value, _ bool, err error) {
+	s.index.LoadBefore(math.MaxInt64, Paced, s.logID, stream.makeEntryKey(version), func(value Value, _ bool, err error) {
 		if err != nil {
 			s.finish(err)
 		} else {

@@ -21,6 +21,9 @@ const streamsBit = 1 << 63
 // maxFailedGuessCount is the number of false positives after which a search no longer relies on the filters.
 const maxFailedGuessCount = 2
 
+// streamEntryBytes is the usual disk space of an entry, with its part of the filter.
+const streamEntryBytes = 35
+
 // StreamKey is the hash of a stream's name, as that of an idempotency key.
 type StreamKey Hash
 
@@ -79,14 +82,25 @@ func (x *Index) hasFlushedStreams(logID uint64) bool {
 	})
 }
 
-// LoadStreamLocation is LoadBefore for a version of a stream, but calls done before it returns if it needs no disk read.
+// EstimateStreamBytes returns the disk space of the log's flushed entries of streams. It omits the expired ones, which only
+// a merge frees, and for that assumes that the commit times of a section are evenly spread.
+func (x *Index) EstimateStreamBytes(logID uint64) uint64 {
+	log, entryCount := x.getLog(logID|streamsBit), 0.0
+	for _, p := range x.getProbes(logID|streamsBit, log) {
+		s := &x.runs[p.runIndex].sections[p.sectionIndex]
+		entryCount += float64(s.keyCount) * float64(max(s.maxTime-max(s.minTime, log.horizon)+1, 0)) / float64(s.maxTime-s.minTime+1)
+	}
+	return uint64(entryCount) * streamEntryBytes
+}
+
+// LoadStreamLocation is a Paced LoadBefore for a version of a stream, but calls done before it returns if it needs no disk read.
 func (x *Index) LoadStreamLocation(startDeadline time.Duration, logID uint64, stream StreamKey, version uint64, done func(StreamLocation, error)) {
 	key := stream.makeEntryKey(version)
 	if value, _, final := x.Get(logID|streamsBit, key); final {
 		done(convertToLocation(value), nil)
 		return
 	}
-	x.LoadBefore(startDeadline, logID|streamsBit, key, func(value Value, _ bool, err error) { done(convertToLocation(value), err) })
+	x.LoadBefore(startDeadline, Paced, logID|streamsBit, key, func(value Value, _ bool, err error) { done(convertToLocation(value), err) })
 }
 
 // StreamQuery asks for the version that a stream had when its log ended at EndOffset.
@@ -97,6 +111,7 @@ type StreamQuery struct {
 	// ProbableVersion, if it is not 0 and is the result, saves probes of the filters.
 	ProbableVersion uint64
 	StartDeadline   time.Duration // Of the first disk lookup, as in LoadBefore.
+	Pacing          Pacing
 }
 
 // FindStreamVersion passes done the result of query, and the number of its disk lookups, which is usually 1 if the stream's
@@ -144,9 +159,9 @@ func (s *streamSearch) loadEntry(version uint64, resume func(Value)) {
 		}
 	}
 	if s.diskLookupCount++; s.diskLookupCount == 1 {
-		s.index.LoadBefore(s.StartDeadline, s.LogID, key, done)
+		s.index.LoadBefore(s.StartDeadline, s.Pacing, s.LogID, key, done)
 	} else { // It replaces the job of the previous lookup. If it queued again, no search would finish under overload.
-		s.index.startLoad(s.index.getLog(s.LogID), loadRequest{logID: s.LogID, key: key, done: done})
+		s.index.startLoad(&s.index.getLog(s.LogID).loads[s.Pacing], loadRequest{logID: s.LogID, key: key, done: done, pacing: s.Pacing})
 	}
 }
 

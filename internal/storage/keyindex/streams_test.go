@@ -173,8 +173,12 @@ func TestStreamCacheReturnsOnlyTheLastVersionOfItsOwner(t *testing.T) {
 }
 
 func TestOfferedVersionsReplaceFewEntriesThatAreRead(t *testing.T) {
-	const budgetBytes, streamCount = 3 << 20, 37_500 // The cache has 65,536 entries.
-	cache, random, missCount := newFixture(t, Options{MemoryBudgetBytes: budgetBytes}).GetStreamCache(), rand.New(rand.NewPCG(1, 2)), 0
+	const budgetBytes, streamCount = 3 << 20, 37_500 // The cache has 57,344 entries.
+	f := newFixture(t, Options{MemoryBudgetBytes: budgetBytes})
+	for logID := range uint64(3) {
+		f.GetStreamCacheOwner(logID, nil)
+	}
+	cache, random, missCount := f.GetStreamCache(), rand.New(rand.NewPCG(1, 2)), 0
 	for index := range 12 * streamCount {
 		cache.OfferVersion(2, makeTestStream(random.IntN(streamCount)), 1)
 		cache.OfferVersion(3, makeTestStream(random.IntN(streamCount)), 1)

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/bufferpool"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 )
@@ -28,6 +29,8 @@ const GroupID = 1
 type Fixture struct {
 	// FirstUnsavedID is the lowest metadata ID that no majority has saved, or 0 if there is none.
 	FirstUnsavedID uint64
+	// MaxConsumerBytes is the result of GetMaxConsumerBytes.
+	MaxConsumerBytes int
 
 	Loop       *eventloop.Manual
 	Metadata   *metadata.State
@@ -51,6 +54,7 @@ func New(t testing.TB, tenantNames ...string) *Fixture {
 	random := rand.New(rand.NewPCG(1, 2))
 	f := &Fixture{
 		t: t, Loop: eventloop.NewManual(), Metadata: metadata.NewState(), State: groupstate.New(), window: admission.NewWindow(),
+		MaxConsumerBytes: 1 << 30,
 	}
 	f.Metadata.Restore(NewCluster(t))
 	for _, name := range tenantNames {
@@ -104,6 +108,9 @@ func (f *Fixture) ChangeMetadata(command *metadatapb.Command) {
 
 // GetKeys returns the key index.
 func (f *Fixture) GetKeys() *keyindex.Index { return f.indexes.Keys }
+
+// GetIOScheduler returns the scheduler of the disk.
+func (f *Fixture) GetIOScheduler() *ioscheduler.Scheduler { return f.store.Shards[0].GetIOScheduler() }
 
 // Commit runs the loop, commits every proposal and confirms every read round, until none remains.
 func (f *Fixture) Commit() {
@@ -175,6 +182,9 @@ func (f *Fixture) IsReadOnly() bool { return false }
 func (f *Fixture) HasMajoritySavedID(id uint64) bool {
 	return f.FirstUnsavedID == 0 || id < f.FirstUnsavedID
 }
+
+// GetMaxConsumerBytes implements leader.Group.
+func (f *Fixture) GetMaxConsumerBytes() int { return f.MaxConsumerBytes }
 
 // HasRunningPeer implements leader.Group.
 func (f *Fixture) HasRunningPeer() bool { return true }

@@ -1,0 +1,16 @@
+# Index lookups used all operations of a volume
+
+**Found by** a model that tested neighbors.
+
+**Symptom.** One sequential `ReadStream` of 0.4 MB/s used 2,950 of 3,000 operations/s, and another tenant's p99 rose from 4 to 94 ms. `LookupKey` and retries of stored appends did the same.
+
+**Cause.** Every lookup of the key index bypassed the disk's budget, although only some have an append that waits and pays for them.
+
+**Fix.** The index has a second queue, whose lookups are `SmallRead` jobs. `ReadStream`, `LookupKey` and the scan for stream floors use it. The same reader now leaves 750 operations/s, and the p99 is 8 ms.
+
+Whether an append pays for its lookups is known only at its end. So a leader counts those of the operations that end without a proposal, and paces a tenant's lookups while it has had over 1,000 of them, less 100 a second.
+A limit on all lookups would also have slowed the appends within a share that have random keys or cold streams.
+
+**Cost.** Those reads wait on a busy disk. So do all appends of a tenant that need the disk, during its own flood of retries or mismatches, and for a second after it.
+
+**Tests.** `TestStreamLookupsStayWithinTheDiskBudgetAndDelayNoUrgentOne`, `TestOnlyLookupsThatStoreNothingWaitForTheDiskBudget`.
