@@ -136,7 +136,12 @@ type readRequest struct {
 func (r *reader) answerRequest(request *readRequest, block *cachedBlock, err error) {
 	if done := request.done; done != nil {
 		request.done, r.requests = nil, slices.DeleteFunc(r.requests, func(other *readRequest) bool { return other == request })
-		r.service.config.Loop.Post(func() { done(r, block, err) })
+		r.service.config.Loop.Post(func() {
+			done(r, block, err)
+			if block != nil && block.GetStoredBytes() > archive.BlockBytes && r.service.getFreeBlockBytes() < 0 {
+				r.dropBlocks(func(other *cachedBlock) bool { return other == block }) // Otherwise each shard would keep one.
+			}
+		})
 	}
 }
 
@@ -187,6 +192,7 @@ func (r *reader) loadBlock(located archive.Block) *cachedBlock {
 			return err
 		},
 		done: func(err error) {
+			s.dropExcessBlocks() // The others may have been on their way when this one was added.
 			if block.appends, s.downloadedBytes = appends, s.downloadedBytes+uint64(located.SizeBytes); err != nil {
 				r.dropBlocks(func(other *cachedBlock) bool { return other == block })
 			}

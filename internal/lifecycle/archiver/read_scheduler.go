@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 )
 
 const (
@@ -49,6 +50,8 @@ type reader struct {
 	downloads, jobs []readJob // Waiting.
 	runningCount    int
 	searchedOffsets []uint64 // By read-ahead jobs.
+	// The state of the first download's reservation from Service.largeDownloadBudget.
+	awaitsGrant, hasGrant bool
 
 	blocks     []*cachedBlock // Oldest first.
 	blockBytes int
@@ -60,6 +63,9 @@ type readJob struct {
 	work      func() error
 	done      func(error)
 }
+
+// isLarge reports whether the job downloads a block of one large append. Every shard would admit one of any size.
+func (job readJob) isLarge() bool { return job.sizeBytes > archive.BlockBytes }
 
 func (s *Service) getReader(log *groupstate.Log) *reader {
 	index := slices.IndexFunc(s.reads.readers, func(r *reader) bool { return r.log == log })
@@ -81,7 +87,6 @@ func (r *reader) hasRoomForBlock() bool {
 
 func isLoaded(block *cachedBlock) bool { return block.appends != nil }
 
-// addBlock makes room for block by dropping the oldest blocks of the readers that have the most.
 func (r *reader) addBlock(block *cachedBlock) {
 	s := r.service
 	r.blocks, r.blockBytes = append(r.blocks, block), r.blockBytes+block.GetStoredBytes()
@@ -89,6 +94,11 @@ func (r *reader) addBlock(block *cachedBlock) {
 	if len(r.blocks) > maxReaderBlockCount {
 		r.dropOldestBlock()
 	}
+	s.dropExcessBlocks()
+}
+
+// dropExcessBlocks makes room for the blocks on their way, by dropping the oldest ones of the readers that have the most.
+func (s *Service) dropExcessBlocks() {
 	for s.getFreeBlockBytes() < 0 {
 		largest := slices.MaxFunc(s.reads.readers,
 			func(a, b *reader) int { return cmp.Compare(a.getDroppableBytes(), b.getDroppableBytes()) })
@@ -129,11 +139,28 @@ func (r *reader) takeJob() (job readJob, mayStart bool) {
 	if len(r.downloads) == 0 {
 		queue = &r.jobs
 	}
-	if len(*queue) == 0 || r.runningCount >= maxReadJobCount-set.runningCount {
+	if len(*queue) == 0 || r.runningCount >= maxReadJobCount-set.runningCount || (*queue)[0].isLarge() && !r.takeGrant() {
 		return job, false
 	}
 	job, (*queue)[0], *queue = (*queue)[0], readJob{}, (*queue)[1:]
 	return job, true
+}
+
+// takeGrant reports whether the first download has its memory. Otherwise it waits for that without a slot.
+func (r *reader) takeGrant() bool {
+	s := r.service
+	if r.hasGrant {
+		r.hasGrant = false
+		return true
+	}
+	if !r.awaitsGrant {
+		r.awaitsGrant = true
+		s.largeDownloadBudget.Reserve(s.config.Loop, r.downloads[0].sizeBytes, func() {
+			r.awaitsGrant, r.hasGrant = false, true
+			s.startReadJobs()
+		})
+	}
+	return false
 }
 
 // startReadJobs starts jobs of the readers in turn.
@@ -155,7 +182,9 @@ func (s *Service) startReadJobs() {
 			if set.jobEndedAt, set.nextStalledReadAt = r.usedAt, 0; err != nil {
 				s.recordError(err)
 			}
-			job.done(err)
+			if job.done(err); job.isLarge() {
+				s.largeDownloadBudget.Release(job.sizeBytes)
+			}
 			s.startReadJobs()
 		})
 	}
