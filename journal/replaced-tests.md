@@ -781,7 +781,7 @@ A model that wrote none of them read these changes. Its verdicts are model-label
 
 ## Chains that lack segments
 
-A leader now [uploads again](archive-gaps.md) the appends of a missing segment. No other model has checked these changes yet.
+A leader now [uploads again](archive-gaps.md) the appends of a missing segment.
 
 | Test | Change |
 |---|---|
@@ -790,6 +790,15 @@ A leader now [uploads again](archive-gaps.md) the appends of a missing segment. 
 | `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | Waits for the eviction of the record that the copy lacks. The assertions are the same |
 | `TestBootHistoryIsBoundedAndKeepsReplayedEpochs` | Expects one more boot: the one that has written |
 | The users of `expectNoCopyAtEraseTime` | The archive must confirm within the same 20 s, and the bucket is checked then too. `erase_time` gets 60 s more, because a node that has just erased a moved replica pauses by design. With the earlier archiver, that failed 5 of 30 script seeds |
+
+A model that wrote none of them read these changes. Its verdicts are model-labelled, and only the last rests on a run.
+
+| Test | Verdict |
+|---|---|
+| `TestDamagedChainStopsOnlyItsOwnTenant`, the users of `continueInDamagedCopy` | As strict for damage. Three tests still use `continueInCopy` for a missing object |
+| `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | As strict: the eviction restores its precondition |
+| `TestBootHistoryIsBoundedAndKeepsReplayedEpochs` | Stricter: the count is still exact, and it checks which boot stays |
+| The users of `expectNoCopyAtEraseTime` | Stricter for a copy that survives the erasure. **Weaker** for the time until the nodes have erased. One case fails even with 20 s for that alone, which the documented pause between erasures permits, so the limit is not restored |
 
 ## Input that precedes admission
 
