@@ -117,9 +117,17 @@ func (a *Archive) ReadCatalog() (*archivepb.Catalog, error) {
 	}
 }
 
-// SaveLostTenants precedes the deletion of a catalog. It copies the tenants that are neither known nor marked as
+// checkDeleted ignores the mark of a tenant that state has: a recovery has lost or omitted its deletion, and it lives on.
+func (a *Archive) checkDeleted(state *metadata.State, tenantID uint64) (bool, error) {
+	if state.GetTenant(tenantID) != nil {
+		return false, nil
+	}
+	return a.IsMarkedDeleted(tenantID)
+}
+
+// SaveLostTenants precedes the deletion of a catalog. It copies the tenants that are neither known nor
 // deleted: a recovery of the metadata has lost them or their last epoch, and a restore needs their entries.
-func (a *Archive) SaveLostTenants(catalogName string, isKnown func(*metadatapb.Tenant) bool) error {
+func (a *Archive) SaveLostTenants(catalogName string, state *metadata.State, isKnown func(*metadatapb.Tenant) bool) error {
 	manifest, err := a.ReadManifest(catalogName)
 	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, ErrCorrupt) {
 		return nil
@@ -131,7 +139,7 @@ func (a *Archive) SaveLostTenants(catalogName string, isKnown func(*metadatapb.T
 		if isKnown(tenant) {
 			continue
 		}
-		if isDeleted, err := a.IsMarkedDeleted(tenant.Id); err != nil {
+		if isDeleted, err := a.checkDeleted(state, tenant.Id); err != nil {
 			return err
 		} else if !isDeleted {
 			lost = append(lost, tenant)
@@ -157,9 +165,9 @@ func (a *Archive) ReadLostCatalogs() (catalogs []*archivepb.Catalog, err error) 
 	return catalogs, err
 }
 
-// FindCatalogEntries returns, by tenant ID, the newest selected entry of each tenant that is not marked as deleted.
+// FindCatalogEntries returns, by tenant ID, the newest selected entry of each tenant that is not deleted.
 // It skips damaged catalogs. It reads the results of SaveLostTenants last, because each precedes the deletion of a catalog.
-func (a *Archive) FindCatalogEntries(isSelected func(*metadatapb.Tenant) bool) (map[uint64]*metadatapb.Tenant, error) {
+func (a *Archive) FindCatalogEntries(state *metadata.State, isSelected func(*metadatapb.Tenant) bool) (map[uint64]*metadatapb.Tenant, error) {
 	entries, versions := map[uint64]*metadatapb.Tenant{}, map[uint64]uint64{}
 	isNewer := func(entry *metadatapb.Tenant, version uint64) bool { // A recovery continues at a random version.
 		epochOrder := cmp.Compare(metadata.GetLogEpoch(entry), metadata.GetLogEpoch(entries[entry.Id]))
@@ -185,7 +193,7 @@ func (a *Archive) FindCatalogEntries(isSelected func(*metadatapb.Tenant) bool) (
 		}
 	}
 	for _, tenantID := range slices.Sorted(maps.Keys(entries)) {
-		if isDeleted, err := a.IsMarkedDeleted(tenantID); err != nil {
+		if isDeleted, err := a.checkDeleted(state, tenantID); err != nil {
 			return nil, err
 		} else if isDeleted {
 			delete(entries, tenantID)

@@ -130,7 +130,7 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 		catalog.RevokedTokenIds, catalog.DeletedNames = cluster.RevokedTokenIds, metadata.ListDeletedNames(cluster)
 		catalog.Provisional = cluster.ArchiveProvisional || cluster.ArchiveId != a.GetID()
 		catalog.Location, catalog.RetiredKeyIds = cluster.ArchiveLocation, cluster.KeyStates.GetRetiredIds()
-		if err = addLostEpochs(a.WithRetries(archive.ScanAttemptCount), catalog); err == nil {
+		if err = addLostEpochs(a.WithRetries(archive.ScanAttemptCount), c.config.Metadata, catalog); err == nil {
 			earlierNames, err = a.PutCatalog(catalog, nonce)
 		}
 		return err
@@ -163,7 +163,7 @@ func (c *coordinator) deleteCatalogs(a *archive.Archive, names []string) error {
 		if name == c.catalogName {
 			continue
 		}
-		if err := a.SaveLostTenants(name, isKnown); err != nil {
+		if err := a.SaveLostTenants(name, state, isKnown); err != nil {
 			return err
 		}
 	}

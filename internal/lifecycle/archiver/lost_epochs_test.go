@@ -24,7 +24,7 @@ func TestCatalogListsLostEpochsBeforeTheirAdoption(t *testing.T) {
 		}
 	}
 	catalog := &archivepb.Catalog{NextId: 50, Tenants: []*metadatapb.Tenant{{Id: 10, SurvivingVersion: 5}, {Id: 12}}}
-	if err := addLostEpochs(a, catalog); err != nil {
+	if err := addLostEpochs(a, metadata.NewState(), catalog); err != nil {
 		t.Fatal(err)
 	}
 	unverified, verified := metadata.GetLogEpoch(catalog.Tenants[0]), metadata.GetLogEpoch(catalog.Tenants[1])

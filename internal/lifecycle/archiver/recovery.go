@@ -28,8 +28,8 @@ func (s *Service) FindLostEntries(done func(map[uint64]*metadatapb.Tenant, error
 	}
 	var entries map[uint64]*metadatapb.Tenant
 	s.runJob(func() (err error) {
-		entries, err = a.WithRetries(recoveryAttemptCount).FindCatalogEntries(func(entry *metadatapb.Tenant) bool {
-			state := s.config.Metadata
+		state := s.config.Metadata
+		entries, err = a.WithRetries(recoveryAttemptCount).FindCatalogEntries(state, func(entry *metadatapb.Tenant) bool {
 			isLost := state.IsLogOfLostTenant(entry.Id, entry.LogId) || metadata.HasLostEpochs(state.GetTenant(entry.Id), entry)
 			return isLost && !metadata.IsRestoring(entry)
 		})
@@ -79,7 +79,7 @@ func (s *Service) OmitUnarchivedRestores(entries []*metadatapb.Tenant, done func
 
 // addLostEpochs runs in a job. It gives the tenants of a new catalog the later epochs of the earlier catalogs, so that
 // a restore returns their records also before their groups are recovered.
-func addLostEpochs(a *archive.Archive, catalog *archivepb.Catalog) error {
+func addLostEpochs(a *archive.Archive, state *metadata.State, catalog *archivepb.Catalog) error {
 	unverified := map[uint64]*metadatapb.Tenant{}
 	for _, tenant := range catalog.Tenants {
 		if tenant.SurvivingVersion != 0 {
@@ -89,7 +89,7 @@ func addLostEpochs(a *archive.Archive, catalog *archivepb.Catalog) error {
 	if len(unverified) == 0 {
 		return nil
 	}
-	entries, err := a.FindCatalogEntries(func(entry *metadatapb.Tenant) bool { return metadata.HasLostEpochs(unverified[entry.Id], entry) })
+	entries, err := a.FindCatalogEntries(state, func(entry *metadatapb.Tenant) bool { return metadata.HasLostEpochs(unverified[entry.Id], entry) })
 	for index, tenant := range catalog.Tenants {
 		if entry := entries[tenant.Id]; entry != nil {
 			catalog.Tenants[index], catalog.NextId = metadata.AddLostEpochs(tenant, entry), max(catalog.NextId, metadata.GetLogEpoch(entry)+1)
