@@ -88,12 +88,11 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 	firstEpochID := planned.GetNextID()
 	if len(plan.Command.Groups) == 0 {
 		isFinished := s.waitForRecovery(ctx, plan, request.AcceptDataLoss)
-		response := describeRecovery(plan, planned, planned.GetNextID())
-		response.EarlierLosses, response.Unfinished = recovery.ListEarlierLosses(planned), !isFinished
-		response.OmittedChanges = recovery.ListOmittedChanges(planned, 0)
+		response := s.describeRecovery(ctx, plan, planned, planned.GetNextID(), isFinished)
+		response.EarlierLosses = recovery.ListEarlierLosses(planned)
 		return response, nil
 	}
-	preview := describeRecovery(plan, planned, firstEpochID)
+	preview := s.describeRecovery(ctx, plan, planned, firstEpochID, true)
 	if !request.AcceptDataLoss {
 		return preview, nil
 	}
@@ -109,10 +108,7 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 	if failure != nil {
 		return nil, failure
 	}
-	isFinished := s.waitForRecovery(ctx, plan, true)
-	response := describeRecovery(plan, s.metadata, firstEpochID)
-	response.Unfinished = !isFinished
-	return response, nil
+	return s.describeRecovery(ctx, plan, s.metadata, firstEpochID, s.waitForRecovery(ctx, plan, true)), nil
 }
 
 // waitForRecovery reports whether plan is finished. With mayWait it waits for most of the time that the call has left.
@@ -136,9 +132,16 @@ func getRecoveryWaitTimeout(ctx context.Context) time.Duration {
 	return defaultRecoveryWaitTimeout
 }
 
-func describeRecovery(plan *recovery.Plan, state *metadata.State, firstEpochID uint64) *fairlogv1.RecoverNodeResponse {
+// describeRecovery sets Unfinished also if the engine does not answer, so that the operator repeats the command.
+func (s *Server) describeRecovery(
+	ctx context.Context, plan *recovery.Plan, state *metadata.State, firstEpochID uint64, isFinished bool,
+) *fairlogv1.RecoverNodeResponse {
 	response := &fairlogv1.RecoverNodeResponse{Tenants: plan.ListAffectedTenants(state, firstEpochID)}
-	response.OmittedChanges = recovery.ListOmittedChanges(state, firstEpochID)
+	ctx = context.WithValue(ctx, callerKey{}, nil) // The recovery can have suspended the key of the caller's token.
+	changes, failure := callEngine(ctx, s, func(done func([]*fairlogv1.OmittedChange, *fairlogv1.Failure)) {
+		done(s.engine.ListOmittedChanges(state), nil)
+	})
+	response.OmittedChanges, response.Unfinished = changes, !isFinished || failure != nil
 	response.LastKnownTenant, response.MayLackTenants = plan.FindLastKnownTenant(state)
 	for _, lost := range plan.Command.LostNodes {
 		response.LostNodeIds = append(response.LostNodeIds, lost.Id)

@@ -328,4 +328,6 @@ func (e *mockEngine) AllowSingleVoter(done func(*fairlogv1.Failure)) { done(nil)
 
 func (e *mockEngine) PrepareAppends(...*nodeapi.Append) {}
 
+func (e *mockEngine) ListOmittedChanges(*metadata.State) []*fairlogv1.OmittedChange { return nil }
+
 func (e *mockEngine) SalvageMetadata(uint64) *metadata.State { return e.metadata }

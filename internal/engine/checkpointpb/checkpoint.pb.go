@@ -41,6 +41,8 @@ type Checkpoint struct {
 	Shards []*Shard `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The groups that have left the node, and whose shard may still retain their logs.
 	RemovedGroups []*Group `protobuf:"bytes,8,rep,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
+	// By ascending tenant ID.
+	OmittedTrims  []*OmittedTrim `protobuf:"bytes,9,rep,name=omitted_trims,json=omittedTrims,proto3" json:"omitted_trims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,66 @@ func (x *Checkpoint) GetRemovedGroups() []*Group {
 	return nil
 }
 
+func (x *Checkpoint) GetOmittedTrims() []*OmittedTrim {
+	if x != nil {
+		return x.OmittedTrims
+	}
+	return nil
+}
+
+// OmittedTrim is the highest trim of a tenant that the recoveries on this disk have not applied.
+type OmittedTrim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedTrim) Reset() {
+	*x = OmittedTrim{}
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedTrim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedTrim) ProtoMessage() {}
+
+func (x *OmittedTrim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedTrim.ProtoReflect.Descriptor instead.
+func (*OmittedTrim) Descriptor() ([]byte, []int) {
+	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OmittedTrim) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *OmittedTrim) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // Group is what the control plane knows of one group.
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -146,7 +208,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[1]
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +220,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[1]
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +233,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{1}
+	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Group) GetId() uint32 {
@@ -215,7 +277,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[2]
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +289,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[2]
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +302,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shard) GetReplicas() []*Replica {
@@ -287,7 +349,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[3]
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +361,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[3]
+	mi := &file_internal_engine_checkpointpb_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +374,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Replica) GetGroupId() uint32 {
@@ -389,7 +451,7 @@ var File_internal_engine_checkpointpb_checkpoint_proto protoreflect.FileDescript
 
 const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"-internal/engine/checkpointpb/checkpoint.proto\x12\x12fairlog.checkpoint\"\x8a\x03\n" +
+	"-internal/engine/checkpointpb/checkpoint.proto\x12\x12fairlog.checkpoint\"\xd0\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12:\n" +
@@ -399,7 +461,11 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x15single_voter_id_limit\x18\x05 \x01(\x04R\x12singleVoterIdLimit\x121\n" +
 	"\x06groups\x18\x06 \x03(\v2\x19.fairlog.checkpoint.GroupR\x06groups\x121\n" +
 	"\x06shards\x18\a \x03(\v2\x19.fairlog.checkpoint.ShardR\x06shards\x12@\n" +
-	"\x0eremoved_groups\x18\b \x03(\v2\x19.fairlog.checkpoint.GroupR\rremovedGroups\"\x8f\x01\n" +
+	"\x0eremoved_groups\x18\b \x03(\v2\x19.fairlog.checkpoint.GroupR\rremovedGroups\x12D\n" +
+	"\romitted_trims\x18\t \x03(\v2\x1f.fairlog.checkpoint.OmittedTrimR\fomittedTrims\"B\n" +
+	"\vOmittedTrim\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -437,23 +503,25 @@ func file_internal_engine_checkpointpb_checkpoint_proto_rawDescGZIP() []byte {
 	return file_internal_engine_checkpointpb_checkpoint_proto_rawDescData
 }
 
-var file_internal_engine_checkpointpb_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_engine_checkpointpb_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_engine_checkpointpb_checkpoint_proto_goTypes = []any{
-	(*Checkpoint)(nil), // 0: fairlog.checkpoint.Checkpoint
-	(*Group)(nil),      // 1: fairlog.checkpoint.Group
-	(*Shard)(nil),      // 2: fairlog.checkpoint.Shard
-	(*Replica)(nil),    // 3: fairlog.checkpoint.Replica
+	(*Checkpoint)(nil),  // 0: fairlog.checkpoint.Checkpoint
+	(*OmittedTrim)(nil), // 1: fairlog.checkpoint.OmittedTrim
+	(*Group)(nil),       // 2: fairlog.checkpoint.Group
+	(*Shard)(nil),       // 3: fairlog.checkpoint.Shard
+	(*Replica)(nil),     // 4: fairlog.checkpoint.Replica
 }
 var file_internal_engine_checkpointpb_checkpoint_proto_depIdxs = []int32{
-	1, // 0: fairlog.checkpoint.Checkpoint.groups:type_name -> fairlog.checkpoint.Group
-	2, // 1: fairlog.checkpoint.Checkpoint.shards:type_name -> fairlog.checkpoint.Shard
-	1, // 2: fairlog.checkpoint.Checkpoint.removed_groups:type_name -> fairlog.checkpoint.Group
-	3, // 3: fairlog.checkpoint.Shard.replicas:type_name -> fairlog.checkpoint.Replica
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: fairlog.checkpoint.Checkpoint.groups:type_name -> fairlog.checkpoint.Group
+	3, // 1: fairlog.checkpoint.Checkpoint.shards:type_name -> fairlog.checkpoint.Shard
+	2, // 2: fairlog.checkpoint.Checkpoint.removed_groups:type_name -> fairlog.checkpoint.Group
+	1, // 3: fairlog.checkpoint.Checkpoint.omitted_trims:type_name -> fairlog.checkpoint.OmittedTrim
+	4, // 4: fairlog.checkpoint.Shard.replicas:type_name -> fairlog.checkpoint.Replica
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_checkpointpb_checkpoint_proto_init() }
@@ -467,7 +535,7 @@ func file_internal_engine_checkpointpb_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_checkpointpb_checkpoint_proto_rawDesc), len(file_internal_engine_checkpointpb_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,9 @@ func (n *Node) CaptureState() storage.Capture {
 			checkpoint.RemovedGroups = append(checkpoint.RemovedGroups, &checkpointpb.Group{Id: groupID, ShardIndex: uint32(shardIndex)})
 		}
 	}
+	for _, tenantID := range slices.Sorted(maps.Keys(n.omittedTrimOffsets)) {
+		checkpoint.OmittedTrims = append(checkpoint.OmittedTrims, &checkpointpb.OmittedTrim{TenantId: tenantID, Offset: n.omittedTrimOffsets[tenantID]})
+	}
 	var sectionBuilders []func() *checkpointpb.Shard
 	for _, s := range n.shards[:capture.ShardCount] {
 		buildSection, replayPosition, retainPosition := s.CaptureSection(n.persistence.checkpointPosition, position)
@@ -94,13 +97,15 @@ func (n *Node) restoreSections(checkpoint *checkpointpb.Checkpoint) error {
 	if n.marks.Merge(&marks); marks.Err() != nil {
 		return fmt.Errorf("marks: %w", marks.Err())
 	}
+	for _, trim := range checkpoint.OmittedTrims {
+		n.omittedTrimOffsets[trim.TenantId] = trim.Offset
+	}
 	for _, row := range checkpoint.Groups {
 		if row.Id > metadata.MaxGroupCount || n.groupsByID[row.Id] != nil || int(row.ShardIndex) >= len(checkpoint.Shards) {
 			return fmt.Errorf("the group table has an invalid row for group %d in shard %d", row.Id, row.ShardIndex)
 		}
 		g, progress := n.addGroupToShard(row.Id, int(row.ShardIndex)), codec.NewReader(row.RecoveryProgress)
-		g.mayBeRecreated, g.recoveryProgress = row.MayBeRecreated, recovery.DecodeProgress(&progress)
-		if g.recoveryProgress.DecodeOmittedTrims(&progress); progress.Err() != nil {
+		if g.mayBeRecreated, g.recoveryProgress = row.MayBeRecreated, recovery.DecodeProgress(&progress); progress.Err() != nil {
 			return fmt.Errorf("group %d: recovery progress: %w", g.ID, progress.Err())
 		}
 	}

@@ -94,6 +94,8 @@ type Node struct {
 
 	adoptionWaiters []adoptionWaiter
 	serialWorkCount int // See startSerialWork.
+	// omittedTrimOffsets has, by tenant ID, the highest trim that the recoveries on this disk have not applied.
+	omittedTrimOffsets map[uint64]uint64
 }
 
 var _ nodeapi.Engine = (*Node)(nil)
@@ -103,7 +105,7 @@ func New(config Config) *Node {
 	loop := eventloop.Exclusive{Loop: config.Shards[0].Loop}
 	n := &Node{
 		id: config.NodeID, loop: loop, store: exclusiveStore{config.Store, loop}, transport: config.Transport, metadata: config.Metadata,
-		random: config.Shards[0].Random, logger: config.Logger, onFatal: config.OnFatal,
+		random: config.Shards[0].Random, logger: config.Logger, onFatal: config.OnFatal, omittedTrimOffsets: map[uint64]uint64{},
 		receiveWindow: receiveWindow{maxBytes: config.MaxReceiveWindowBytes}, receiveWindowBytes: min(minReceiveWindowBytes, config.MaxReceiveWindowBytes),
 		clock: clock.New(loop.Loop), marks: rollback.NewWitnessExchange(config.Store.GetDiskID(), config.Store.GetBoots()),
 	}

@@ -241,10 +241,25 @@ func (g *group) findRecoveryProgress() *recovery.Progress {
 }
 
 func (g *group) applyWholeLog() {
-	g.recoveryProgress.OmittedTrimOffsets = map[uint64]uint64{}
-	g.State.KeepsLogs, g.State.OmittedTrimOffsets = true, g.recoveryProgress.OmittedTrimOffsets
+	g.State.KeepsLogs, g.State.OmittedTrimOffsets = true, g.node.omittedTrimOffsets
 	g.Replica.ApplyWholeLog()
 	g.State.KeepsLogs, g.State.OmittedTrimOffsets = false, nil
+}
+
+// ListOmittedChanges implements nodeapi.Engine. It omits a trim that the tenant's log on this node has, or may get from its recovery.
+func (n *Node) ListOmittedChanges(state *metadata.State) []*fairlogv1.OmittedChange {
+	n.loop.PauseSiblings()
+	changes := slices.Clone(state.ListOmittedChanges())
+	for _, tenantID := range slices.Sorted(maps.Keys(n.omittedTrimOffsets)) {
+		tenant, offset := state.GetTenant(tenantID), n.omittedTrimOffsets[tenantID]
+		if tenant == nil || n.rebuildsGroup(tenant.GroupId) {
+			continue
+		}
+		if g := n.groupsByID[tenant.GroupId]; g == nil || g.State.Logs[tenant.LogId] == nil || g.State.Logs[tenant.LogId].Start.Offset < offset {
+			changes = append(changes, &fairlogv1.OmittedChange{Tenant: tenant.Name, TrimOffset: offset})
+		}
+	}
+	return changes
 }
 
 // followsSnapshots reports whether the last entry is from the sender of the last accepted snapshot, or a later leader.
@@ -485,7 +500,6 @@ func (g *group) finishRecovery() {
 	if n.metadata.GetArchiveID() != "" {
 		report.LostFenceTimes = recovery.ListLostFenceTimes(g.State, g.recoveryProgress.KeptFenceTimes)
 	}
-	report.OmittedTrims = recovery.ListOmittedTrims(g.State, g.recoveryProgress.OmittedTrimOffsets)
 	command := &metadatapb.Command{Operation: &metadatapb.Command_FinishRecovery{FinishRecovery: report}}
 	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.loop.After(recoveryRetryDelay, g.finishRecovery) })
 }

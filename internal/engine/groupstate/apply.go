@@ -247,7 +247,7 @@ func (s *State) applyLogCommand(indexes *Indexes, kind, logID uint64, reader *co
 		switch start := readBoundary(reader); {
 		case start.Offset <= log.Start.Offset:
 		case start.Offset <= log.EndOffset && s.skipsDeletion(log):
-			s.OmittedTrimOffsets[logID] = max(s.OmittedTrimOffsets[logID], start.Offset)
+			s.OmittedTrimOffsets[log.TenantID] = max(s.OmittedTrimOffsets[log.TenantID], start.Offset)
 		default:
 			log.Start, log.EndOffset, log.EndByte = start, max(log.EndOffset, start.Offset), max(log.EndByte, start.Byte)
 			indexes.Logs.Trim(logID, start.Offset)

@@ -84,7 +84,7 @@ type State struct {
 	KeepsLogs      bool
 	DeferredFences map[uint64][]DeferredFence
 	// OmittedTrimOffsets is set with KeepsLogs. Apply then skips each trim and key horizon, which may never have been
-	// committed, and adds the trims' offsets to it, by log ID.
+	// committed, and adds the trims' offsets to it, by tenant ID.
 	OmittedTrimOffsets map[uint64]uint64
 
 	// Not encoded. See TrackElapsed, GetUnreportedObservation and GetMinCorrectableElapsed.

@@ -38,6 +38,11 @@ func (s *State) IsTokenSuspended(tokenID string, issueTime time.Time, getTime fu
 // HasTokenSuspension reports whether tokens or the retention of restored tenants are suspended.
 func (s *State) HasTokenSuspension() bool { return s.tokenSuspension.Load() != nil }
 
+// ListOmittedChanges returns what recoveries have reverted since the last acceptance of the earlier tokens. It takes no lock.
+func (s *State) ListOmittedChanges() []*fairlogv1.OmittedChange {
+	return s.tokenSuspension.Load().GetOmittedChanges()
+}
+
 func validateRecoverGroups(request *metadatapb.RecoverGroups) *fairlogv1.Failure {
 	return cmp.Or(validateNodeID(request.GetNodeId()), validateRange("group count", len(request.GetGroups()), 1, MaxGroupCount+1))
 }
@@ -137,7 +142,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 
 // suspendTokens keeps the omitted changes of the previous suspension, which the operator may not have repeated.
 func (s *State) suspendTokens(suspension *metadatapb.TokenSuspension) {
-	if omitted := s.tokenSuspension.Load().GetOmittedChanges(); len(omitted) > 0 {
+	if omitted := s.ListOmittedChanges(); len(omitted) > 0 {
 		suspension = cmp.Or(suspension.CloneVT(), &metadatapb.TokenSuspension{})
 		suspension.OmittedChanges = omitted
 	}
@@ -218,17 +223,11 @@ func (s *State) finishRecovery(request *metadatapb.FinishRecovery) *fairlogv1.Fa
 	for index, fenceTime := range request.LostFenceTimes {
 		lostFenceTimes[request.LogIds[index]] = fenceTime
 	}
-	omittedTrimOffsets := map[uint64]uint64{}
-	for _, trim := range request.OmittedTrims {
-		if s.HasFormatVersion(FormatVersion5) {
-			omittedTrimOffsets[trim.GetLogId()] = trim.GetOffset()
-		}
-	}
 	s.invalidateDeletedEndOffsets(request.GroupId)
 	epochID := s.allocateID()
 	for _, tenant := range s.listGroupTenants(request.GroupId) {
 		updated := proto.CloneOf(tenant)
-		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId, OmittedTrimOffset: omittedTrimOffsets[tenant.LogId]}
+		epoch := &metadatapb.LogEpoch{Id: epochID, StartOffset: endOffsets[tenant.LogId], LogId: tenant.LogId}
 		epoch.LostFenceTime, epoch.MetadataVersion = lostFenceTimes[tenant.LogId], s.groups[request.GroupId].Recovery.MetadataVersion
 		updated.Epochs, updated.SurvivingVersion, updated.LogSearch = append(updated.Epochs, epoch), 0, nil
 		s.replaceTenant(tenant, updated)

@@ -90,6 +90,9 @@ type Engine interface {
 	// SalvageMetadata returns the metadata that a recovery of the metadata group on this node starts from. It changes nothing.
 	// maxLogID is the highest one in the nodes' reports.
 	SalvageMetadata(maxLogID uint64) *metadata.State
+	// ListOmittedChanges returns the changes that recoveries have reverted in state, and the trims of its tenants that
+	// the recoveries on this node have omitted.
+	ListOmittedChanges(state *metadata.State) []*fairlogv1.OmittedChange
 	// RecoverGroups starts a recovery on this node. On success this node's metadata includes it.
 	// It proposes nothing once ctx has ended.
 	RecoverGroups(ctx context.Context, request *metadatapb.RecoverGroups, done func(*fairlogv1.Failure))

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
-	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 )
@@ -98,29 +97,4 @@ func selectHigherLimit[Limit int64 | uint64](a, b Limit) Limit {
 		return 0
 	}
 	return max(a, b)
-}
-
-// ListOmittedTrims returns those of trimOffsets, by log ID, that no other source has given the salvaged logs of state.
-func ListOmittedTrims(state *groupstate.State, trimOffsets map[uint64]uint64) (trims []*metadatapb.LogEnd) {
-	for _, logID := range slices.Sorted(maps.Keys(trimOffsets)) {
-		if log := state.Logs[logID]; log != nil && trimOffsets[logID] > log.Start.Offset {
-			trims = append(trims, &metadatapb.LogEnd{LogId: logID, Offset: trimOffsets[logID]})
-		}
-	}
-	return trims
-}
-
-// ListOmittedChanges returns the changes of the metadata that recoveries have omitted since the last acceptance of the
-// earlier tokens, and the trims that those with an epoch from firstEpochID on have omitted.
-func ListOmittedChanges(state *metadata.State, firstEpochID uint64) []*fairlogv1.OmittedChange {
-	cluster := state.Snapshot()
-	changes := slices.Clone(cluster.TokenSuspension.GetOmittedChanges())
-	for _, tenant := range cluster.Tenants {
-		for _, epoch := range listRecoveryEpochs(tenant) {
-			if epoch.Id >= firstEpochID && epoch.OmittedTrimOffset != 0 {
-				changes = append(changes, &fairlogv1.OmittedChange{Tenant: tenant.Name, TrimOffset: epoch.OmittedTrimOffset})
-			}
-		}
-	}
-	return changes
 }

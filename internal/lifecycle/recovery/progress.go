@@ -25,8 +25,6 @@ type Progress struct {
 	// CommittedOffsets and KeptFenceTimes are those of the Salvage.
 	CommittedOffsets map[uint64]uint64
 	KeptFenceTimes   map[uint64]int64
-	// OmittedTrimOffsets is groupstate.State's. DecodeProgress leaves it to DecodeOmittedTrims.
-	OmittedTrimOffsets map[uint64]uint64
 }
 
 // Encode appends p, which may be nil, to buffer.
@@ -35,7 +33,7 @@ func (p *Progress) Encode(buffer []byte) []byte {
 		return codec.AppendUvarints(buffer, 0)
 	}
 	buffer = codec.AppendUvarints(buffer, p.ReplicaID, uint64(p.Step))
-	return appendLogValues(appendLogValues(appendLogValues(buffer, p.CommittedOffsets), p.KeptFenceTimes), p.OmittedTrimOffsets)
+	return appendLogValues(appendLogValues(buffer, p.CommittedOffsets), p.KeptFenceTimes)
 }
 
 // DecodeProgress is the inverse of Progress.Encode. The caller checks reader.Err.
@@ -47,13 +45,6 @@ func DecodeProgress(reader *codec.Reader) *Progress {
 	return &Progress{
 		ReplicaID: replicaID, Step: Step(reader.ReadUvarint()),
 		CommittedOffsets: readLogValues[uint64](reader), KeptFenceTimes: readLogValues[int64](reader),
-	}
-}
-
-// DecodeOmittedTrims follows DecodeProgress, if reader has only this Progress. That of an earlier release has no such field.
-func (p *Progress) DecodeOmittedTrims(reader *codec.Reader) {
-	if p != nil && reader.Len() > 0 {
-		p.OmittedTrimOffsets = readLogValues[uint64](reader)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
-	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
 // dropSelectedMessages drops the frames between m and the other nodes that have a raft message of groupID for
@@ -80,10 +79,10 @@ func TestRecoveryKeepsOrListsAnUnappliedTrim(t *testing.T) {
 				s.bucket.refusesPuts = false
 				if s.loseAllButC(); isArchived {
 					s.expectStartOffset(3)
-					s.assertTrue(len(recovery.ListOmittedChanges(s.metadata, 0)) == 0, "the recovery lists the trim")
+					s.assertTrue(len(s.c.listOmittedChanges()) == 0, "the recovery lists the trim")
 				} else {
 					s.expectStartOffset(0)
-					s.expectOmittedChange(&fairlogv1.OmittedChange{TrimOffset: 3})
+					s.expectOmittedChange(s.c, &fairlogv1.OmittedChange{TrimOffset: 3})
 				}
 			})
 		})

@@ -12,8 +12,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
-	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 )
 
 func (s *script) leadBothGroups(m *machine) {
@@ -51,9 +51,13 @@ func makeCreation(name string) *metadatapb.Command {
 	return &metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}}
 }
 
-func (s *script) expectOmittedChange(expected *fairlogv1.OmittedChange) {
+func (m *machine) listOmittedChanges() []*fairlogv1.OmittedChange {
+	return m.process.engine.ListOmittedChanges(m.process.metadata)
+}
+
+func (s *script) expectOmittedChange(survivor *machine, expected *fairlogv1.OmittedChange) {
 	expected.Tenant = s.tenant.request.Name
-	actual := recovery.ListOmittedChanges(s.metadata, 0)
+	actual := survivor.listOmittedChanges()
 	s.assertTrue(len(actual) == 1 && proto.Equal(actual[0], expected), "omitted changes = %v, expected %v", actual, expected)
 }
 
@@ -86,10 +90,45 @@ func TestRecoveryOmitsAndListsTheDestructiveEntriesOfAFollower(t *testing.T) {
 				s.bucket.isDown = false
 				s.appendRecords(1)
 				s.expectReadable(0, 4)
-				s.expectOmittedChange(c.expected)
+				s.expectOmittedChange(s.c, c.expected)
 			})
 		})
 	}
+}
+
+func TestRecoveryListsAnOmittedTrimDuringAnUpgrade(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.leaveEntriesOnFollower(func() { s.trimAt(s.a, 2) })
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.c.setFormatVersion(metadata.FormatVersion4)
+		s.c.setIsolated(false)
+		s.advance(2 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.recoverLostGroups()
+		s.advance(time.Second)
+		s.expectOmittedChange(s.c, &fairlogv1.OmittedChange{TrimOffset: 2})
+	})
+}
+
+// The tenant has moved to a group that another node rebuilds.
+func TestRecoveryListsAnOmittedTrimOfAMovesSource(t *testing.T) {
+	runMoveLoss(t, func(s *script) {
+		s.recoversBesideDownNodes = true
+		survivor := s.getTenantLeader()
+		s.dropSelectedMessages(survivor, sourceGroupID, func(message *replica.Message) bool { return len(message.Entries) > 0 })
+		s.trimAt(survivor, 2)
+		s.advance(100 * time.Millisecond)
+		survivor.setIsolated(true)
+		s.dropSelectedMessages(survivor, sourceGroupID, func(*replica.Message) bool { return false })
+		s.advance(3 * time.Second)
+		s.loseMovedTenantsGroups(survivor)
+		s.recoverGroupOn(survivor, sourceGroupID)
+		s.expectOmittedChange(survivor, &fairlogv1.OmittedChange{TrimOffset: 2})
+		s.recoverLostGroups()
+		s.advance(5 * time.Second)
+		s.expectRecoveredLog(0, 3)
+	})
 }
 
 func TestRecoveryGivesAFollowersUncommittedTenantNoArchiveOfAnother(t *testing.T) {
@@ -154,6 +193,22 @@ func TestRecoveryAdoptsTheArchivedEpochOfALostRecovery(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The bucket keeps the mark of a deletion that a recovery has lost or omitted.
+func TestRecoveryAdoptsTheArchivedEpochOfARevivedTenant(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		mustSucceed(s.openBucketView().archive.MarkDeleted(s.tenant.id))
+		s.advance(3 * time.Second)
+		old := s.c.takeBackup()
+		s.recoverFromC()
+		s.archiveSegments(1)
+		s.waitForArchive()
+		endOffset := s.tenant.endOffset
+		s.startRecoveryFromBackup(old)
+		s.appendRecords(1)
+		s.expectReadable(0, endOffset+1)
+	})
 }
 
 func TestRecoveryAdoptsTheArchivedEndOfARestore(t *testing.T) {

@@ -288,6 +288,25 @@ func TestRecoveryWaitsForTheLastNodeWithASource(t *testing.T) {
 	}
 }
 
+// loseMovedTenantsGroups moves the tenant while survivor and c are isolated, loses all other nodes, and recovers the metadata group.
+func (s *script) loseMovedTenantsGroups(survivor *machine) {
+	s.startMoveToScriptGroup()
+	s.advance(5 * time.Second)
+	s.dropGroupMessages(s.c, scriptGroupID)
+	s.c.setIsolated(false)
+	s.advance(3 * time.Second)
+	for _, m := range s.listMachines() {
+		if m != survivor && m != s.c {
+			m.stopForGood()
+		}
+	}
+	s.advance(time.Second)
+	s.healNetwork()
+	s.advance(4 * time.Second)
+	s.metadata = s.c.process.metadata
+	s.recoverGroupOn(s.c, metadata.GroupID)
+}
+
 // The survivor of the source group has missed the move too, and has an append that it does not know to be committed.
 func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 	t.Parallel()
@@ -300,21 +319,7 @@ func TestRecoveryOfASourceGroupKeepsTheMovedLog(t *testing.T) {
 				unconfirmed := s.newPayment()
 				s.submitTo(survivor, unconfirmed)
 				s.advance(3 * time.Second)
-				s.startMoveToScriptGroup()
-				s.advance(5 * time.Second)
-				s.dropGroupMessages(s.c, scriptGroupID)
-				s.c.setIsolated(false)
-				s.advance(3 * time.Second)
-				for _, m := range s.listMachines() {
-					if m != survivor && m != s.c {
-						m.stopForGood()
-					}
-				}
-				s.advance(time.Second)
-				s.healNetwork()
-				s.advance(4 * time.Second)
-				s.metadata = s.c.process.metadata
-				s.recoverGroupOn(s.c, metadata.GroupID)
+				s.loseMovedTenantsGroups(survivor)
 				for _, m := range s.listMemberMachines(sourceGroupID) {
 					if c.restartsLostNodes && m != survivor { // Every node then answers the target's survivor.
 						m.eraseDisk()

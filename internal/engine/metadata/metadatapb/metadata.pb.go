@@ -1736,11 +1736,9 @@ type LogEpoch struct {
 	// If not 0, a replica that has required this metadata version has no copy of log_id from before the epoch.
 	MetadataVersion uint64 `protobuf:"varint,6,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
 	// The epoch discards packs that the log counts as uploaded, so a segment must replace them.
-	NeedsSegment bool `protobuf:"varint,7,opt,name=needs_segment,json=needsSegment,proto3" json:"needs_segment,omitempty"`
-	// If not 0, the recovery has omitted a trim to this offset. 0 before format version 5.
-	OmittedTrimOffset uint64 `protobuf:"varint,60,opt,name=omitted_trim_offset,json=omittedTrimOffset,proto3" json:"omitted_trim_offset,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	NeedsSegment  bool `protobuf:"varint,7,opt,name=needs_segment,json=needsSegment,proto3" json:"needs_segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEpoch) Reset() {
@@ -1813,13 +1811,6 @@ func (x *LogEpoch) GetNeedsSegment() bool {
 		return x.NeedsSegment
 	}
 	return false
-}
-
-func (x *LogEpoch) GetOmittedTrimOffset() uint64 {
-	if x != nil {
-		return x.OmittedTrimOffset
-	}
-	return 0
 }
 
 type Command struct {
@@ -3456,10 +3447,8 @@ type FinishRecovery struct {
 	LostFenceTimes []int64 `protobuf:"varint,7,rep,packed,name=lost_fence_times,json=lostFenceTimes,proto3" json:"lost_fence_times,omitempty"`
 	// The logs among log_ids whose tenants a recovery of the metadata group has lost.
 	LostTenantLogs []*FoundLog `protobuf:"bytes,8,rep,name=lost_tenant_logs,json=lostTenantLogs,proto3" json:"lost_tenant_logs,omitempty"`
-	// As in LogEpoch. Ignored below format version 5.
-	OmittedTrims  []*LogEnd `protobuf:"bytes,9,rep,name=omitted_trims,json=omittedTrims,proto3" json:"omitted_trims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
@@ -3530,13 +3519,6 @@ func (x *FinishRecovery) GetLostFenceTimes() []int64 {
 func (x *FinishRecovery) GetLostTenantLogs() []*FoundLog {
 	if x != nil {
 		return x.LostTenantLogs
-	}
-	return nil
-}
-
-func (x *FinishRecovery) GetOmittedTrims() []*LogEnd {
-	if x != nil {
-		return x.OmittedTrims
 	}
 	return nil
 }
@@ -4996,15 +4978,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12\x1b\n" +
-	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xfc\x01\n" +
+	"\thash_span\x18\x03 \x01(\x04R\bhashSpan\"\xcc\x01\n" +
 	"\bLogEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fstart_offset\x18\x02 \x01(\x04R\vstartOffset\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
 	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\x12.\n" +
-	"\x13omitted_trim_offset\x18< \x01(\x04R\x11omittedTrimOffset\"\xd5\x15\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xd5\x15\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -5146,7 +5127,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"A\n" +
 	"\vAdoptEpochs\x122\n" +
-	"\aentries\x18\x01 \x03(\v2\x18.fairlog.metadata.TenantR\aentries\"\xb3\x02\n" +
+	"\aentries\x18\x01 \x03(\v2\x18.fairlog.metadata.TenantR\aentries\"\xf4\x01\n" +
 	"\x0eFinishRecovery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -5155,8 +5136,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\vend_offsets\x18\x04 \x03(\x04R\n" +
 	"endOffsets\x12(\n" +
 	"\x10lost_fence_times\x18\a \x03(\x03R\x0elostFenceTimes\x12D\n" +
-	"\x10lost_tenant_logs\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\x0elostTenantLogs\x12=\n" +
-	"\romitted_trims\x18\t \x03(\v2\x18.fairlog.metadata.LogEndR\fomittedTrims\"\xed\x01\n" +
+	"\x10lost_tenant_logs\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\x0elostTenantLogs\"\xed\x01\n" +
 	"\fStartArchive\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x17\n" +
@@ -5394,23 +5374,22 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	51, // 69: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
 	10, // 70: fairlog.metadata.AdoptEpochs.entries:type_name -> fairlog.metadata.Tenant
 	12, // 71: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
-	9,  // 72: fairlog.metadata.FinishRecovery.omitted_trims:type_name -> fairlog.metadata.LogEnd
-	36, // 73: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	36, // 74: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
-	10, // 75: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	39, // 76: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	16, // 77: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	5,  // 78: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	10, // 79: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	52, // 80: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	52, // 81: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	46, // 82: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	9,  // 83: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	36, // 72: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	36, // 73: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
+	10, // 74: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	39, // 75: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	16, // 76: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	5,  // 77: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	10, // 78: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	52, // 79: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	52, // 80: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	46, // 81: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	9,  // 82: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }

@@ -534,7 +534,6 @@ func (m *LogEpoch) CloneVT() *LogEpoch {
 	r.LostFenceTime = m.LostFenceTime
 	r.MetadataVersion = m.MetadataVersion
 	r.NeedsSegment = m.NeedsSegment
-	r.OmittedTrimOffset = m.OmittedTrimOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1519,13 +1518,6 @@ func (m *FinishRecovery) CloneVT() *FinishRecovery {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LostTenantLogs = tmpContainer
-	}
-	if rhs := m.OmittedTrims; rhs != nil {
-		tmpContainer := make([]*LogEnd, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.OmittedTrims = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3452,13 +3444,6 @@ func (m *LogEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.OmittedTrimOffset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedTrimOffset))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.NeedsSegment {
 		i--
@@ -5699,18 +5684,6 @@ func (m *FinishRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OmittedTrims) > 0 {
-		for iNdEx := len(m.OmittedTrims) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.OmittedTrims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x4a
-		}
-	}
 	if len(m.LostTenantLogs) > 0 {
 		for iNdEx := len(m.LostTenantLogs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LostTenantLogs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7287,9 +7260,6 @@ func (m *LogEpoch) SizeVT() (n int) {
 	if m.NeedsSegment {
 		n += 2
 	}
-	if m.OmittedTrimOffset != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedTrimOffset))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8328,12 +8298,6 @@ func (m *FinishRecovery) SizeVT() (n int) {
 	}
 	if len(m.LostTenantLogs) > 0 {
 		for _, e := range m.LostTenantLogs {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.OmittedTrims) > 0 {
-		for _, e := range m.OmittedTrims {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -12996,25 +12960,6 @@ func (m *LogEpoch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSegment = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OmittedTrimOffset", wireType)
-			}
-			m.OmittedTrimOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OmittedTrimOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17912,40 +17857,6 @@ func (m *FinishRecovery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostTenantLogs = append(m.LostTenantLogs, &FoundLog{})
 			if err := m.LostTenantLogs[len(m.LostTenantLogs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OmittedTrims", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OmittedTrims = append(m.OmittedTrims, &LogEnd{})
-			if err := m.OmittedTrims[len(m.OmittedTrims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -24448,25 +24359,6 @@ func (m *LogEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsSegment = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OmittedTrimOffset", wireType)
-			}
-			m.OmittedTrimOffset = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OmittedTrimOffset |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29368,40 +29260,6 @@ func (m *FinishRecovery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostTenantLogs = append(m.LostTenantLogs, &FoundLog{})
 			if err := m.LostTenantLogs[len(m.LostTenantLogs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OmittedTrims", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OmittedTrims = append(m.OmittedTrims, &LogEnd{})
-			if err := m.OmittedTrims[len(m.OmittedTrims)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
