@@ -244,7 +244,7 @@ func runGoCall(ctx context.Context, c *client.Client, line driverRequest, output
 		for _, position := range tail.Positions {
 			offsets[position.Tenant] = position.Offset
 		}
-		writeReply(nil, c.Tail(ctx, client.TailRequest{Offsets: offsets}, writeBatch))
+		writeReply(nil, c.Tail(ctx, client.TailRequest{Offsets: offsets, Consumer: tail.Consumer}, writeBatch))
 	case "Consume":
 		err := c.Consume(ctx, client.ConsumeRequest{Consumer: tail.Consumer, TenantPrefix: tail.GetTenantPrefix()}, writeBatch)
 		if _, isFenced := errors.AsType[*client.GenerationMismatchError](err); isFenced { // In the other SDKs, that type is a refusal.

@@ -85,6 +85,10 @@ var sdkScenarios = map[string]func(*scenario){
 		s.createTenant("a", 1)
 		tail.requireOutcomes("NOT_STORED TENANT_NOT_FOUND")
 	},
+	"resumed-tail-drops-selection": func(s *scenario) {
+		s.storeAppend("1")
+		s.getDriver().startCall(driverRequest{Method: "Tail"}, &fairlogv1.TailRequest{Consumer: "c"}).requireOutcomes("NOT_STORED INVALID_ARGUMENT")
+	},
 	"sdk-omits-repeated-headers": func(s *scenario) {
 		s.update(func() {
 			s.tenants["a"].storeAppend(&fairlogv1.AppendRequest{IdempotencyKey: "1", Records: make([][]byte, 2), Headers: map[string]string{"h": "v"}})

@@ -289,7 +289,7 @@ type Record = sdk.Record
 //		// starts at its oldest retained record. Tail does not change the consumer; Consume does.
 //		Consumer string
 //		// TenantPrefix also selects the token's tenants whose names start with it, including new ones. AllTenants selects
-//		// every one, which is the default with Consumer or PartCount, if Positions and Offsets are empty.
+//		// every one. A part needs one of the two.
 //		TenantPrefix string
 //		AllTenants   bool
 //		// PartIndex, from 0, selects one of PartCount parts of those tenants. A tenant's part depends only on its name and PartCount.
@@ -380,6 +380,7 @@ type DeleteConsumerRequest = sdk.DeleteConsumerRequest
 //		// PartIndex, from 0, selects one of PartCount parts of the tenants. A tenant's part depends only on its name and PartCount.
 //		PartIndex, PartCount uint32
 //		// IncludeMissing also selects the tenants without the consumer, with generation 0 and the position of their oldest retained record.
+//		// It needs the scope read.
 //		IncludeMissing bool
 //	}
 type ConsumerLagRequest = sdk.ConsumerLagRequest
@@ -399,9 +400,11 @@ type ConsumerLagResult = sdk.ConsumerLagResult
 //	type ConsumeRequest struct {
 //		// Consumer is the name under which the positions are stored. A tenant without it starts at its oldest retained record.
 //		Consumer string
-//		// Tenants, if set, replaces TenantPrefix and the part.
-//		Tenants      []string
+//		// Tenants excludes the other selections.
+//		Tenants []string
+//		// TenantPrefix selects the token's tenants whose names start with it, including new ones. AllTenants selects every one.
 //		TenantPrefix string
+//		AllTenants   bool
 //		// PartIndex, from 0, selects one of PartCount parts of the tenants, so that PartCount workers share them.
 //		PartIndex, PartCount uint32
 //		// StreamPrefix, if set, selects the records whose stream starts with it.

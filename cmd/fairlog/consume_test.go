@@ -59,7 +59,7 @@ var tailOpeners = map[string]func(*processCluster, *fairlogv1.TailRequest) func(
 		converted := client.TailRequest{
 			Consumer: request.Consumer, TenantPrefix: request.GetTenantPrefix(), PartIndex: request.PartIndex, PartCount: request.PartCount,
 			StreamPrefix: request.StreamPrefix, HeartbeatInterval: time.Duration(request.HeartbeatIntervalMs) * time.Millisecond,
-			Positions: map[string]client.Position{},
+			Positions: map[string]client.Position{}, AllTenants: request.TenantPrefix != nil,
 		}
 		for _, p := range request.Positions {
 			converted.Positions[p.Tenant] = client.Position{TenantID: p.TenantId, LogEpoch: p.LogEpoch, Offset: p.Offset}
@@ -215,7 +215,7 @@ type consumeRun struct {
 func (c *processCluster) startConsume(request client.ConsumeRequest) *consumeRun {
 	ctx, cancel := context.WithCancel(c.newContext())
 	run := &consumeRun{make(chan string, 1000), make(chan error, 1), cancel}
-	request.Consumer = "projector"
+	request.Consumer, request.AllTenants = "projector", len(request.Tenants) == 0
 	go func() {
 		run.result <- c.sdk.Consume(ctx, request, func(batch client.TailBatch) error {
 			for _, record := range batch.Records {
@@ -284,6 +284,22 @@ func TestConsumeCommitsHandledBatchesAndIsFencedByItsSuccessor(t *testing.T) {
 	if err := <-c.startConsume(client.ConsumeRequest{}).result; client.GetFailure(err).GetReason() != fairlogv1.Reason_OFFSET_TRIMMED {
 		t.Errorf("Consume returned %v, expected OFFSET_TRIMMED", err)
 	}
+}
+
+func TestRefusedWorkerTakesNoTenantOver(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t, localcluster.Options{NodeCount: 1})
+	c.createTenants("a")
+	c.appendToStreams("a", 1, "x")
+	c.checkCommand("consumer put a projector 0", "", 0, "")
+	token := strings.TrimSpace(c.checkCommand("token create --all-tenants --scopes consume", "", 0, ""))
+	for _, selection := range []string{"a", "--tenant-prefix a"} {
+		c.checkCommand("tail "+selection+" --consumer projector --commit --token "+token, "", 1, "scope read")
+	}
+	handle := func(client.TailBatch) error { return io.ErrUnexpectedEOF }
+	err := c.sdk.Consume(c.newContext(), client.ConsumeRequest{Consumer: "projector", Tenants: []string{}}, handle)
+	c.checkReason("Consume with 0 tenants", err, fairlogv1.Reason_INVALID_ARGUMENT)
+	c.checkConsumer("a", "projector", 0, 1, 1)
 }
 
 func TestConsumeWithoutTenantsEndsWithItsClient(t *testing.T) {

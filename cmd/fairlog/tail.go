@@ -159,7 +159,7 @@ func consumeRecords(
 	printer *recordPrinter, printBatch func(client.TailBatch) error,
 ) error {
 	return connection.Consume(ctx, client.ConsumeRequest{
-		Consumer: request.Consumer, Tenants: tenants, TenantPrefix: request.TenantPrefix,
+		Consumer: request.Consumer, Tenants: tenants, TenantPrefix: request.TenantPrefix, AllTenants: request.AllTenants,
 		PartIndex: request.PartIndex, PartCount: request.PartCount, StreamPrefix: request.StreamPrefix,
 	}, func(batch client.TailBatch) error {
 		printedCount := min(uint64(len(batch.Records)), printer.getRemainingCount())

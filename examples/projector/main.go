@@ -49,7 +49,7 @@ func main() {
 	statePath := flag.String("state", "projection.json", "file of the balances")
 	transferLimit := flag.Int("transfers", 0, "exit once this many transfers are applied; 0 to run until interrupted")
 	flag.Parse()
-	request.Tenants = flag.Args()
+	request.Tenants, request.AllTenants = flag.Args(), flag.NArg() == 0
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runProjector(ctx, request, *statePath, *transferLimit)
 	stop()

@@ -57,7 +57,7 @@ func TestProjectorDoesNotResumeInARecreatedTenant(t *testing.T) {
 	}
 	statePath := filepath.Join(t.TempDir(), "projection.json")
 	checkProjection := func(ctx context.Context, transferLimit int, expectedErr error) {
-		actualErr := runProjector(ctx, client.ConsumeRequest{Consumer: "projector"}, statePath, transferLimit)
+		actualErr := runProjector(ctx, client.ConsumeRequest{Consumer: "projector", AllTenants: true}, statePath, transferLimit)
 		state, err := loadProjection(statePath)
 		requireNoError(t, err)
 		if !errors.Is(actualErr, expectedErr) || state.TransferCount != 3 {
@@ -87,7 +87,7 @@ func TestProjectorDoesNotResumeInARecreatedTenant(t *testing.T) {
 	position.LogEpoch++
 	state.Positions["west"] = position
 	requireNoError(t, state.saveFile(discardedPath))
-	err = runProjector(ctx, client.ConsumeRequest{Consumer: "projector"}, discardedPath, 4)
+	err = runProjector(ctx, client.ConsumeRequest{Consumer: "projector", AllTenants: true}, discardedPath, 4)
 	if _, isDiscarded := errors.AsType[*client.PositionDiscardedError](err); !isDiscarded {
 		t.Fatalf("error with the position %v = %v, expected a PositionDiscardedError", position, err)
 	}

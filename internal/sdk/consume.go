@@ -25,13 +25,15 @@ const (
 	maxCheckedClaimCount = 16
 )
 
-// ConsumeRequest selects what Consume processes. By default that is every tenant of the token, including new ones.
+// ConsumeRequest selects what Consume processes. It needs Tenants, TenantPrefix or AllTenants.
 type ConsumeRequest struct {
 	// Consumer is the name under which the positions are stored. A tenant without it starts at its oldest retained record.
 	Consumer string
-	// Tenants, if set, replaces TenantPrefix and the part.
-	Tenants      []string
+	// Tenants excludes the other selections.
+	Tenants []string
+	// TenantPrefix selects the token's tenants whose names start with it, including new ones. AllTenants selects every one.
 	TenantPrefix string
+	AllTenants   bool
 	// PartIndex, from 0, selects one of PartCount parts of the tenants, so that PartCount workers share them.
 	PartIndex, PartCount uint32
 	// StreamPrefix, if set, selects the records whose stream starts with it.
@@ -70,11 +72,11 @@ func (c *Client) Consume(ctx context.Context, request ConsumeRequest, handle fun
 	if request.CommitInterval < 0 {
 		return newArgumentError("CommitInterval is %v, expected 0 or more", request.CommitInterval)
 	}
-	if len(request.Tenants) > 0 && (request.TenantPrefix != "" || request.PartCount != 0) {
-		return newArgumentError("consume has Tenants, expected no TenantPrefix or PartCount")
+	if len(request.Tenants) > 0 && (request.TenantPrefix != "" || request.AllTenants || request.PartCount != 0) {
+		return newArgumentError("consume has Tenants, expected no TenantPrefix, AllTenants or PartCount")
 	}
 	tailRequest := TailRequest{
-		Positions: map[string]Position{}, Consumer: request.Consumer, TenantPrefix: request.TenantPrefix,
+		Positions: map[string]Position{}, Consumer: request.Consumer, TenantPrefix: request.TenantPrefix, AllTenants: request.AllTenants,
 		PartIndex: request.PartIndex, PartCount: request.PartCount, StreamPrefix: request.StreamPrefix, MaxBytes: request.MaxBytes,
 	}
 	for _, tenant := range request.Tenants {

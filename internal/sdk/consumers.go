@@ -64,6 +64,7 @@ type ConsumerLagRequest struct {
 	// PartIndex, from 0, selects one of PartCount parts of the tenants. A tenant's part depends only on its name and PartCount.
 	PartIndex, PartCount uint32
 	// IncludeMissing also selects the tenants without the consumer, with generation 0 and the position of their oldest retained record.
+	// It needs the scope read.
 	IncludeMissing bool
 }
 

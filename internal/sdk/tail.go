@@ -78,9 +78,9 @@ func (c *Client) newTail(ctx context.Context, request TailRequest, handle func(T
 	}
 	switch t.discovery = t.newTailDiscovery(&request); {
 	case t.discovery == nil && len(cursors) == 0:
-		return nil, newArgumentError("tail has 0 tenants, expected at least 1")
+		return nil, newArgumentError("the request has 0 tenants, expected at least 1, or TenantPrefix or AllTenants")
 	case request.PartIndex|request.PartCount != 0 && (t.discovery == nil || t.discovery.selection == nil):
-		return nil, newArgumentError("tail has a part and positions, expected TenantPrefix or AllTenants too")
+		return nil, newArgumentError("the request has a part, expected TenantPrefix or AllTenants too")
 	}
 	return t, nil
 }

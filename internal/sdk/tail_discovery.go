@@ -35,7 +35,7 @@ type tailDiscovery struct {
 func (t *tail) newTailDiscovery(request *TailRequest) *tailDiscovery {
 	d := &tailDiscovery{tail: t, knownIDs: map[string]uint64{}}
 	d.startTenant = func(consumer Consumer) error { return t.addCursor(consumer, consumer.Generation == 0) }
-	if request.AllTenants || request.TenantPrefix != "" || len(t.cursors) == 0 && (request.Consumer != "" || request.PartCount != 0) {
+	if request.AllTenants || request.TenantPrefix != "" {
 		d.selection = &ConsumerLagRequest{
 			Name: request.Consumer, TenantPrefix: request.TenantPrefix, PartIndex: request.PartIndex, PartCount: request.PartCount, IncludeMissing: true,
 		}

@@ -190,7 +190,7 @@ type TailRequest struct {
 	// starts at its oldest retained record. Tail does not change the consumer; Consume does.
 	Consumer string
 	// TenantPrefix also selects the token's tenants whose names start with it, including new ones. AllTenants selects
-	// every one, which is the default with Consumer or PartCount, if Positions and Offsets are empty.
+	// every one. A part needs one of the two.
 	TenantPrefix string
 	AllTenants   bool
 	// PartIndex, from 0, selects one of PartCount parts of those tenants. A tenant's part depends only on its name and PartCount.

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/sdk"
+	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
@@ -92,7 +93,11 @@ func validateLagRequest(request *fairlogv1.GetConsumerLagRequest) *fairlogv1.Fai
 }
 
 func (s *Server) getConsumerLag(ctx context.Context, request *fairlogv1.GetConsumerLagRequest) (*fairlogv1.GetConsumerLagResponse, *fairlogv1.Failure) {
-	if failure := cmp.Or(getCaller(ctx).requireScope(consumerReadScopes), validateLagRequest(request)); failure != nil {
+	scopes := consumerReadScopes
+	if request.IncludeMissing { // Each worker starts with this call, so one that cannot read fences no other.
+		scopes = auth.ScopeRead
+	}
+	if failure := cmp.Or(getCaller(ctx).requireScope(scopes), validateLagRequest(request)); failure != nil {
 		return nil, failure
 	}
 	response := new(fairlogv1.GetConsumerLagResponse)

@@ -7,5 +7,6 @@
 **Cause.** The empty prefix was the default only while `positions` was empty, so the resumption changed the request's meaning.
 
 **Fix.** Only `tenant_prefix` selects tenants. `part_count` without it is refused, and so is `consumer` with neither it nor positions.
+The three SDKs select tenants themselves and had the same default, which a second model found. They now have the node's rule. Go needs `AllTenants` for the empty prefix.
 
-**Test.** The refused queries at the end of the test of selections in `cmd/fairlog/consume_test.go`.
+**Test.** The refused queries at the end of the test of selections in `cmd/fairlog/consume_test.go`, and the row of `TestSDKScenarios`.

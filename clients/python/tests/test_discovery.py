@@ -61,14 +61,16 @@ def create_trim_failure(start_offset: int) -> Failure:
 
 def test_tail_skips_only_trimmed_records_that_precede_it() -> None:
     with connect_to_mock(create_trim_failure(1)) as client:
-        assert next(client.tail(consumer="projector")).records[0].offset == 1
+        assert next(client.tail(consumer="projector", tenant_prefix="")).records[0].offset == 1
     with connect_to_mock(create_trim_failure(2)) as client, pytest.raises(fairlog.OffsetTrimmedError):
-        next(client.tail(consumer="projector"))
+        next(client.tail(consumer="projector", tenant_prefix=""))
 
 
 def test_tail_follows_a_tenant_whose_deletion_is_lost() -> None:
     errors: list[fairlog.FairlogError] = []
     failure = Failure(outcome=NOT_STORED, reason=Reason.TENANT_NOT_FOUND)
     with ThreadPoolExecutor(1) as executor, connect_to_mock(failure) as client:
-        batch = executor.submit(next, client.tail(consumer="projector", on_error=errors.append)).result(20)
+        batch = executor.submit(
+            next, client.tail(consumer="projector", tenant_prefix="", on_error=errors.append)
+        ).result(20)
     assert ([error.reason for error in errors], batch.tenant) == (["TENANT_NOT_FOUND"], "a")

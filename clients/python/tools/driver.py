@@ -212,12 +212,13 @@ class DriverCall:
             self.write_reply(convert_error(error))
 
     async def follow_tenants(self) -> None:
+        request = ParseDict(self.line["request"], log_pb2.TailRequest())
         positions = {
             position.tenant: fairlog.Position(log_epoch=position.log_epoch, offset=position.offset)
-            for position in ParseDict(self.line["request"], log_pb2.TailRequest()).positions
+            for position in request.positions
         }
         try:
-            async for batch in self.client.tail(positions):
+            async for batch in self.client.tail(positions, consumer=request.consumer):
                 await self.write_batch(batch)
         except (fairlog.OffsetTrimmedError, fairlog.PositionDiscardedError) as error:
             self.write_reply(log_pb2.TailResponse(tenant=error.tenant, failure=convert_error(error)))

@@ -61,7 +61,7 @@ export class Worker {
       );
     }
     const positions = (tenants ?? []).map((tenant: string): [string, Position] => [tenant, new Position()]);
-    const tenantPrefix = tenants ? undefined : options.tenantPrefix;
+    const tenantPrefix = tenants ? undefined : (options.tenantPrefix ?? "");
     const tailOptions = { consumer, tenantPrefix, part, streamPrefix, maxBytes, signal, onError: this.reportError };
     this.batcher = new PutBatcher(dispatcher);
     this.tail = new Tail(dispatcher, positions, tailOptions, this.takeOver);

@@ -25,11 +25,11 @@ export class Discovery {
     private readonly knownIds: Map<string, bigint>,
     private namedTenants: string[],
   ) {
-    const { consumer, tenantPrefix, part } = options;
+    const { tenantPrefix, part } = options;
     convertSelection(options);
-    this.selectsTenants = tenantPrefix !== undefined || (knownIds.size === 0 && Boolean(consumer || part));
+    this.selectsTenants = typeof tenantPrefix === "string";
     if (part && !this.selectsTenants) {
-      throw createArgumentError("the tail has a part and positions, expected a tenantPrefix too");
+      throw createArgumentError("the call has a part, expected a tenantPrefix too");
     }
   }
 

@@ -131,7 +131,9 @@ export class Tail {
     const { signal } = this.options;
     const [firstCursor] = this.cursors.values();
     let isSearching = this.discovery.hasWork();
-    if (!firstCursor && !isSearching) throw createArgumentError("positions has 0 tenants, expected at least 1");
+    if (!firstCursor && !isSearching) {
+      throw createArgumentError('positions has 0 tenants, expected at least 1, or a tenantPrefix ("" for all)');
+    }
     const first = firstCursor ?? new Call(ANY_NODE, 0n, { signal });
     const search = new AbortController();
     const unsubscribe = signal && subscribeToAbort(signal, () => this.pushEvent({ isSearchEnded: true }));

@@ -156,7 +156,7 @@ export interface TenantSelection {
 
 /**
  * A tail follows the selected tenants, including new ones, beside its positions.
- * With `consumer` or `part`, and without positions, it selects all tenants by default.
+ * Only `tenantPrefix` selects tenants, and the empty one selects all.
  */
 export interface TailOptions extends TenantSelection, Pick<ReadOptions, "maxBytes" | "signal"> {
   /** Gives the position of each selected tenant, and of each with `new Position()`. The tail does not change it. */

@@ -13,7 +13,7 @@ async function listEvents(failure: FailureFields, eventCount: number): Promise<(
   const events: (string | bigint | undefined)[] = [];
   const controller = new AbortController();
   const onError = (error: FairlogError) => events.push(error.reason) === eventCount && controller.abort();
-  const batches = node.client.tail({}, { consumer: "projector", onError, signal: controller.signal });
+  const batches = node.client.tail({}, { consumer: "projector", tenantPrefix: "", onError, signal: controller.signal });
   const batch = await batches.next().catch(() => undefined);
   await batches.return();
   return batch ? [...events, batch.value?.records[0]?.offset] : events;

@@ -131,10 +131,11 @@ async function runMethod(client: fairlog.Client, line: Line): Promise<void> {
         break;
       }
       case "Tail": {
-        const positions = fromJson(log.TailRequestSchema, line.request).positions.map(
+        const request = fromJson(log.TailRequestSchema, line.request);
+        const positions = request.positions.map(
           ({ tenant, logEpoch, offset }) => [tenant, new fairlog.Position({ logEpoch, offset })] as const,
         );
-        for await (const batch of client.tail(new Map(positions))) writeBatch(batch);
+        for await (const batch of client.tail(new Map(positions), { consumer: request.consumer })) writeBatch(batch);
         break;
       }
       case "Consume": {

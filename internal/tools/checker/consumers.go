@@ -130,7 +130,7 @@ func (s *session) readAllConsumers(ctx context.Context, t *tenant, via route, on
 
 // consumeWithRivals runs workers of one consumer that replace each other, until ctx ends. Together they must skip no record.
 func (s *session) consumeWithRivals(ctx context.Context, sdks []*client.Client) {
-	request := client.ConsumeRequest{Consumer: "worker", CommitInterval: 50 * time.Millisecond}
+	request := client.ConsumeRequest{Consumer: "worker", AllTenants: true, CommitInterval: 50 * time.Millisecond}
 	for _, t := range s.tenants {
 		if !t.isTrimmed {
 			request.Tenants = append(request.Tenants, t.name)

@@ -238,7 +238,7 @@ func (b *benchmark) listSteps() []step {
 		{"lag of all, CLI", runCount, func() error { return b.runCLI("consumer lag idle") }},
 		{"tail of all, SDK", runCount, func() error {
 			addCount := b.newCounter()
-			return b.sdk.Tail(b.ctx, client.TailRequest{Consumer: "idle"}, func(batch client.TailBatch) error { return errors.Join(batch.Err, addCount(len(batch.Records))) })
+			return b.sdk.Tail(b.ctx, client.TailRequest{Consumer: "idle", AllTenants: true}, func(batch client.TailBatch) error { return errors.Join(batch.Err, addCount(len(batch.Records))) })
 		}},
 		{"tail of all, gRPC", runCount, b.tailThroughGRPC},
 		{"tail of all, HTTP", runCount, func() error {
@@ -250,7 +250,7 @@ func (b *benchmark) listSteps() []step {
 		{"tail of all, CLI", runCount, func() error { return b.runCLI("tail --consumer idle --limit %d", len(b.tenants)) }},
 		{"consume of all, SDK", runCount, func() error {
 			addCount := b.newCounter()
-			err := b.sdk.Consume(b.ctx, client.ConsumeRequest{Consumer: b.generateName()}, func(batch client.TailBatch) error { return addCount(len(batch.Records)) })
+			err := b.sdk.Consume(b.ctx, client.ConsumeRequest{Consumer: b.generateName(), AllTenants: true}, func(batch client.TailBatch) error { return addCount(len(batch.Records)) })
 			if errors.Is(err, client.ErrNotCommitted) {
 				return client.ErrNotCommitted
 			}

@@ -48,14 +48,12 @@ class Worker:
             )
         tail_options: TailOptions = {
             "consumer": consumer,
-            "tenant_prefix": options.get("tenant_prefix"),
+            "tenant_prefix": (options.get("tenant_prefix") or "") if tenants is None else None,
             "part": options.get("part"),
             "stream_prefix": options.get("stream_prefix", ""),
         }
         if tenants is not None and (isinstance(tenants, str) or not tenants or options.get("tenant_prefix")):
             raise create_argument_error(f"tenants is {tenants!r}, expected at least one name, and no tenant_prefix")
-        if tenants:
-            tail_options["tenant_prefix"] = None
         positions = dict.fromkeys(tenants or (), Position())
         self.tail = Tail(dispatcher, positions, options.get("max_bytes", 1 << 20), retry, tail_options)
         self.tail.take_over = self._take_over

@@ -17,9 +17,9 @@ class Discovery:
     ) -> None:
         consumer, prefix, part = options.get("consumer"), options.get("tenant_prefix"), options.get("part")
         self._calls, self._retry = calls, retry
-        self._selects_tenants = prefix is not None or (not positions and bool(consumer or part))
+        self._selects_tenants = prefix is not None
         if part and not self._selects_tenants:
-            raise create_argument_error("the tail has a part and positions, expected a tenant_prefix too")
+            raise create_argument_error("the call has a part, expected a tenant_prefix too")
         self._selection = create_lag_request(consumer or "", include_missing=True, tenant_prefix=prefix, part=part)
         self.named_tenants = {tenant for tenant, start in positions.items() if consumer and start == Position()}
         """Those of `positions` that start from the consumer, until they are found."""

@@ -100,7 +100,7 @@ class Tail:
             raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
         self._discovery = Discovery(ConsumerCalls(dispatcher), positions, options, retry)
         if not positions and not self._discovery.has_work():
-            raise create_argument_error("positions has 0 tenants, expected at least 1")
+            raise create_argument_error("positions has 0 tenants, expected at least 1, or a tenant_prefix ('' for all)")
         self._stream_prefix, interval = options.get("stream_prefix", ""), options.get("heartbeat_interval")
         if len(self._stream_prefix.encode()) > MAX_NAME_BYTES:
             raise create_argument_error(f"stream_prefix is too long, expected at most {MAX_NAME_BYTES} bytes")

@@ -225,7 +225,7 @@ class TenantSelection(TypedDict, total=False):
 class TailOptions(TenantSelection, total=False):
     """The keyword arguments of a tail. It follows the selected tenants, including new ones, beside its positions.
 
-    With `consumer` or `part`, and without positions, it selects all tenants by default.
+    Only `tenant_prefix` selects tenants, and the empty one selects all.
     """
 
     consumer: str | None
