@@ -21,6 +21,7 @@ type callHeader struct {
 	// getDeadline runs once the call is paid for. It may be nil, or return the zero time.
 	getDeadline   func() time.Time
 	isLogCall     bool // A method of LogService, or its HTTP route.
+	isAppendCall  bool // It carries appends.
 	isMultiplexed bool // Its connection can have other calls at the same time.
 	isUnbounded   bool // A stream outside fairlog's services, which can stay open for any time.
 	isReportCall  bool // It exchanges measurements between nodes, and acts for no client.
@@ -79,6 +80,7 @@ func (s *Server) admitCaller(ctx context.Context, header callHeader, c *caller, 
 	}
 	// An operator can see and end the cause of a full pool.
 	if isAdministration := c.account.IsShared() && !header.isLogCall && !header.isUnbounded; failure != nil && !isAdministration {
+		c.countRefusal(c.account, failure)
 		c.connection.markRefused()
 		c.finish()
 		return nil, failure
@@ -88,6 +90,13 @@ func (s *Server) admitCaller(ctx context.Context, header callHeader, c *caller, 
 	}
 	c.context.Context, c.context.caller = ctx, c
 	return &c.context, nil
+}
+
+// countRefusal adds a call of appends that a pool has refused to the usage of account, as one attempt.
+func (c *caller) countRefusal(account *tenantlimit.Account, failure *fairlogv1.Failure) {
+	if c.isAppendCall && failure.Reason == fairlogv1.Reason_THROTTLED {
+		account.CountThrottled()
+	}
 }
 
 // payAnonymously stops source until the work of a request without a valid token is paid. That covers the reads of a small one.
@@ -157,6 +166,7 @@ func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.F
 		c.addAllowance(callAllowance, 0)
 		account := s.limiter.GetAccount(tenantID)
 		if failure := account.TryAcquire(tenantlimit.Calls, 1); failure != nil {
+			c.countRefusal(account, failure)
 			return failure
 		}
 		if c.callHolder.CompareAndSwap(previous, account) {

@@ -47,6 +47,7 @@ type caller struct {
 
 	forwardedClient clientIdentity // The client for which a node calls. Empty for other callers.
 	isReportCall    bool           // As in callHeader.
+	isAppendCall    bool           // Likewise.
 	// tokenEnded is closed once sweepCall has found the token invalid, which was at tokenEndTime.
 	tokenEnded   chan struct{}
 	tokenEndTime time.Time
@@ -104,7 +105,7 @@ func (s *Server) authenticateCall(header callHeader) (*caller, *fairlogv1.Failur
 	c := &caller{
 		Claims: claims, server: s, connection: header.source, account: s.limiter.GetAccount(claims.TenantID),
 		mayForward: claims.NodeID == 0 && !header.forbidsForwarding, watchOnly: claims.NodeID != 0 && header.watchOnly,
-		directCall: header.directCall, isReportCall: header.isReportCall, tokenEnded: make(chan struct{}),
+		directCall: header.directCall, isReportCall: header.isReportCall, isAppendCall: header.isAppendCall, tokenEnded: make(chan struct{}),
 	}
 	if claims.NodeID != 0 {
 		c.forwardedClient = header.forwardedClient

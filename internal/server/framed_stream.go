@@ -81,7 +81,7 @@ func (s *Server) runFramedStream(connectionContext context.Context, socket *fram
 	if err != nil {
 		return convertReceiveError(err)
 	}
-	ctx, failure := s.admitCall(connectionContext, callHeader{authorization: string(authorization), source: source, isLogCall: true})
+	ctx, failure := s.admitCall(connectionContext, callHeader{authorization: string(authorization), source: source, isLogCall: true, isAppendCall: true})
 	if failure == nil {
 		context.AfterFunc(connectionContext, getCaller(ctx).finish)
 		failure = getCaller(ctx).requireScope(auth.ScopeAppend)

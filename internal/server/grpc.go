@@ -96,6 +96,10 @@ func (s *Server) admitGRPCCall(ctx context.Context, call *tap.Info) (context.Con
 	return admitted, nil
 }
 
+var appendMethods = []string{
+	fairlogv1.LogService_Append_FullMethodName, fairlogv1.LogService_AppendStream_FullMethodName, fairlogv1.LogService_Upload_FullMethodName,
+}
+
 // describeGRPCCall returns the callHeader of a gRPC call of the method path.
 func describeGRPCCall(source *connection, path string, getHeader func(name string) string) callHeader {
 	return callHeader{
@@ -104,6 +108,7 @@ func describeGRPCCall(source *connection, path string, getHeader func(name strin
 		nodeID:            getHeader(sdk.NodeIDHeader),
 		source:            source,
 		isLogCall:         strings.Contains(path, fairlogv1.LogService_ServiceDesc.ServiceName),
+		isAppendCall:      slices.Contains(appendMethods, path),
 		isMultiplexed:     true,
 		isUnbounded:       strings.HasPrefix(path, "/grpc.") && path != grpc_health_v1.Health_Check_FullMethodName,
 		isReportCall:      slices.Contains(reportMethods, path),

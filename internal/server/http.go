@@ -25,6 +25,8 @@ import (
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
+const appendPattern = "POST /v1/tenants/{tenant}/records"
+
 const (
 	// maxJSONBytes limits the body of every request but an append.
 	maxJSONBytes = 64 << 10
@@ -71,7 +73,7 @@ func (s *Server) newHTTPServer() (*http.Server, *directhttp.Server) {
 func (s *Server) listHTTPRoutes() map[string]httpHandler {
 	cluster := clusterService{Server: s}
 	return map[string]httpHandler{
-		"POST /v1/tenants/{tenant}/records":      s.handleAppend,
+		appendPattern:                            s.handleAppend,
 		"GET /v1/tenants/{tenant}/records":       s.handleRead,
 		"POST /v1/tenants/{tenant}/records:trim": adaptLogMethod(s.trimRecords),
 		"POST /v1/tenants/{tenant}/keys:resolve": adaptLogMethod(s.resolveKey),
@@ -175,6 +177,7 @@ func (s *Server) authenticateRequests(handler httpHandler) http.HandlerFunc {
 			authorization: request.Header.Get("Authorization"),
 			source:        source,
 			isLogCall:     isLogPath(request.Pattern),
+			isAppendCall:  request.Pattern == appendPattern,
 			headerWork:    estimateHeaderWork(request),
 
 			forbidsForwarding: request.Header.Get(noForwardHeaderKey) == "1",

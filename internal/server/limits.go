@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +31,8 @@ const (
 	minSpareSockets    = 32
 	// cachedTokensPerSocket leaves room for a proxy's tokens. connectionBytes covers their memory.
 	cachedTokensPerSocket = 8
+	// clientLimitReportTime is how long a refusal by a pool stays a problem, as long as one for a quota.
+	clientLimitReportTime = 20 * time.Second
 )
 
 // createLimits sizes the limiter and the connection table. Clients get at most half of the process's file
@@ -77,7 +80,7 @@ func growDescriptorTable(descriptorCount int) {
 	}
 }
 
-// addPools adds the pools to report, and a problem for each that clients hold for long and that is nearly full.
+// addPools adds the pools to report, and a problem for each that clients hold for long and that is nearly full or has just refused one.
 func (s *Server) addPools(report *fairlogv1.NodeReport) {
 	report.Pools = s.limiter.DescribePools()
 	for _, resource := range []tenantlimit.Resource{tenantlimit.Connections, tenantlimit.Calls, tenantlimit.TailPositions} {
@@ -85,6 +88,14 @@ func (s *Server) addPools(report *fairlogv1.NodeReport) {
 			report.Problems = append(report.Problems, newProblem("client_limit", severityWarning,
 				"Node %d is at or near its limit of %s: %d of %d are in use, and it has refused %d requests.",
 				report.NodeId, pool.Name, pool.Used, pool.Capacity, pool.RefusalCount))
+		} else if tenantID, found := s.limiter.FindRecentRefusal(resource, clientLimitReportTime); found {
+			holder := "a token for all tenants"
+			if tenantID != 0 {
+				holder = fmt.Sprintf("tenant %q", s.metadata.GetTenant(tenantID).GetName())
+			}
+			report.Problems = append(report.Problems, newProblem("client_limit", severityWarning,
+				"Node %d has refused requests of %s, which was at its part of the node's %s: %d of %d are in use.",
+				report.NodeId, holder, pool.Name, pool.Used, pool.Capacity))
 		}
 	}
 }

@@ -700,9 +700,13 @@ type UsageCoverage struct {
 	// The terms after which a leadership has started. One that no node lists in ended_terms can have lost counts.
 	ReplacedTerms []*UsageCoverage_TermEvent `protobuf:"bytes,3,rep,name=replaced_terms,json=replacedTerms,proto3" json:"replaced_terms,omitempty"`
 	// A gap in either group can have lost counts of the tenant.
-	Moves         []*UsageCoverage_MoveEvent `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Moves []*UsageCoverage_MoveEvent `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The periods in which a replica has seen a node lead its group.
+	LeadingNodes []*UsageCoverage_NodeInterval `protobuf:"bytes,5,rep,name=leading_nodes,json=leadingNodes,proto3" json:"leading_nodes,omitempty"`
+	// The periods that a node has stored. One of leading_nodes without such a period has lost its files.
+	RecordingNodes []*UsageCoverage_NodeInterval `protobuf:"bytes,6,rep,name=recording_nodes,json=recordingNodes,proto3" json:"recording_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UsageCoverage) Reset() {
@@ -759,6 +763,20 @@ func (x *UsageCoverage) GetReplacedTerms() []*UsageCoverage_TermEvent {
 func (x *UsageCoverage) GetMoves() []*UsageCoverage_MoveEvent {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *UsageCoverage) GetLeadingNodes() []*UsageCoverage_NodeInterval {
+	if x != nil {
+		return x.LeadingNodes
+	}
+	return nil
+}
+
+func (x *UsageCoverage) GetRecordingNodes() []*UsageCoverage_NodeInterval {
+	if x != nil {
+		return x.RecordingNodes
 	}
 	return nil
 }
@@ -1353,6 +1371,67 @@ func (x *UsageCoverage_MoveEvent) GetTimeMs() int64 {
 	return 0
 }
 
+// NodeInterval is from start_time_ms to below end_time_ms, since the Unix epoch.
+type UsageCoverage_NodeInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	StartTimeMs   int64                  `protobuf:"varint,2,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	EndTimeMs     int64                  `protobuf:"varint,3,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCoverage_NodeInterval) Reset() {
+	*x = UsageCoverage_NodeInterval{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCoverage_NodeInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCoverage_NodeInterval) ProtoMessage() {}
+
+func (x *UsageCoverage_NodeInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCoverage_NodeInterval.ProtoReflect.Descriptor instead.
+func (*UsageCoverage_NodeInterval) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6, 3}
+}
+
+func (x *UsageCoverage_NodeInterval) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_NodeInterval) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
+	}
+	return 0
+}
+
+func (x *UsageCoverage_NodeInterval) GetEndTimeMs() int64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
 // GroupSpan has the first and the last minute in which a group had attempts of the tenant. A history file omits both.
 type UsageRecord_GroupSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1365,7 +1444,7 @@ type UsageRecord_GroupSpan struct {
 
 func (x *UsageRecord_GroupSpan) Reset() {
 	*x = UsageRecord_GroupSpan{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[17]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1456,7 @@ func (x *UsageRecord_GroupSpan) String() string {
 func (*UsageRecord_GroupSpan) ProtoMessage() {}
 
 func (x *UsageRecord_GroupSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[17]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,13 +1573,15 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
 	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\x120\n" +
 	"\x14unreadable_block_ids\x18\x06 \x03(\x06R\x12unreadableBlockIds\x125\n" +
-	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\xf2\x04\n" +
+	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\xfd\x06\n" +
 	"\rUsageCoverage\x12@\n" +
 	"\tintervals\x18\x01 \x03(\v2\".fairlog.v1.UsageCoverage.IntervalR\tintervals\x12D\n" +
 	"\vended_terms\x18\x02 \x03(\v2#.fairlog.v1.UsageCoverage.TermEventR\n" +
 	"endedTerms\x12J\n" +
 	"\x0ereplaced_terms\x18\x03 \x03(\v2#.fairlog.v1.UsageCoverage.TermEventR\rreplacedTerms\x129\n" +
-	"\x05moves\x18\x04 \x03(\v2#.fairlog.v1.UsageCoverage.MoveEventR\x05moves\x1ai\n" +
+	"\x05moves\x18\x04 \x03(\v2#.fairlog.v1.UsageCoverage.MoveEventR\x05moves\x12K\n" +
+	"\rleading_nodes\x18\x05 \x03(\v2&.fairlog.v1.UsageCoverage.NodeIntervalR\fleadingNodes\x12O\n" +
+	"\x0frecording_nodes\x18\x06 \x03(\v2&.fairlog.v1.UsageCoverage.NodeIntervalR\x0erecordingNodes\x1ai\n" +
 	"\bInterval\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
 	"\rstart_time_ms\x18\x02 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
@@ -1513,7 +1594,11 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12&\n" +
 	"\x0fsource_group_id\x18\x02 \x01(\rR\rsourceGroupId\x12&\n" +
 	"\x0ftarget_group_id\x18\x03 \x01(\rR\rtargetGroupId\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"r\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x1ak\n" +
+	"\fNodeInterval\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
+	"\rstart_time_ms\x18\x02 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
+	"\vend_time_ms\x18\x03 \x01(\x03R\tendTimeMs\"r\n" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +
@@ -1579,37 +1664,38 @@ func file_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fairlog_v1_usage_proto_goTypes = []any{
-	(*GetUsageHistoryRequest)(nil),  // 0: fairlog.v1.GetUsageHistoryRequest
-	(*GetUsageHistoryResponse)(nil), // 1: fairlog.v1.GetUsageHistoryResponse
-	(*UsageInterval)(nil),           // 2: fairlog.v1.UsageInterval
-	(*UsageRow)(nil),                // 3: fairlog.v1.UsageRow
-	(*GetNodeUsageRequest)(nil),     // 4: fairlog.v1.GetNodeUsageRequest
-	(*GetNodeUsageResponse)(nil),    // 5: fairlog.v1.GetNodeUsageResponse
-	(*UsageCoverage)(nil),           // 6: fairlog.v1.UsageCoverage
-	(*UsageSource)(nil),             // 7: fairlog.v1.UsageSource
-	(*UsageBlockSet)(nil),           // 8: fairlog.v1.UsageBlockSet
-	(*UsageBlock)(nil),              // 9: fairlog.v1.UsageBlock
-	(*UsageRecord)(nil),             // 10: fairlog.v1.UsageRecord
-	nil,                             // 11: fairlog.v1.UsageRow.RefusalCountsEntry
-	(*UsageCoverage_Interval)(nil),  // 12: fairlog.v1.UsageCoverage.Interval
-	(*UsageCoverage_TermEvent)(nil), // 13: fairlog.v1.UsageCoverage.TermEvent
-	(*UsageCoverage_MoveEvent)(nil), // 14: fairlog.v1.UsageCoverage.MoveEvent
-	nil,                             // 15: fairlog.v1.UsageRecord.RefusalCountsEntry
-	nil,                             // 16: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	(*UsageRecord_GroupSpan)(nil),   // 17: fairlog.v1.UsageRecord.GroupSpan
-	(*timestamppb.Timestamp)(nil),   // 18: google.protobuf.Timestamp
+	(*GetUsageHistoryRequest)(nil),     // 0: fairlog.v1.GetUsageHistoryRequest
+	(*GetUsageHistoryResponse)(nil),    // 1: fairlog.v1.GetUsageHistoryResponse
+	(*UsageInterval)(nil),              // 2: fairlog.v1.UsageInterval
+	(*UsageRow)(nil),                   // 3: fairlog.v1.UsageRow
+	(*GetNodeUsageRequest)(nil),        // 4: fairlog.v1.GetNodeUsageRequest
+	(*GetNodeUsageResponse)(nil),       // 5: fairlog.v1.GetNodeUsageResponse
+	(*UsageCoverage)(nil),              // 6: fairlog.v1.UsageCoverage
+	(*UsageSource)(nil),                // 7: fairlog.v1.UsageSource
+	(*UsageBlockSet)(nil),              // 8: fairlog.v1.UsageBlockSet
+	(*UsageBlock)(nil),                 // 9: fairlog.v1.UsageBlock
+	(*UsageRecord)(nil),                // 10: fairlog.v1.UsageRecord
+	nil,                                // 11: fairlog.v1.UsageRow.RefusalCountsEntry
+	(*UsageCoverage_Interval)(nil),     // 12: fairlog.v1.UsageCoverage.Interval
+	(*UsageCoverage_TermEvent)(nil),    // 13: fairlog.v1.UsageCoverage.TermEvent
+	(*UsageCoverage_MoveEvent)(nil),    // 14: fairlog.v1.UsageCoverage.MoveEvent
+	(*UsageCoverage_NodeInterval)(nil), // 15: fairlog.v1.UsageCoverage.NodeInterval
+	nil,                                // 16: fairlog.v1.UsageRecord.RefusalCountsEntry
+	nil,                                // 17: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*UsageRecord_GroupSpan)(nil),      // 18: fairlog.v1.UsageRecord.GroupSpan
+	(*timestamppb.Timestamp)(nil),      // 19: google.protobuf.Timestamp
 }
 var file_fairlog_v1_usage_proto_depIdxs = []int32{
-	18, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	18, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	19, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	19, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	3,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
 	2,  // 3: fairlog.v1.GetUsageHistoryResponse.incomplete_intervals:type_name -> fairlog.v1.UsageInterval
-	18, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
-	18, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
-	18, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	18, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	19, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
+	19, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
+	19, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	19, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
 	11, // 8: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
 	7,  // 9: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
 	10, // 10: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
@@ -1620,15 +1706,17 @@ var file_fairlog_v1_usage_proto_depIdxs = []int32{
 	13, // 15: fairlog.v1.UsageCoverage.ended_terms:type_name -> fairlog.v1.UsageCoverage.TermEvent
 	13, // 16: fairlog.v1.UsageCoverage.replaced_terms:type_name -> fairlog.v1.UsageCoverage.TermEvent
 	14, // 17: fairlog.v1.UsageCoverage.moves:type_name -> fairlog.v1.UsageCoverage.MoveEvent
-	8,  // 18: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
-	15, // 19: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	16, // 20: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	17, // 21: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 18: fairlog.v1.UsageCoverage.leading_nodes:type_name -> fairlog.v1.UsageCoverage.NodeInterval
+	15, // 19: fairlog.v1.UsageCoverage.recording_nodes:type_name -> fairlog.v1.UsageCoverage.NodeInterval
+	8,  // 20: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
+	16, // 21: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	17, // 22: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	18, // 23: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_usage_proto_init() }
@@ -1642,7 +1730,7 @@ func file_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,10 +8,12 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
-// startCoverage also covers the earlier part of the minute for a group that has never had a tenant, as a new one.
+// startCoverage also covers the earlier part of the minute for a group that has never had a tenant, as a new one,
+// and while an earlier leader can be of a release that records no coverage.
 func (leadership *Leadership) startCoverage() {
 	s, state := leadership.set, leadership.state
-	if leadership.groupID != metadata.GroupID && state.Elapsed == 0 && len(s.metadata.ListGroupTenants(leadership.groupID)) == 0 {
+	isNew := state.Elapsed == 0 && len(s.metadata.ListGroupTenants(leadership.groupID)) == 0
+	if leadership.groupID != metadata.GroupID && (isNew || s.selectCoveredGroup(leadership.groupID) == 0) {
 		s.statistics.recorder.CoverGroup(leadership.groupID, s.clock.UnixNano()-int64(time.Minute), time.Minute)
 	}
 	leadership.extendCoverage(s.loop.Now())
@@ -39,9 +41,21 @@ func (leadership *Leadership) endCoverage(isTransfer bool) {
 
 // RecordStart follows StartLeadership. inheritedTerm is the Raft term of the last entry before this leadership's own.
 func (leadership *Leadership) RecordStart(inheritedTerm uint64) {
-	if s := leadership.set; leadership.groupID != metadata.GroupID && leadership.state.Elapsed != 0 { // Otherwise no leader has stored an append.
+	if s := leadership.set; s.recordsLeaders(leadership.groupID) && leadership.state.Elapsed != 0 { // Otherwise no leader has stored an append.
 		s.statistics.recorder.ReplaceTerm(leadership.groupID, inheritedTerm, s.clock.UnixNano())
 	}
+}
+
+// RecordLeader records that this node's replica of a group follows nodeID, or is that leader.
+func (s *Set) RecordLeader(groupID, nodeID uint32) {
+	if s.recordsLeaders(groupID) {
+		s.statistics.recorder.RecordLeader(nodeID)
+	}
+}
+
+// recordsLeaders reports whether every leader of a group records its periods and the end of its term, so that their absence is a loss.
+func (s *Set) recordsLeaders(groupID uint32) bool {
+	return groupID != metadata.GroupID && s.metadata.HasFormatVersion(metadata.FormatVersion5)
 }
 
 // RecordEnd follows End. term is the leadership's Raft term.

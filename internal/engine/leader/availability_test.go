@@ -12,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/leader/leadertest"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
@@ -211,5 +212,25 @@ func TestBothGroupsOfAMoveRecordIt(t *testing.T) {
 	}
 	if !row.Incomplete || row.UnavailableMs != 0 { // The other group has no coverage.
 		t.Errorf("row = %v, expected incomplete, without unavailable time", row)
+	}
+}
+
+// The leaders of the first 20 s are of a release that records neither its coverage nor the end of its term.
+func TestUpgradeIsNoOutage(t *testing.T) {
+	f := startUsageFixture(t)
+	cluster := f.Metadata.Snapshot().CloneVT()
+	cluster.FormatVersion = metadata.FormatVersion3
+	f.Metadata.Restore(cluster)
+	f.Leadership.End(2)
+	f.Loop.Advance(20 * time.Second)
+	f.Set.RunRound(f.Loop.Now())
+	f.coverage = usage.Coverage{}
+	f.Leadership = f.Set.StartLeadership(leadertest.GroupID, f.Fixture, f.Fixture, f.State)
+	f.Leadership.RecordStart(1)
+	if row := f.finishMinute(); row.UnavailableMs != 0 || row.MissedTarget || row.Incomplete {
+		t.Errorf("row = %v, expected a complete one without an outage", row)
+	}
+	if actual := f.coverage.ListIncompleteIntervals(f.startTime.Add(-time.Hour), f.startTime.Add(time.Minute)); len(actual) > 0 {
+		t.Errorf("incomplete intervals = %v, expected none", actual)
 	}
 }

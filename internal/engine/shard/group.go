@@ -146,6 +146,9 @@ func (g *Group) tick(now time.Duration) {
 	s.ExpireDeferred(g.ID, now)
 	g.unacknowledged.CountStored(s.leaders, g.Replica)
 	g.State.TrackElapsed(now)
+	if nodeID := g.GetLeaderNodeID(); nodeID != 0 && s.peers.GetPeer(nodeID).IsHeard(now, time.Second) {
+		s.RecordLeader(g.ID, nodeID)
+	}
 	g.scanLogs(s.isTickDue(TicksPerSecond, g.ID))
 	if s.isTickDue(TicksPerSecond, g.ID) {
 		g.reportClockObservation(now)

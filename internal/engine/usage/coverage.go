@@ -25,42 +25,53 @@ type interval struct{ start, end int64 }
 type groupIntervals map[uint32][]interval
 
 // Coverage has the times at which each group's leader was able to commit. No node may be running to measure an outage,
-// so an outage is the absence of coverage. The zero value is empty.
+// so an outage is the absence of coverage, unless the files of a leader are lost. The zero value is empty.
 type Coverage struct {
 	intervals groupIntervals
 	terms     termEvents
 	moves     moveEvents
+	nodes     nodeEvents
 }
 
 // IsEmpty reports whether BuildRecord would return an empty message.
 func (c *Coverage) IsEmpty() bool {
-	return len(c.intervals)+len(c.terms.ended)+len(c.terms.replaced)+len(c.moves) == 0
+	return len(c.intervals)+len(c.terms.ended)+len(c.terms.replaced)+len(c.moves)+len(c.nodes.leading) == 0
 }
 
-func (c *Coverage) addInterval(groupID uint32, added interval) {
-	if c.intervals == nil {
-		c.intervals = groupIntervals{}
-	}
-	c.intervals.addInterval(groupID, added)
-}
-
-func (c groupIntervals) addInterval(groupID uint32, added interval) {
+func (c *groupIntervals) addInterval(groupID uint32, added interval) {
 	if added.start >= added.end {
 		return
 	}
-	intervals := c[groupID]
+	if *c == nil {
+		*c = groupIntervals{}
+	}
+	intervals := (*c)[groupID]
 	first := searchInterval(intervals, added.start)
 	end := first
 	for ; end < len(intervals) && intervals[end].start <= added.end; end++ {
 		added = interval{min(added.start, intervals[end].start), max(added.end, intervals[end].end)}
 	}
-	c[groupID] = slices.Replace(intervals, first, end, added)
+	(*c)[groupID] = slices.Replace(intervals, first, end, added)
 }
 
 // searchInterval returns the index of the first interval whose end is at least instant.
 func searchInterval(intervals []interval, instant int64) int {
 	index, _ := slices.BinarySearchFunc(intervals, instant, func(i interval, instant int64) int { return cmp.Compare(i.end, instant) })
 	return index
+}
+
+// subtractIntervals returns the parts of bounds outside of the sorted intervals.
+func subtractIntervals(bounds interval, intervals []interval) (gaps []interval) {
+	for index := searchInterval(intervals, bounds.start); index < len(intervals) && intervals[index].start < bounds.end; index++ {
+		if intervals[index].start > bounds.start {
+			gaps = append(gaps, interval{bounds.start, intervals[index].start})
+		}
+		bounds.start = intervals[index].end
+	}
+	if bounds.start < bounds.end {
+		gaps = append(gaps, bounds)
+	}
+	return gaps
 }
 
 // intersect returns the part of c that lies within bounds.
@@ -77,15 +88,17 @@ func (c groupIntervals) intersect(bounds interval) groupIntervals {
 // AddRecord adds a result of BuildRecord, which may be nil.
 func (c *Coverage) AddRecord(record *fairlogv1.UsageCoverage) {
 	for _, i := range record.GetIntervals() {
-		c.addInterval(i.GroupId, interval{i.StartTimeMs, i.EndTimeMs})
+		c.intervals.addInterval(i.GroupId, interval{i.StartTimeMs, i.EndTimeMs})
 	}
 	c.terms.addRecord(record)
 	c.moves.addRecord(record)
+	c.nodes.addRecord(record)
 }
 
 // BuildRecord returns the stored form of c.
 func (c *Coverage) BuildRecord() *fairlogv1.UsageCoverage {
 	record := &fairlogv1.UsageCoverage{EndedTerms: c.terms.ended.buildRecords(), ReplacedTerms: c.terms.replaced.buildRecords(), Moves: c.moves.buildRecords()}
+	record.LeadingNodes, record.RecordingNodes = buildNodeRecords(c.nodes.leading), buildNodeRecords(c.nodes.recording)
 	for _, groupID := range slices.Sorted(maps.Keys(c.intervals)) {
 		for _, i := range c.intervals[groupID] {
 			record.Intervals = append(record.Intervals, &fairlogv1.UsageCoverage_Interval{GroupId: groupID, StartTimeMs: i.start, EndTimeMs: i.end})
@@ -94,11 +107,17 @@ func (c *Coverage) BuildRecord() *fairlogv1.UsageCoverage {
 	return record
 }
 
-// measureGaps returns the milliseconds within bounds that no leader of a group has covered.
-func (c *Coverage) measureGaps(groupID uint32, bounds interval) int64 {
-	gapMs, intervals := max(bounds.end-bounds.start, 0), c.intervals[groupID]
-	for index := searchInterval(intervals, bounds.start); index < len(intervals) && intervals[index].start < bounds.end; index++ {
-		gapMs -= max(min(intervals[index].end, bounds.end)-max(intervals[index].start, bounds.start), 0)
+// measureGaps returns the milliseconds within bounds that no leader of a group has covered, and whose records are not lost.
+func (c *Coverage) measureGaps(groupID uint32, bounds interval) (gapMs int64) {
+	gaps := subtractIntervals(bounds, c.intervals[groupID])
+	if len(gaps) == 0 {
+		return 0
+	}
+	lost := c.nodes.listLostIntervals()
+	for _, gap := range gaps {
+		for _, outage := range subtractIntervals(gap, lost) {
+			gapMs += outage.end - outage.start
+		}
 	}
 	return gapMs
 }
@@ -111,16 +130,7 @@ func (c *Coverage) listGaps(groupID uint32, bounds interval) []interval {
 	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 {
 		bounds.start = max(bounds.start, intervals[0].start)
 	}
-	for index := searchInterval(intervals, bounds.start); index < len(intervals) && intervals[index].start < bounds.end; index++ {
-		if intervals[index].start > bounds.start {
-			gaps = append(gaps, interval{bounds.start, intervals[index].start})
-		}
-		bounds.start = intervals[index].end
-	}
-	if bounds.start < bounds.end {
-		gaps = append(gaps, bounds)
-	}
-	return gaps
+	return append(gaps, subtractIntervals(bounds, intervals)...)
 }
 
 // ListIncompleteIntervals returns the whole minutes in which any group has a gap from start to below end.
@@ -141,7 +151,7 @@ func convertToUnixMs(unixNano int64) int64 { return unixNano / int64(time.Millis
 
 // CoverGroup records that this node's leader covers a group for duration from unixNano on. That can reach into later periods.
 func (r *Recorder) CoverGroup(groupID uint32, unixNano int64, duration time.Duration) {
-	r.coverage.addInterval(groupID, interval{convertToUnixMs(unixNano), convertToUnixMs(unixNano + int64(duration))})
+	r.coverage.intervals.addInterval(groupID, interval{convertToUnixMs(unixNano), convertToUnixMs(unixNano + int64(duration))})
 }
 
 // EndCoverage withdraws a group's coverage from unixNano on.
@@ -155,7 +165,7 @@ func (r *Recorder) EndCoverage(groupID uint32, unixNano int64) {
 func (r *Recorder) takeCoverage() Coverage {
 	start := r.period.StartUnixNano
 	endMs := convertToUnixMs(start + int64(PeriodDuration))
-	taken := Coverage{r.coverage.intervals.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs}), r.coverage.terms, r.coverage.moves}
+	taken := Coverage{r.coverage.intervals.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs}), r.coverage.terms, r.coverage.moves, r.coverage.nodes}
 	r.coverage = Coverage{intervals: r.coverage.intervals.intersect(interval{endMs, math.MaxInt64})}
 	return taken
 }

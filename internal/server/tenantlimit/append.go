@@ -104,11 +104,16 @@ func (a *Account) tryReserve(request *Append, costBytes int, now time.Duration) 
 // countRefusal counts an append that is refused without a key check, and returns its refusal.
 func (a *Account) countRefusal(request *Append) *fairlogv1.Failure {
 	a.limiter.pools[KeyChecks].countRefusal()
-	if a.uncountedRefusals.Add(1) == 1 {
+	a.CountThrottled()
+	return request.Refusal
+}
+
+// CountThrottled adds an append that has not reached the engine to its tenant's usage.
+func (a *Account) CountThrottled() {
+	if !a.IsShared() && a.uncountedRefusals.Add(1) == 1 {
 		inbox := a.FindInbox()
 		inbox.Post(a, func() { inbox.Shard.CountThrottled(a.tenantID, a.uncountedRefusals.Swap(0)) })
 	}
-	return request.Refusal
 }
 
 func (a *Account) reserveAppend(sizeBytes int, now time.Duration) *fairlogv1.Failure {

@@ -41,6 +41,9 @@ type pool struct {
 	name         string
 	refusal      *fairlogv1.Failure
 	refusalCount atomic.Uint64
+	// Of the last refusal of an Account's method. The time is of ReadClock.
+	refusedTenantID atomic.Uint64
+	refusalTime     atomic.Int64
 }
 
 func (l *Limiter) createPools() {
@@ -95,7 +98,7 @@ func (a *Account) TryAcquire(resource Resource, amount int) *fairlogv1.Failure {
 	if a.holders[resource].TryAcquire(amount) {
 		return nil
 	}
-	return a.limiter.pools[resource].countRefusal()
+	return a.refuseResource(resource)
 }
 
 // TryGrow turns a reservation of amount, which may be 0, into one of newAmount, or returns THROTTLED.
@@ -103,7 +106,7 @@ func (a *Account) TryGrow(resource Resource, amount, newAmount int) *fairlogv1.F
 	if a.holders[resource].TryGrow(amount, newAmount) {
 		return nil
 	}
-	return a.limiter.pools[resource].countRefusal()
+	return a.refuseResource(resource)
 }
 
 // Acquire waits for amount of resource, and returns THROTTLED if ctx ends first.
@@ -111,11 +114,25 @@ func (a *Account) Acquire(ctx context.Context, resource Resource, amount int) *f
 	if a.holders[resource].Acquire(ctx, amount) == nil {
 		return nil
 	}
-	return a.limiter.pools[resource].countRefusal()
+	return a.refuseResource(resource)
 }
 
 // Release ends one reservation.
 func (a *Account) Release(resource Resource, amount int) { a.holders[resource].Release(amount) }
+
+func (a *Account) refuseResource(resource Resource) *fairlogv1.Failure {
+	p := &a.limiter.pools[resource]
+	p.refusedTenantID.Store(a.tenantID)
+	p.refusalTime.Store(int64(max(ReadClock(), 1)))
+	return p.countRefusal()
+}
+
+// FindRecentRefusal returns the tenant that resource was last refused to, if that was within maxAge. 0 is the shared account.
+func (l *Limiter) FindRecentRefusal(resource Resource, maxAge time.Duration) (tenantID uint64, found bool) {
+	p := &l.pools[resource]
+	refusalTime := time.Duration(p.refusalTime.Load())
+	return p.refusedTenantID.Load(), refusalTime != 0 && ReadClock()-refusalTime < maxAge
+}
 
 func (p *pool) countRefusal() *fairlogv1.Failure {
 	p.refusalCount.Add(1)

@@ -139,7 +139,7 @@ func (h *History) mergePeriod(period usage.Period, peers Peers) {
 	if len(h.openBlocks) == 0 {
 		h.addOpenBlock(peers)
 	}
-	h.openBlocks[0].coverage.AddRecord(period.Coverage.BuildRecord())
+	h.openBlocks[0].coverage.AddPeriod(h.source.NodeID, period)
 	builder := new(usage.RecordBuilder)
 	for _, counts := range period.Tenants {
 		h.openTenant(counts.GetTenantID(), peers).AddRecord(builder.Build(counts))
