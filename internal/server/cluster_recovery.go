@@ -11,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 	"github.com/hollowmere/fairlog/internal/sdk"
 )
@@ -76,8 +77,8 @@ func (s *Server) recoverGroups(ctx context.Context, request *fairlogv1.RecoverNo
 	if failure != nil {
 		return nil, failure
 	}
-	plan, planned, failure := view.newSurvey().PlanRequest(request, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
-		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(maxLogID), nil) })
+	plan, planned, failure := view.newSurvey().PlanRequest(request, s.metadata, func(command *metadatapb.RecoverGroups) (*metadata.State, *fairlogv1.Failure) {
+		return callEngine(ctx, s, func(done func(*metadata.State, *fairlogv1.Failure)) { done(s.engine.SalvageMetadata(command), nil) })
 	})
 	if failure == nil && len(plan.Command.Groups) == 0 && request.AllowSingleVoter {
 		failure = s.runEngine(ctx, s.engine.AllowSingleVoter)

@@ -330,4 +330,4 @@ func (e *mockEngine) PrepareAppends(...*nodeapi.Append) {}
 
 func (e *mockEngine) ListOmittedChanges(*metadata.State) []*fairlogv1.OmittedChange { return nil }
 
-func (e *mockEngine) SalvageMetadata(uint64) *metadata.State { return e.metadata }
+func (e *mockEngine) SalvageMetadata(*metadatapb.RecoverGroups) *metadata.State { return e.metadata }

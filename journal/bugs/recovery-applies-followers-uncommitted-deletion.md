@@ -19,6 +19,12 @@ Reading the bucket first, for marks of deletions or for the names of IDs: the me
 
 **Tests.** `TestRecoveryOmitsAndListsTheDestructiveEntriesOfAFollower`, `TestRecoveryGivesAFollowersUncommittedTenantNoArchiveOfAnother`, and the simulator's `preservation` check.
 
-**Open.** A log shows that its ID was in use, but not by which tenant. The ID is still reused if a running node has the later tenant's log, and none has its metadata.
-That needs a replica that receives a data group's entries and no metadata, or restarts of all replicas within 2 s of the creation. `TestLogOfAnotherTenantDoesNotConfirmAnUncommittedCreation` is expected to fail.
-Never trusting a log would rename every committed tenant that the survivor has not applied. An exact fix records the metadata's term or the tenant's name in the log's creation, and reports it with each log.
+**A log of another tenant.** A log showed that its ID was in use, but not by which tenant. A second model showed this on six processes:
+all of them were killed within 2 s of the later tenant's creation, so three had its log and none its metadata. A token of the uncommitted tenant then read its records.
+
+- From format version 5, a group records the Raft term of the metadata by which it creates logs, and each node reports that term with its highest log ID.
+- A log confirms an unapplied creation only if the survivor has a command of that term, and the creation is not from a later one. One leader has then allocated both IDs.
+- Never trusting a log would rename every committed tenant that the survivor has not applied. Saving the metadata before a log's creation would delay first appends, and would not cover a follower.
+
+That costs a command of a few bytes in a group's first creation after each metadata election. At format version 4 the ID can still be reused, as in 2c5a5ba7.
+Test: `TestLogOfAnotherTenantDoesNotConfirmAnUncommittedCreation`.

@@ -20,6 +20,8 @@ Activating the target in its own group would save the copy, but its surplus keys
 
 **Cost.** The source group waits until one replica of the target answers, or that group is recovered. A member that is down adds 10 s.
 If the target is lost while a log is copied whole, the log is shorter than the survivor's was, and is reported from its end.
+`TestRecoveryKeepsItsCommittedRecordsUntilItHasCopiedTheTarget` is expected to fail for that. No fix has been built. The store can neither truncate nor rename a log,
+so the copy needs a second log ID, which only the metadata allocates, and a checkpoint entry that survives a crash between the two copies.
 
 **Tests.** `TestRecoveryExtendsTheSourceOfAMoveFromItsTarget`, `TestRecoveryAdoptsAnUnfinishedTargetThatIsLongerThanItsSource`. The simulator's model now expects both.
 

@@ -20,3 +20,4 @@ Test: `TestMetadataRecoveryRefusesAReleaseWithoutTokenSuspension`.
 During a suspension, a token whose issue time is over a minute in the future is now suspended too. Test: `TestSuspensionCoversATokenFromAClockThatIsAhead`.
 It becomes valid if the suspension outlasts the clock's error, because it then equals a token that was signed just now.
 Accepting only tokens that the cluster has recorded would close that, but would refuse every new offline token, with which an operator may have to end the suspension.
+`TestEarlierTokenFromAClockThatIsAheadStaysSuspended` is expected to fail for that.

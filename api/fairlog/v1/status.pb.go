@@ -61,7 +61,9 @@ type NodeReport struct {
 	// The nodes that this one has just heard from.
 	RunningPeerIds []uint32 `protobuf:"varint,71,rep,packed,name=running_peer_ids,json=runningPeerIds,proto3" json:"running_peer_ids,omitempty"`
 	// The highest ID of the node's logs, with those that the unapplied entries of leaderless replicas create.
-	MaxLogId     uint64        `protobuf:"varint,72,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	MaxLogId uint64 `protobuf:"varint,72,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	// The Raft term of the metadata by which the group of that log has created its last one. 0 before format version 5.
+	CreationTerm uint64        `protobuf:"varint,172,opt,name=creation_term,json=creationTerm,proto3" json:"creation_term,omitempty"`
 	TenantCounts *TenantCounts `protobuf:"bytes,32,opt,name=tenant_counts,json=tenantCounts,proto3" json:"tenant_counts,omitempty"`
 	// Arrival to commit of point appends.
 	InShareLatency   *LatencyHistogram `protobuf:"bytes,33,opt,name=in_share_latency,json=inShareLatency,proto3" json:"in_share_latency,omitempty"`
@@ -280,6 +282,13 @@ func (x *NodeReport) GetRunningPeerIds() []uint32 {
 func (x *NodeReport) GetMaxLogId() uint64 {
 	if x != nil {
 		return x.MaxLogId
+	}
+	return 0
+}
+
+func (x *NodeReport) GetCreationTerm() uint64 {
+	if x != nil {
+		return x.CreationTerm
 	}
 	return 0
 }
@@ -2326,7 +2335,7 @@ var File_fairlog_v1_status_proto protoreflect.FileDescriptor
 const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x17fairlog/v1/status.proto\x12\n" +
-	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x15fairlog/v1/keys.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xca\r\n" +
+	"fairlog.v1\x1a\x18fairlog/v1/archive.proto\x1a\x15fairlog/v1/keys.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\r\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
@@ -2356,7 +2365,8 @@ const file_fairlog_v1_status_proto_rawDesc = "" +
 	"\adisk_id\x18F \x01(\x04R\x06diskId\x12(\n" +
 	"\x10running_peer_ids\x18G \x03(\rR\x0erunningPeerIds\x12\x1c\n" +
 	"\n" +
-	"max_log_id\x18H \x01(\x04R\bmaxLogId\x12=\n" +
+	"max_log_id\x18H \x01(\x04R\bmaxLogId\x12$\n" +
+	"\rcreation_term\x18\xac\x01 \x01(\x04R\fcreationTerm\x12=\n" +
 	"\rtenant_counts\x18  \x01(\v2\x18.fairlog.v1.TenantCountsR\ftenantCounts\x12F\n" +
 	"\x10in_share_latency\x18! \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x0einShareLatency\x12J\n" +
 	"\x12over_share_latency\x18\" \x01(\v2\x1c.fairlog.v1.LatencyHistogramR\x10overShareLatency\x12R\n" +

@@ -46,6 +46,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.DiskId = m.DiskId
 	r.MaxLogId = m.MaxLogId
+	r.CreationTerm = m.CreationTerm
 	r.TenantCounts = m.TenantCounts.CloneVT()
 	r.InShareLatency = m.InShareLatency.CloneVT()
 	r.OverShareLatency = m.OverShareLatency.CloneVT()
@@ -728,6 +729,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreationTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationTerm))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.KeyFileError) > 0 {
 		i -= len(m.KeyFileError)
@@ -2995,6 +3003,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CreationTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4813,6 +4824,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyFileError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTerm", wireType)
+			}
+			m.CreationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10415,6 +10445,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyFileError = stringValue
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTerm", wireType)
+			}
+			m.CreationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,7 @@ func (n *Node) RecoverGroups(ctx context.Context, request *metadatapb.RecoverGro
 // selectRecoveryMetadata returns the metadata to which request applies.
 func (n *Node) selectRecoveryMetadata(request *metadatapb.RecoverGroups) *metadata.State {
 	if request.Groups[0].Id == metadata.GroupID {
-		return n.SalvageMetadata(request.MaxLogId)
+		return n.SalvageMetadata(request)
 	}
 	return n.metadata
 }
@@ -111,26 +111,22 @@ func (n *Node) submitRecovery(request *metadatapb.RecoverGroups, requestedAt tim
 }
 
 // SalvageMetadata implements nodeapi.Engine.
-func (n *Node) SalvageMetadata(maxLogID uint64) *metadata.State {
+func (n *Node) SalvageMetadata(request *metadatapb.RecoverGroups) *metadata.State {
 	var r *replica.Replica
 	if g := n.groupsByID[metadata.GroupID]; g != nil {
 		r = g.Replica
 	}
-	return recovery.SalvageMetadata(n.metadata, r, maxLogID)
+	return recovery.SalvageMetadata(n.metadata, r, groupstate.Creations{MaxLogID: request.MaxLogId, Term: request.CreationTerm})
 }
 
-// findMaxLogID returns the highest ID of the group's logs. A replica without a leader cannot apply its last entries,
-// so the logs that they create count too.
-func (g *group) findMaxLogID() (maxLogID uint64) {
-	for logID := range g.State.Logs {
-		maxLogID = max(maxLogID, logID)
-	}
+// findCreations describes the group's logs. A replica without a leader cannot apply its last entries, so the logs that
+// they create count too.
+func (g *group) findCreations() groupstate.Creations {
+	creations := g.State.GetCreations()
 	if g.GetLeaderNodeID() == 0 {
-		g.Replica.VisitEntriesAfter(replica.Position{}, func(_ uint64, entry replica.Entry) {
-			maxLogID = max(maxLogID, groupstate.FindMaxCreatedLogID(entry.Data))
-		})
+		g.Replica.VisitEntriesAfter(replica.Position{}, func(_ uint64, entry replica.Entry) { creations.AddEntry(entry.Data) })
 	}
-	return maxLogID
+	return creations
 }
 
 func (n *Node) getMetadataPosition() replica.Position {

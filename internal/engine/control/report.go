@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
@@ -45,12 +46,13 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	for _, s := range n.shards {
 		report.Problems = append(report.Problems, s.ListMoveProblems()...)
 	}
-	outstandingByNode := map[uint32]uint64{}
+	outstandingByNode, creations := map[uint32]uint64{}, groupstate.Creations{}
 	for _, g := range n.groups {
 		replicaReport := g.DescribeReplica()
 		report.Replicas = append(report.Replicas, replicaReport)
 		replicaReport.UnlistedLogs = g.listUnlistedLogs()
-		report.MaxLogId = max(report.MaxLogId, g.findMaxLogID())
+		creations.Merge(g.findCreations())
+		report.MaxLogId, report.CreationTerm = creations.MaxLogID, creations.Term
 		if replicaReport.LeaderNodeId == 0 {
 			replicaReport.RolledBack = n.clearance.IsRolledBack(g.ID)
 			g.Shard.Archiver.ReportLeaderlessGroup(report, g.ID, g.State)

@@ -94,6 +94,8 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 		case commandCreateLog:
 			indexes.DropRetainedLog(subject)
 			s.putLog(subject, &Log{TenantID: reader.ReadUvarint(), Phase: Phase(reader.ReadUvarint())})
+		case commandSetCreationTerm:
+			s.CreationTerm = subject
 		case commandDropLog:
 			if log := s.Logs[subject]; s.KeepsLogs && log != nil && log.Phase != Importing {
 				break
@@ -136,7 +138,8 @@ func (s *State) skipsLog(logID uint64) bool { return s.KeepsLogs && s.Logs[logID
 // changesLog reports whether the subject of a command of kind is the ID of an existing log.
 func changesLog(kind uint64) bool {
 	switch kind {
-	case commandChunk, commandAbort, commandCreateLog, commandRecordDeletion, commandSetElapsed, commandCorrectAges, commandRequireMetadata, commandMetadata:
+	case commandChunk, commandAbort, commandCreateLog, commandRecordDeletion, commandSetElapsed, commandCorrectAges, commandRequireMetadata, commandMetadata,
+		commandSetCreationTerm:
 		return false
 	}
 	return true

@@ -44,6 +44,9 @@ const (
 	commandRenewStreams  = 28 // log ID: commit time, stream horizon, sized page of floors
 	commandLimitExpiry   = 29 // log ID: commit time
 	commandSetConsumer   = 30 // log ID: commit time, log epoch, offset, generation, hash of the put, sized name
+
+	// From format version 5 on.
+	commandSetCreationTerm = 31 // Raft term of the metadata
 )
 
 // Batch is the payload of an entry under construction. Each method returns it with one more command.
@@ -55,6 +58,9 @@ func (b Batch) addFields(fields ...uint64) Batch { return codec.AppendUvarints(b
 func (b Batch) CreateLog(logID, tenantID uint64, phase Phase) Batch {
 	return b.addFields(commandCreateLog, logID, tenantID, uint64(phase))
 }
+
+// SetCreationTerm sets State.CreationTerm.
+func (b Batch) SetCreationTerm(term uint64) Batch { return b.addFields(commandSetCreationTerm, term) }
 
 // SetEpochAlias sets Log.FirstEpochAlias.
 func (b Batch) SetEpochAlias(logID, alias uint64) Batch {

@@ -1,24 +1,47 @@
 package groupstate
 
 import (
+	"cmp"
+
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
-// FindMaxCreatedLogID returns the highest ID of the logs that an entry's payload creates, or 0. It applies nothing, and
-// stops at the first invalid command.
-func FindMaxCreatedLogID(payload []byte) (maxLogID uint64) {
+// Creations shows a recovery of the metadata which IDs have been in use, and in which history.
+type Creations struct {
+	MaxLogID uint64
+	Term     uint64 // As State.CreationTerm, in the group of that log.
+}
+
+// GetCreations describes the logs of s.
+func (s *State) GetCreations() Creations {
+	creations := Creations{Term: s.CreationTerm}
+	for logID := range s.Logs {
+		creations.MaxLogID = max(creations.MaxLogID, logID)
+	}
+	return creations
+}
+
+// AddEntry adds the logs that an entry's payload creates. It applies nothing, and stops at the first invalid command.
+func (c *Creations) AddEntry(payload []byte) {
 	for reader := codec.NewReader(payload); reader.Len() > 0; {
-		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
-		if !skipFields(&reader, kind) {
-			break
-		}
-		if kind == commandCreateLog {
-			maxLogID = max(maxLogID, subject)
+		switch kind, subject := reader.ReadUvarint(), reader.ReadUvarint(); {
+		case !skipFields(&reader, kind):
+			return
+		case kind == commandCreateLog:
+			c.MaxLogID = max(c.MaxLogID, subject)
+		case kind == commandSetCreationTerm:
+			c.Term = subject
 		}
 	}
-	return maxLogID
+}
+
+// Merge selects the creations with the higher log ID.
+func (c *Creations) Merge(other Creations) {
+	if cmp.Or(cmp.Compare(other.MaxLogID, c.MaxLogID), cmp.Compare(other.Term, c.Term)) > 0 {
+		*c = other
+	}
 }
 
 // skipFields reads the fields that follow the subject of a command, and reports whether they are valid.
@@ -35,7 +58,7 @@ func skipFields(reader *codec.Reader, kind uint64) bool {
 	}
 	isValid := true
 	switch kind {
-	case commandAbort, commandSeal, commandDropLog, commandRequireMetadata, commandSetElapsed, commandRecordDeletion:
+	case commandAbort, commandSeal, commandDropLog, commandRequireMetadata, commandSetElapsed, commandRecordDeletion, commandSetCreationTerm:
 	case commandSetHorizon, commandSetEpochAlias, commandLimitExpiry:
 		skipUvarints(1)
 	case commandCreateLog, commandDateHorizon, commandCutTime, commandCorrectAges:

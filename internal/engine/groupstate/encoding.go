@@ -137,7 +137,7 @@ func (s *State) Encode() []byte {
 func (s *State) buildHeader() *groupstatepb.GroupState {
 	m := &groupstatepb.GroupState{
 		LastTime: s.LastTime, MetadataVersion: s.MetadataVersion, Elapsed: s.Elapsed,
-		StagedTerm: s.stagedTerm, UnrecordedVersion: s.unrecordedVersion,
+		StagedTerm: s.stagedTerm, UnrecordedVersion: s.unrecordedVersion, CreationTerm: s.CreationTerm,
 	}
 	for _, uploadID := range slices.Sorted(maps.Keys(s.staged)) {
 		for _, c := range s.staged[uploadID] {
@@ -194,7 +194,7 @@ func (s *State) decodeMessage(data []byte) (err error) {
 		return err
 	}
 	s.LastTime, s.MetadataVersion, s.Elapsed = m.LastTime, m.MetadataVersion, m.Elapsed
-	s.stagedTerm, s.unrecordedVersion = m.StagedTerm, m.UnrecordedVersion
+	s.stagedTerm, s.unrecordedVersion, s.CreationTerm = m.StagedTerm, m.UnrecordedVersion, m.CreationTerm
 	for _, c := range m.StagedChunks {
 		chunk := Chunk{Record: wal.Location{Position: c.RecordPosition, Length: c.RecordLength}, Offset: c.Offset, Length: c.Length}
 		s.staged[c.UploadId] = append(s.staged[c.UploadId], chunk)

@@ -72,6 +72,8 @@ type State struct {
 	// MetadataVersion is the oldest metadata that a leader may act on. In the metadata group it is
 	// also the index of the last command.
 	MetadataVersion uint64
+	// CreationTerm is the Raft term of the metadata by which the last log was created, or 0 before format version 5.
+	CreationTerm uint64
 	// Elapsed is the clock that ages are measured with. Leaders advance it by their monotonic clocks, so it never
 	// runs faster than real time, and stands still while all replicas are down. It is 0 in format version 1.
 	Elapsed int64

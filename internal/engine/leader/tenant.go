@@ -104,6 +104,9 @@ func (t *tenant) getApplied() *groupstate.Log {
 func (t *tenant) ensureLog() {
 	if !t.exists {
 		t.exists = true
+		if term := t.set.metadata.GetTerm(); term != t.leadership.state.CreationTerm && t.set.metadata.HasFormatVersion(metadata.FormatVersion5) {
+			t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.SetCreationTerm(term)
+		}
 		t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.CreateLog(t.logID, t.record.Id, t.phase)
 		if alias := t.record.FirstEpochAlias; alias != 0 {
 			t.leadership.next.draft.Commands = t.leadership.next.draft.Commands.SetEpochAlias(t.logID, alias)

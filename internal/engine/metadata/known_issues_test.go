@@ -2,7 +2,9 @@ package metadata
 
 import (
 	"testing"
+	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -14,4 +16,12 @@ func TestClustersOfFormatVersion2AllocateDifferentTenantIDs(t *testing.T) {
 		tenantIDs = append(tenantIDs, createWithEntropy(t, s, "payments", entropy))
 	}
 	knownissue.ExpectFailure(t, "position-other-cluster", tenantIDs[0] == tenantIDs[1], "tenant IDs of two clusters = %v, expected different ones", tenantIDs)
+}
+
+func TestEarlierTokenFromAClockThatIsAheadStaysSuspended(t *testing.T) {
+	recoveryTime, s := time.Unix(1_800_000_000, 0), NewState()
+	s.Restore(&metadatapb.Cluster{TokenSuspension: &metadatapb.TokenSuspension{IssuedBefore: recoveryTime.Unix()}})
+	issueTime := recoveryTime.Add(time.Hour)
+	isSuspended := s.IsTokenSuspended("earlier", issueTime, func() time.Time { return issueTime })
+	knownissue.ExpectFailure(t, "recovery-revives-revoked-token", !isSuspended, "the token is accepted at its issue time, expected its suspension")
 }

@@ -88,8 +88,7 @@ type Engine interface {
 	SyncMetadata(done func(*fairlogv1.Failure))
 
 	// SalvageMetadata returns the metadata that a recovery of the metadata group on this node starts from. It changes nothing.
-	// maxLogID is the highest one in the nodes' reports.
-	SalvageMetadata(maxLogID uint64) *metadata.State
+	SalvageMetadata(request *metadatapb.RecoverGroups) *metadata.State
 	// ListOmittedChanges returns the changes that recoveries have reverted in state, and the trims of its tenants that
 	// the recoveries on this node have omitted.
 	ListOmittedChanges(state *metadata.State) []*fairlogv1.OmittedChange

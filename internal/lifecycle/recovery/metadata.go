@@ -27,15 +27,15 @@ func (c unappliedCommand) decodeCommand() *metadatapb.Command {
 }
 
 // SalvageMetadata returns a copy of committed with the commands of the unapplied entries of r, which is the survivor's
-// replica of the metadata group, or nil. The lost members may have committed any of them, or none. maxLogID is the highest
-// ID of the running nodes' logs.
-func SalvageMetadata(committed *metadata.State, r *replica.Replica, maxLogID uint64) *metadata.State {
+// replica of the metadata group, or nil. The lost members may have committed any of them, or none. creations describes
+// the running nodes' logs.
+func SalvageMetadata(committed *metadata.State, r *replica.Replica, creations groupstate.Creations) *metadata.State {
 	salvaged := copyMetadata(committed)
 	if r == nil {
 		return salvaged
 	}
 	commands := listUnappliedCommands(committed, r)
-	renumberedIndex, firstRenumberedID := findUnconfirmedAllocation(committed, commands, maxLogID), uint64(0)
+	renumberedIndex, firstRenumberedID := findUnconfirmedAllocation(committed, commands, creations), uint64(0)
 	protector := newTenantProtector(salvaged)
 	for index, command := range commands {
 		if index == renumberedIndex {
@@ -69,15 +69,18 @@ func listUnappliedCommands(committed *metadata.State, r *replica.Replica) (comma
 
 // findUnconfirmedAllocation returns the index of the first of commands that allocates an ID which no log shows to have been
 // in use, or -1. A later leader can have given that ID to another tenant. An epoch keeps its ID, which names its archived objects.
-func findUnconfirmedAllocation(committed *metadata.State, commands []unappliedCommand, maxLogID uint64) int {
+func findUnconfirmedAllocation(committed *metadata.State, commands []unappliedCommand, creations groupstate.Creations) int {
 	if len(commands) == 0 { // A copy takes time in proportion to the tenants.
 		return -1
 	}
+	// A log from the metadata of another term can belong to that other tenant.
+	hasTerm := slices.ContainsFunc(commands, func(unapplied unappliedCommand) bool { return unapplied.position.Term == creations.Term })
 	trial := copyMetadata(committed)
 	return slices.IndexFunc(commands, func(unapplied unappliedCommand) bool {
 		command, nextID := unapplied.decodeCommand(), trial.GetNextID()
 		_ = trial.Apply(unapplied.position.Index, command)
-		return nextID > maxLogID && trial.GetNextID() > nextID && command.GetFinishRestore() == nil && command.GetFinishRecovery() == nil
+		isInUse := nextID <= creations.MaxLogID && (creations.Term == 0 || hasTerm && unapplied.position.Term <= creations.Term)
+		return !isInUse && trial.GetNextID() > nextID && command.GetFinishRestore() == nil && command.GetFinishRecovery() == nil
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
@@ -168,10 +169,11 @@ func (s *Survey) PlanRecovery(nodeID uint32) (*Plan, *fairlogv1.Failure) {
 	if failure := s.checkNodes(nodeID); failure != nil {
 		return nil, failure
 	}
-	plan := &Plan{Command: &metadatapb.RecoverGroups{NodeId: nodeID}}
+	var creations groupstate.Creations
 	for _, report := range s.reports {
-		plan.Command.MaxLogId = max(plan.Command.MaxLogId, report.GetMaxLogId())
+		creations.Merge(groupstate.Creations{MaxLogID: report.GetMaxLogId(), Term: report.GetCreationTerm()})
 	}
+	plan := &Plan{Command: &metadatapb.RecoverGroups{NodeId: nodeID, MaxLogId: creations.MaxLogID, CreationTerm: creations.Term}}
 	var lostNodeIDs []uint32
 	for _, lost := range s.ListLostGroups() {
 		rebuilt := &metadatapb.RecoverGroups_LostGroup{Id: lost.ID, MemberReplicas: s.groups[lost.ID].MemberReplicas}

@@ -14,12 +14,12 @@ import (
 // That is state or, if the plan rebuilds the metadata group, the result of salvageMetadata. A plan that is refused only
 // for its MissingNodeIDs is returned with the failure.
 func (s *Survey) PlanRequest(
-	request *fairlogv1.RecoverNodeRequest, state *metadata.State, salvageMetadata func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure),
+	request *fairlogv1.RecoverNodeRequest, state *metadata.State, salvageMetadata func(*metadatapb.RecoverGroups) (*metadata.State, *fairlogv1.Failure),
 ) (*Plan, *metadata.State, *fairlogv1.Failure) {
 	survey := s.declareNodesLost(request)
 	plan, failure := survey.PlanRecovery(request.NodeId)
 	if failure == nil && plan.RebuildsGroup(metadata.GroupID) {
-		if state, failure = salvageMetadata(plan.Command.MaxLogId); failure != nil {
+		if state, failure = salvageMetadata(plan.Command); failure != nil {
 			return nil, nil, failure
 		}
 		survey = NewSurvey(state.GetNodes(), state.GetGroups(), s.reports).declareNodesLost(request)

@@ -500,7 +500,7 @@ func TestRecoveryKeepsTheIDOfATenantWhoseLogIsOnStoppedNodes(t *testing.T) {
 				p, result = s.c.process, &answer{script: s}
 				s.recoversBesideDownNodes = true
 				plan := &recovery.Plan{Command: s.planRecovery(s.c)}
-				firstEpochID := p.engine.SalvageMetadata(plan.Command.MaxLogId).GetNextID()
+				firstEpochID := p.engine.SalvageMetadata(plan.Command).GetNextID()
 				s.discardLostHistory(s.c, plan.Command)
 				p.Post(func() { p.engine.RecoverGroups(context.Background(), plan.Command, result.setResult) })
 				result.expectSuccess()

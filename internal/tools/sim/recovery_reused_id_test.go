@@ -6,7 +6,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // c replicates the log of the later tenant, but receives nothing of the metadata.
@@ -19,9 +18,13 @@ func TestLogOfAnotherTenantDoesNotConfirmAnUncommittedCreation(t *testing.T) {
 		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{})
 		s.appendRecords(3)
 		s.advance(time.Second)
-		engine := s.c.process.engine
-		actual := engine.SalvageMetadata(engine.GetReport().MaxLogId).GetTenantByName("uncommitted").GetId()
-		knownissue.ExpectFailure(t, "recovery-applies-followers-uncommitted-deletion", actual == s.tenant.id,
-			"ID of the uncommitted tenant = %d, expected another than that of %q", actual, s.tenant.request.Name)
+		s.assertTrue(s.c.process.engine.GetReport().MaxLogId > s.tenant.id, "node C lacks the log of the later tenant")
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.healNetwork()
+		s.loseAllButC()
+		actual := s.metadata.GetTenantByName("uncommitted").GetId()
+		s.assertTrue(actual > s.tenant.id, "ID of the uncommitted tenant = %d, expected more than %d", actual, s.tenant.id)
+		s.expectRecoveredTenant()
 	})
 }

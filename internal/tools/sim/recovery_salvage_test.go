@@ -78,7 +78,7 @@ func TestRecoveryGivesAnUncommittedTenantNoIDOfTheLostHistory(t *testing.T) {
 		create(s.a, "committed")
 		s.advance(time.Second)
 		lostID := s.a.process.metadata.GetTenantByName("committed").GetId()
-		actual := s.c.process.engine.SalvageMetadata(s.c.process.engine.GetReport().MaxLogId).GetTenantByName("uncommitted").GetId()
+		actual := s.c.process.engine.SalvageMetadata(&metadatapb.RecoverGroups{MaxLogId: s.c.process.engine.GetReport().MaxLogId}).GetTenantByName("uncommitted").GetId()
 		s.assertTrue(lostID != 0 && actual > lostID, "tenant ID = %d, expected more than %d", actual, lostID)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // runTargetScript passes body a member of the script's group, and the members of the target group, which are other nodes.
@@ -90,6 +91,26 @@ func TestRecoveryPrefersAShorterTargetToUncommittedAppends(t *testing.T) {
 		s.assertTrue(actual >= copiedOffset, "the first epoch ends at offset %d, expected at least %d", actual, copiedOffset)
 		s.expectReadable(0, copiedOffset+1)
 		s.repeatAppends(uncommitted)
+	})
+}
+
+// The target contradicts the survivor's last append, so the survivor frees its log, and copies the target whole.
+// If the target's disks are lost meanwhile, no node has those records.
+func TestRecoveryKeepsItsCommittedRecordsUntilItHasCopiedTheTarget(t *testing.T) {
+	runTargetScript(t, func(s *script, survivor *machine, targets []*machine) {
+		committedOffset, logID := s.tenant.endOffset, s.getRecord(s.tenant).LogId
+		s.isolateWithUncommittedAppends(survivor, 1)
+		s.loseSourceDuringMove(survivor, targetGroupID)
+		for _, m := range targets {
+			s.getLink(m.id, survivor.id).extraDelay = 50 * time.Millisecond
+		}
+		command, p := s.planRecovery(survivor), survivor.process
+		s.discardLostHistory(survivor, command)
+		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, func(*fairlogv1.Failure) {}) })
+		s.waitFor("the end of the comparison", func() bool { return p.getEndOffset(logID) != committedOffset && p.getEndOffset(logID) != committedOffset+1 })
+		actual := p.getEndOffset(logID)
+		knownissue.ExpectFailure(t, "recovery-discards-move-target", actual < committedOffset,
+			"end offset on the survivor during the copy = %d, expected at least %d", actual, committedOffset)
 	})
 }
 

@@ -52,7 +52,7 @@ func (s *simulation) discardLostHistory(m *machine, command *metadatapb.RecoverG
 	s.model.recordRecovery(command)
 	rebuildsMetadata := (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID)
 	if rebuildsMetadata {
-		s.model.salvagedArchiveID = m.process.engine.SalvageMetadata(command.MaxLogId).GetArchiveID()
+		s.model.salvagedArchiveID = m.process.engine.SalvageMetadata(command).GetArchiveID()
 	}
 	s.recordPreservedState(m.process, rebuildsMetadata)
 	for _, group := range command.Groups {
@@ -111,7 +111,7 @@ func (s *simulation) findSurvivingTargetEnd(record *metadatapb.Tenant, command *
 		return 0
 	}
 	if (&recovery.Plan{Command: command}).RebuildsGroup(metadata.GroupID) { // The survivor's unapplied entries can cancel the move.
-		salvaged := s.getMachine(command.NodeId).process.engine.SalvageMetadata(command.MaxLogId).GetTenant(record.Id)
+		salvaged := s.getMachine(command.NodeId).process.engine.SalvageMetadata(command).GetTenant(record.Id)
 		if s.model.tenantsByID[record.Id].hasCancelRequest && record.Move.GetCancelable() && salvaged.GetLogId() == record.LogId && salvaged.TargetLogId == 0 {
 			return 0
 		}

@@ -361,8 +361,8 @@ func (s *simulation) surveyCluster(unreachable ...*machine) *recovery.Survey {
 // planRequest returns what 'fairlog node recover' on m plans, while the unreachable machines do not answer.
 func (s *simulation) planRequest(m *machine, request *fairlogv1.RecoverNodeRequest, unreachable ...*machine) (*recovery.Plan, *fairlogv1.Failure) {
 	request.NodeId, request.AllowSingleVoter = m.id, !s.omitsAllowSingleVoter
-	plan, _, failure := s.surveyCluster(unreachable...).PlanRequest(request, s.metadata, func(maxLogID uint64) (*metadata.State, *fairlogv1.Failure) {
-		return m.process.engine.SalvageMetadata(maxLogID), nil
+	plan, _, failure := s.surveyCluster(unreachable...).PlanRequest(request, s.metadata, func(command *metadatapb.RecoverGroups) (*metadata.State, *fairlogv1.Failure) {
+		return m.process.engine.SalvageMetadata(command), nil
 	})
 	if plan != nil && s.recoversBesideDownNodes {
 		plan.Command.DownNodeIds = slices.DeleteFunc(plan.MissingNodeIDs, func(id uint32) bool { return s.getMachine(id).process.isServing() })

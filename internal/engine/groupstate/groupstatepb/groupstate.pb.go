@@ -863,8 +863,10 @@ type GroupState struct {
 	UnrecordedVersion uint64           `protobuf:"varint,6,opt,name=unrecorded_version,json=unrecordedVersion,proto3" json:"unrecorded_version,omitempty"`
 	Drops             []*Drop          `protobuf:"bytes,7,rep,name=drops,proto3" json:"drops,omitempty"`
 	Logs              []*LogDescriptor `protobuf:"bytes,8,rep,name=logs,proto3" json:"logs,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Raft term of the metadata by which the last log was created. 0 before format version 5.
+	CreationTerm  uint64 `protobuf:"varint,9,opt,name=creation_term,json=creationTerm,proto3" json:"creation_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -951,6 +953,13 @@ func (x *GroupState) GetLogs() []*LogDescriptor {
 		return x.Logs
 	}
 	return nil
+}
+
+func (x *GroupState) GetCreationTerm() uint64 {
+	if x != nil {
+		return x.CreationTerm
+	}
+	return 0
 }
 
 type StagedChunk struct {
@@ -1279,7 +1288,7 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\bkey_time\x18\x02 \x01(\x10R\akeyTime\x12!\n" +
 	"\fstart_offset\x18\x03 \x01(\x04R\vstartOffset\x12\x1f\n" +
 	"\vkey_horizon\x18\x04 \x01(\x10R\n" +
-	"keyHorizon\"\xeb\x02\n" +
+	"keyHorizon\"\x90\x03\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tlast_time\x18\x01 \x01(\x10R\blastTime\x12)\n" +
@@ -1290,7 +1299,8 @@ const file_internal_engine_groupstate_groupstatepb_groupstate_proto_rawDesc = ""
 	"\rstaged_chunks\x18\x05 \x03(\v2\x1f.fairlog.groupstate.StagedChunkR\fstagedChunks\x12-\n" +
 	"\x12unrecorded_version\x18\x06 \x01(\x04R\x11unrecordedVersion\x12.\n" +
 	"\x05drops\x18\a \x03(\v2\x18.fairlog.groupstate.DropR\x05drops\x125\n" +
-	"\x04logs\x18\b \x03(\v2!.fairlog.groupstate.LogDescriptorR\x04logs\"\xa8\x01\n" +
+	"\x04logs\x18\b \x03(\v2!.fairlog.groupstate.LogDescriptorR\x04logs\x12#\n" +
+	"\rcreation_term\x18\t \x01(\x04R\fcreationTerm\"\xa8\x01\n" +
 	"\vStagedChunk\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12'\n" +
 	"\x0frecord_position\x18\x02 \x01(\x04R\x0erecordPosition\x12#\n" +

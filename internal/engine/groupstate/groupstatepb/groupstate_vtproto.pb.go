@@ -282,6 +282,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.Elapsed = m.Elapsed
 	r.StagedTerm = m.StagedTerm
 	r.UnrecordedVersion = m.UnrecordedVersion
+	r.CreationTerm = m.CreationTerm
 	if rhs := m.StagedChunks; rhs != nil {
 		tmpContainer := make([]*StagedChunk, len(rhs))
 		for k, v := range rhs {
@@ -1154,6 +1155,11 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreationTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationTerm))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Logs) > 0 {
 		for iNdEx := len(m.Logs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Logs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1753,6 +1759,9 @@ func (m *GroupState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CreationTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3704,6 +3713,25 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTerm", wireType)
+			}
+			m.CreationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6048,6 +6076,25 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTerm", wireType)
+			}
+			m.CreationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2952,6 +2952,8 @@ type RecoverGroups struct {
 	TokenSuspension *TokenSuspension `protobuf:"bytes,4,opt,name=token_suspension,json=tokenSuspension,proto3" json:"token_suspension,omitempty"`
 	// The highest max_log_id that a node has reported. It selects the metadata to which such a command applies.
 	MaxLogId uint64 `protobuf:"varint,5,opt,name=max_log_id,json=maxLogId,proto3" json:"max_log_id,omitempty"`
+	// The creation_term of that report.
+	CreationTerm uint64 `protobuf:"varint,9,opt,name=creation_term,json=creationTerm,proto3" json:"creation_term,omitempty"`
 	// The registered nodes that do not answer, and are not in lost_nodes. Only c141ecf rebuilds the metadata group beside such nodes.
 	DownNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
 	// Does not affect the metadata. Node node_id records it in its checkpoint.
@@ -3025,6 +3027,13 @@ func (x *RecoverGroups) GetTokenSuspension() *TokenSuspension {
 func (x *RecoverGroups) GetMaxLogId() uint64 {
 	if x != nil {
 		return x.MaxLogId
+	}
+	return 0
+}
+
+func (x *RecoverGroups) GetCreationTerm() uint64 {
+	if x != nil {
+		return x.CreationTerm
 	}
 	return 0
 }
@@ -5074,7 +5083,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\x04R\breplicas\"V\n" +
 	"\x12RaiseFormatVersion\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xc2\x05\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xe7\x05\n" +
 	"\rRecoverGroups\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\n" +
@@ -5082,7 +5091,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2).fairlog.metadata.RecoverGroups.LostGroupR\x06groups\x12L\n" +
 	"\x10token_suspension\x18\x04 \x01(\v2!.fairlog.metadata.TokenSuspensionR\x0ftokenSuspension\x12\x1c\n" +
 	"\n" +
-	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x12\"\n" +
+	"max_log_id\x18\x05 \x01(\x04R\bmaxLogId\x12#\n" +
+	"\rcreation_term\x18\t \x01(\x04R\fcreationTerm\x12\"\n" +
 	"\rdown_node_ids\x18\x06 \x03(\rR\vdownNodeIds\x12,\n" +
 	"\x12allow_single_voter\x18\a \x01(\bR\x10allowSingleVoter\x12=\n" +
 	"\fmove_targets\x18\b \x03(\v2\x1a.fairlog.metadata.FoundLogR\vmoveTargets\x12&\n" +

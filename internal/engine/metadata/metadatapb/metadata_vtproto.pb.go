@@ -1242,6 +1242,7 @@ func (m *RecoverGroups) CloneVT() *RecoverGroups {
 	r.NodeId = m.NodeId
 	r.TokenSuspension = m.TokenSuspension.CloneVT()
 	r.MaxLogId = m.MaxLogId
+	r.CreationTerm = m.CreationTerm
 	r.AllowSingleVoter = m.AllowSingleVoter
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]*RecoverGroups_LostNode, len(rhs))
@@ -5096,6 +5097,11 @@ func (m *RecoverGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.CreationTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationTerm))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.MoveTargets) > 0 {
 		for iNdEx := len(m.MoveTargets) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MoveTargets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8080,6 +8086,9 @@ func (m *RecoverGroups) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CreationTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationTerm))
 	}
 	if len(m.RetiredKeyIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredKeyIds)*8)) + len(m.RetiredKeyIds)*8
@@ -16450,6 +16459,25 @@ func (m *RecoverGroups) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTerm", wireType)
+			}
+			m.CreationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 1 {
 				var v uint64
@@ -27853,6 +27881,25 @@ func (m *RecoverGroups) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTerm", wireType)
+			}
+			m.CreationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 1 {
 				var v uint64

@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class NodeReport(_message.Message):
-    __slots__ = ("node_id", "ready", "stopping", "metadata_version", "disk", "replicas", "windows", "tenants", "queued_bytes", "stored_append_count", "point_bytes", "bulk_bytes", "refusal_counts", "in_share_p50_ms", "in_share_p99_ms", "election_count", "process", "pools", "problems", "build", "max_format_version", "disk_id", "running_peer_ids", "max_log_id", "tenant_counts", "in_share_latency", "over_share_latency", "certificate_expire_time", "expiring_tokens", "clock_skew_seconds", "archive", "balance_plan", "metadata_checksum", "keys", "key_file_error")
+    __slots__ = ("node_id", "ready", "stopping", "metadata_version", "disk", "replicas", "windows", "tenants", "queued_bytes", "stored_append_count", "point_bytes", "bulk_bytes", "refusal_counts", "in_share_p50_ms", "in_share_p99_ms", "election_count", "process", "pools", "problems", "build", "max_format_version", "disk_id", "running_peer_ids", "max_log_id", "creation_term", "tenant_counts", "in_share_latency", "over_share_latency", "certificate_expire_time", "expiring_tokens", "clock_skew_seconds", "archive", "balance_plan", "metadata_checksum", "keys", "key_file_error")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -41,6 +41,7 @@ class NodeReport(_message.Message):
     DISK_ID_FIELD_NUMBER: _ClassVar[int]
     RUNNING_PEER_IDS_FIELD_NUMBER: _ClassVar[int]
     MAX_LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    CREATION_TERM_FIELD_NUMBER: _ClassVar[int]
     TENANT_COUNTS_FIELD_NUMBER: _ClassVar[int]
     IN_SHARE_LATENCY_FIELD_NUMBER: _ClassVar[int]
     OVER_SHARE_LATENCY_FIELD_NUMBER: _ClassVar[int]
@@ -76,6 +77,7 @@ class NodeReport(_message.Message):
     disk_id: int
     running_peer_ids: _containers.RepeatedScalarFieldContainer[int]
     max_log_id: int
+    creation_term: int
     tenant_counts: TenantCounts
     in_share_latency: LatencyHistogram
     over_share_latency: LatencyHistogram
@@ -87,7 +89,7 @@ class NodeReport(_message.Message):
     metadata_checksum: MetadataChecksum
     keys: _containers.RepeatedCompositeFieldContainer[_keys_pb2.ClusterKey]
     key_file_error: str
-    def __init__(self, node_id: _Optional[int] = ..., ready: bool = ..., stopping: bool = ..., metadata_version: _Optional[int] = ..., disk: _Optional[_Union[DiskReport, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[ReplicaReport, _Mapping]]] = ..., windows: _Optional[_Iterable[_Union[WindowReport, _Mapping]]] = ..., tenants: _Optional[_Iterable[_Union[TenantUsage, _Mapping]]] = ..., queued_bytes: _Optional[int] = ..., stored_append_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., in_share_p50_ms: _Optional[float] = ..., in_share_p99_ms: _Optional[float] = ..., election_count: _Optional[int] = ..., process: _Optional[_Union[ProcessReport, _Mapping]] = ..., pools: _Optional[_Iterable[_Union[PoolReport, _Mapping]]] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., build: _Optional[str] = ..., max_format_version: _Optional[int] = ..., disk_id: _Optional[int] = ..., running_peer_ids: _Optional[_Iterable[int]] = ..., max_log_id: _Optional[int] = ..., tenant_counts: _Optional[_Union[TenantCounts, _Mapping]] = ..., in_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., over_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., certificate_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiring_tokens: _Optional[_Iterable[_Union[ExpiringToken, _Mapping]]] = ..., clock_skew_seconds: _Optional[float] = ..., archive: _Optional[_Union[_archive_pb2.ArchiveReport, _Mapping]] = ..., balance_plan: _Optional[_Union[BalancePlan, _Mapping]] = ..., metadata_checksum: _Optional[_Union[MetadataChecksum, _Mapping]] = ..., keys: _Optional[_Iterable[_Union[_keys_pb2.ClusterKey, _Mapping]]] = ..., key_file_error: _Optional[str] = ...) -> None: ...
+    def __init__(self, node_id: _Optional[int] = ..., ready: bool = ..., stopping: bool = ..., metadata_version: _Optional[int] = ..., disk: _Optional[_Union[DiskReport, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[ReplicaReport, _Mapping]]] = ..., windows: _Optional[_Iterable[_Union[WindowReport, _Mapping]]] = ..., tenants: _Optional[_Iterable[_Union[TenantUsage, _Mapping]]] = ..., queued_bytes: _Optional[int] = ..., stored_append_count: _Optional[int] = ..., point_bytes: _Optional[int] = ..., bulk_bytes: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., in_share_p50_ms: _Optional[float] = ..., in_share_p99_ms: _Optional[float] = ..., election_count: _Optional[int] = ..., process: _Optional[_Union[ProcessReport, _Mapping]] = ..., pools: _Optional[_Iterable[_Union[PoolReport, _Mapping]]] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., build: _Optional[str] = ..., max_format_version: _Optional[int] = ..., disk_id: _Optional[int] = ..., running_peer_ids: _Optional[_Iterable[int]] = ..., max_log_id: _Optional[int] = ..., creation_term: _Optional[int] = ..., tenant_counts: _Optional[_Union[TenantCounts, _Mapping]] = ..., in_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., over_share_latency: _Optional[_Union[LatencyHistogram, _Mapping]] = ..., certificate_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiring_tokens: _Optional[_Iterable[_Union[ExpiringToken, _Mapping]]] = ..., clock_skew_seconds: _Optional[float] = ..., archive: _Optional[_Union[_archive_pb2.ArchiveReport, _Mapping]] = ..., balance_plan: _Optional[_Union[BalancePlan, _Mapping]] = ..., metadata_checksum: _Optional[_Union[MetadataChecksum, _Mapping]] = ..., keys: _Optional[_Iterable[_Union[_keys_pb2.ClusterKey, _Mapping]]] = ..., key_file_error: _Optional[str] = ...) -> None: ...
 
 class MetadataChecksum(_message.Message):
     __slots__ = ("version", "value")
