@@ -778,6 +778,20 @@ A model that wrote none of them read these changes. Its verdicts are model-label
 | `TestLeavingSoleVoterIsReplacedByAtLeastTwoVoters` | With one current learner it expects two voters, instead of the leaving one alone |
 | The script `sealed-move-leaves-log-on-one-disk` | It found a move's last round by a 503, which a node no longer returns at once. It now finds it by a timeout, with the same checks |
 | The simulator's audit of the bucket | Stricter: it skipped every tenant that had been through a recovery. It now skips only a running recovery, and a tenant whose objects a script has damaged |
+| `TestLogOfAnotherTenantDoesNotConfirmAnUncommittedCreation` | It was expected to fail. It now runs the recovery, and requires both tenants |
+
+A model that wrote only the last of them read these changes. Its verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `TestRecoveryKeepsOrListsAnUnappliedTrim` | **Weaker** by design: a committed trim may be undone. The listing that replaces it [was missing in two cases](bugs/recovery-omits-trim-without-report.md), which now have tests |
+| The four tests of an archived fence | As strict. The model now forgives only the fence of the kept append's key, instead of all fences |
+| `TestRecoveryOfASourceGroupKeepsTheMovedLog` | Stricter |
+| `TestLeavingSoleVoterIsReplacedByAtLeastTwoVoters` | As strict: both configurations are still exact, and it attempts the swap in every round |
+| The audit of the bucket | Stricter. The model accepts the loss of an append below the archive's complete time, but fails if a committed append lies there |
+| The script `sealed-move-leaves-log-on-one-disk` | As strict: with the fix reverted it reports 0 of 20 records. Like the original, it passes if all four attempts miss the last round |
+| The tests of the delayed recovery, a local source, a source whose target is on one disk, and a token from a clock that is ahead | Each fails with its fix reverted |
+| `TestArchiveShowsThatARecoveredTenantIsNotUploadedYet` | **Too weak:** it passes if the restore omits its check. `TestRestoreRefusesARecoveredTenantBeforeItsUpload` now fails then |
 
 ## Chains that lack segments
 

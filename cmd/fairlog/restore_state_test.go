@@ -17,6 +17,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/client"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/sdk/restore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/tools/localcluster"
@@ -109,6 +111,25 @@ func TestRestoreOfARunningSourceReadsTheSettingsAfterTheRecords(t *testing.T) {
 			t.Errorf("result after %q = %+v, expected the error %q or else a hold", commandLine, result, expectedError)
 		}
 	}
+}
+
+// The added catalog is that of a recovery which has listed the tenant from offset 0, and has not uploaded its log again.
+func TestRestoreRefusesARecoveredTenantBeforeItsUpload(t *testing.T) {
+	t.Parallel()
+	source, address := startSourceWithOneRecord(t)
+	bucket, err := objectstore.Open(address)
+	source.requireNoError(err)
+	ids, err := archive.ListIDs(bucket)
+	source.requireNoError(err)
+	source.applyToNodes(source.Kill, 1)
+	a := archive.Open(bucket, ids[0], 1)
+	catalog, err := a.ReadCatalog()
+	source.requireNoError(err)
+	catalog.Tenants[0].Epochs = []*metadatapb.LogEpoch{{Id: catalog.NextId, LogId: catalog.Tenants[0].LogId, NeedsSegment: true}}
+	catalog.MetadataVersion, catalog.NextId = catalog.MetadataVersion+1, catalog.NextId+1
+	_, err = a.PutCatalog(catalog, 0)
+	source.requireNoError(err)
+	startRestoreTarget(t).checkCommand("restore --archive-url "+address, "", exitFailure, "up to offset 0 since its recovery, and up to offset 1 before")
 }
 
 func TestRestoreRepeatsTheRequestForAManifest(t *testing.T) {

@@ -107,7 +107,9 @@ func TestRecoveryKeepsItsCommittedRecordsUntilItHasCopiedTheTarget(t *testing.T)
 		command, p := s.planRecovery(survivor), survivor.process
 		s.discardLostHistory(survivor, command)
 		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, func(*fairlogv1.Failure) {}) })
-		s.waitFor("the end of the comparison", func() bool { return p.getEndOffset(logID) != committedOffset && p.getEndOffset(logID) != committedOffset+1 })
+		s.waitFor("the end of the comparison", func() bool {
+			return p.getEndOffset(logID) < committedOffset || p.getEndOffset(logID) > committedOffset+1
+		})
 		actual := p.getEndOffset(logID)
 		knownissue.ExpectFailure(t, "recovery-discards-move-target", actual < committedOffset,
 			"end offset on the survivor during the copy = %d, expected at least %d", actual, committedOffset)
