@@ -11,6 +11,7 @@
 Whether an append pays for its lookups is known only at its end. So a leader counts those of the operations that end without a proposal, and paces a tenant's lookups while it has had over 1,000 of them, less 100 a second.
 A limit on all lookups would also have slowed the appends within a share that have random keys or cold streams.
 
-**Cost.** Those reads wait on a busy disk. So do all appends of a tenant that need the disk, during its own flood of retries or mismatches, and for a second after it.
+**Cost.** Those reads wait on a busy disk: the reader above gets 0.13 MB/s. On an unthrottled disk that other programs loaded, two alternating runs gave 2.5 and 0.8 MB/s, against 3.0 and 2.6 before.
+The same applies to all appends of a tenant that need the disk, during its own flood of retries or mismatches, and for a second after it.
 
 **Tests.** `TestStreamLookupsStayWithinTheDiskBudgetAndDelayNoUrgentOne`, `TestOnlyLookupsThatStoreNothingWaitForTheDiskBudget`.
