@@ -17,7 +17,7 @@ const (
 	// After erasureGraceCheckpoints checkpoint intervals, an erasure no longer waits for retention or for lagging followers.
 	erasureGraceCheckpoints = 200
 	// An erasure starts erasureDelayCheckpoints checkpoint intervals after its first drop, so that it also covers the
-	// RequestErasure of the same deletion.
+	// RequestErasure of the same deletion. Only ticks count, because a paused process makes no request.
 	erasureDelayCheckpoints = 3
 	// An erasure on a full disk stops below erasureSegmentCount segments of free space, and starts only with twice that.
 	erasureSegmentCount = 3
@@ -44,6 +44,7 @@ type erasureState struct {
 	walPosition uint64 // End of the retired segments.
 	startTime   time.Duration
 	nextTime    time.Duration // No erasure starts earlier.
+	delay       time.Duration // The sum of the tick intervals since the first drop.
 }
 
 // DescribeErasure returns the number of dropped logs that may remain in files, and the time since the first
@@ -103,8 +104,8 @@ func (s *Store) advanceErasure() {
 	switch state.stage {
 	case erasureIdle:
 		if !s.containsShard(func(shard *Shard) bool { return len(shard.Logs.ListDroppedLogs()) > 0 }) {
-			s.delayErasure()
-		} else if s.loop.Now() >= state.nextTime {
+			state.delay = 0
+		} else if state.delay += s.getTickInterval(); state.delay >= erasureDelayCheckpoints*s.options.CheckpointInterval && s.loop.Now() >= state.nextTime {
 			s.startErasure()
 		}
 	case leavingSegments:
@@ -128,10 +129,6 @@ func (s *Store) advanceErasure() {
 		}
 	case syncingRemovals:
 	}
-}
-
-func (s *Store) delayErasure() {
-	s.erasure.nextTime = max(s.erasure.nextTime, s.loop.Now()+erasureDelayCheckpoints*s.options.CheckpointInterval)
 }
 
 func (s *Store) startErasure() {

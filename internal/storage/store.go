@@ -163,7 +163,6 @@ func (s *Store) Start(source Source) {
 	if s.options.IsCalibrated {
 		s.enableCalibration()
 	}
-	s.delayErasure()
 	s.runTick()
 }
 
@@ -177,7 +176,11 @@ func (s *Store) runTick() {
 	s.advanceErasure()
 	s.checkFailedRead()
 	s.startCheckpointIfDue()
-	s.loop.After(min(maxTickInterval, s.options.CheckpointInterval/4), s.runTick)
+	s.loop.After(s.getTickInterval(), s.runTick)
+}
+
+func (s *Store) getTickInterval() time.Duration {
+	return min(maxTickInterval, s.options.CheckpointInterval/4)
 }
 
 func (s *Store) stopWithError(err error) {

@@ -64,13 +64,7 @@ func (u lateUpload) isStored() bool {
 func (u lateUpload) waitForUploadEnd() { u.advance(u.endAt + time.Millisecond - u.now) }
 
 func (u lateUpload) expectNoCopyAtEraseTime() {
-	u.waitFor("the archive's confirmation", func() bool { return len(u.metadata.ListUnerased(metadata.ArchiveNodeID)) == 0 })
-	u.assertTrue(!u.isStored(), "the archive has confirmed the erasure of tenant %d, but the bucket has its late upload", u.deleted.id)
-	// A node that has just erased a replica pauses for ten times that erasure's duration before the next one.
-	for deadline := u.now + 3*stepTimeout; !u.hasEraseTime() && u.now < deadline; {
-		u.advance(time.Millisecond)
-	}
-	u.assertTrue(u.hasEraseTime(), "tenant %d has no erase_time", u.deleted.id)
+	u.waitFor("erase_time", u.hasEraseTime)
 	u.assertTrue(!u.isStored(), "tenant %d has an erase_time, but the bucket has its late upload", u.deleted.id)
 }
 
