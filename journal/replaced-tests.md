@@ -803,7 +803,7 @@ A leader now [uploads again](archive-gaps.md) the appends of a missing segment.
 | The users of `continueInDamagedCopy` | The segment is damaged from the start. It used to be missing for 5 s first, in which it is now replaced |
 | `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | Waits for the eviction of the record that the copy lacks. The assertions are the same |
 | `TestBootHistoryIsBoundedAndKeepsReplayedEpochs` | Expects one more boot: the one that has written |
-| The users of `expectNoCopyAtEraseTime` | The archive must confirm within the same 20 s, and the bucket is checked then too. `erase_time` gets 60 s more, because a node that has just erased a moved replica pauses by design. With the earlier archiver, that failed 5 of 30 script seeds |
+| The users of `expectNoCopyAtEraseTime` | `erase_time` got 60 s more, which has been undone |
 
 A model that wrote none of them read these changes. Its verdicts are model-labelled, and only the last rests on a run.
 
@@ -812,7 +812,9 @@ A model that wrote none of them read these changes. Its verdicts are model-label
 | `TestDamagedChainStopsOnlyItsOwnTenant`, the users of `continueInDamagedCopy` | As strict for damage. Three tests still use `continueInCopy` for a missing object |
 | `TestRestoreFromABackupOfANewBucketAcceptsOnlyVerifiedTenants` | As strict: the eviction restores its precondition |
 | `TestBootHistoryIsBoundedAndKeepsReplayedEpochs` | Stricter: the count is still exact, and it checks which boot stays |
-| The users of `expectNoCopyAtEraseTime` | Stricter for a copy that survives the erasure. **Weaker** for the time until the nodes have erased. One case fails even with 20 s for that alone, which the documented pause between erasures permits, so the limit is not restored |
+| The users of `expectNoCopyAtEraseTime` | **Was weaker, and is restored.** It had found [a second erasure after a pause](bugs/pause-doubles-an-erasure.md), which is fixed. No moved replica was involved |
+
+The tests of `dev`, the crash loop, the WAL's rewrite, the failed writeback, the late sync, the unordered listing and the directory marker each fail when the line of their fix is reverted.
 
 ## Input that precedes admission
 

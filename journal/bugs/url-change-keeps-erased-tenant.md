@@ -22,3 +22,4 @@ A bucket that was rolled back brought erased tenants back too. Each metadata lea
 
 Repeating all erasures instead of the last 1,000 was not built. The metadata would have to keep every deleted ID for good, because a tenant that it merely lacks can be one that a recovery has lost, whose objects must stay.
 A move copies `deleted/` from the old bucket, so the limit applies only if that is lost or rolled back, and over 1,000 tenants were erased since the copy.
+`TestTenantThatWasErasedBeforeAThousandOthersIsErasedAgainAfterARollbackOfTheBucket` is an expected failure. With 999 others the tenant is erased again.

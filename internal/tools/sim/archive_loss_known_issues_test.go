@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
+)
+
+func TestRestoreReadsTheIntactSegmentsAboveAGap(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(4)
+		s.waitForArchive()
+		repair := s.damageObject(s.getSegmentName(1), true)
+		v := s.openBucketView()
+		history, err := v.archive.FindHistory(s.metadata.GetTenant(s.tenant.id), v.packed[s.tenant.id])
+		mustSucceed(err)
+		var actual uint64
+		for block, err := range history.IterateBlocks(0) {
+			if err == nil {
+				actual = max(actual, block.End.GetOffset())
+			}
+		}
+		s.assertTrue(actual > 0 && s.findRestoreError() != nil, "a restore reads up to offset %d with error %v, expected a prefix and an error", actual, s.findRestoreError())
+		repair()
+		knownissue.ExpectFailure(t, "restore-ends-at-a-gap", actual < s.tenant.endOffset, "a restore reads up to offset %d, expected %d", actual, s.tenant.endOffset)
+	})
+}
+
+// eraseUnusedTenants creates and deletes count tenants that the model does not know, and waits for all erasures.
+func (s *script) eraseUnusedTenants(count int) {
+	creation, resultCount := new(fairlogv1.CreateTenantsRequest), 0
+	for index := range count {
+		creation.Tenants = append(creation.Tenants, &fairlogv1.CreateTenantRequest{Name: fmt.Sprint("unused-", index), GroupId: scriptGroupID})
+	}
+	countResult := func(failure *fairlogv1.Failure) {
+		resultCount++
+		s.assertTrue(failure == nil, "change %d has failed: %v", resultCount, failure)
+	}
+	s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_CreateTenants{CreateTenants: creation}}, countResult)
+	s.waitFor("the creation", func() bool { return resultCount == 1 })
+	for index, request := range creation.Tenants {
+		deletion := &fairlogv1.DeleteTenantRequest{Name: request.Name}
+		s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: deletion}}, countResult)
+		s.waitFor("the deletion", func() bool { return resultCount == index+2 })
+	}
+	s.advance(15 * time.Minute) // Each erasure is followed by a pause.
+	s.waitFor("the erasures", func() bool { return s.metadata.GetPendingDeletionVersion() == 0 })
+}
+
+func TestTenantThatWasErasedBeforeAThousandOthersIsErasedAgainAfterARollbackOfTheBucket(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.waitForArchive()
+		outdated := s.snapshotBucket()
+		s.deleteTenant(s.tenant, nil)
+		s.waitFor("the erasure", func() bool { return len(s.listSegments(s.tenant)) == 0 && !s.metadata.IsErasurePending(s.tenant.id) })
+		s.eraseUnusedTenants(1000)
+		s.replaceBucket(outdated)
+		s.advance(260 * archiveInterval) // The bucket is swept once in 240 intervals.
+		names := s.listSegments(s.tenant)
+		knownissue.ExpectFailure(t, "url-change-keeps-erased-tenant", len(names) > 0, "the bucket has the segments %v of an erased tenant, expected none", names)
+	})
+}
