@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
@@ -301,8 +302,8 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
-	case g.stallsCatchUp: // One item in flight can be all that the disk has left. The probes still admit a few.
-		return 0
+	case g.stallsCatchUp && (kind != chunkQueue || !g.hasUrgentChunk()):
+		return 0 // One item in flight can be all that the disk has left. The probes still admit a few.
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes / float64(g.scheduler.shardCount)
 	case g.starvesBackground: // The least windows of a narrow disk's leaders add up to all of its spare bandwidth.
@@ -312,6 +313,11 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 	default:
 		return w.sizeBytes
 	}
+}
+
+// hasUrgentChunk reports whether the next chunk of any tenant has Item.IsUrgent.
+func (g *Group) hasUrgentChunk() bool {
+	return slices.ContainsFunc(g.queues[chunkQueue], func(entry *queueEntry) bool { return entry.tenant.chunks.GetFirst().IsUrgent })
 }
 
 // hasLateMember reports whether the queue of kind waits for a replica. Without floods, imports wait first and a new

@@ -13,6 +13,8 @@ type Item struct {
 	ArrivedAt time.Duration // Of a point append: when the leader received it.
 	Deadline  time.Duration // From this time on, if it is not 0, the caller refuses the point append.
 	Owner     any           // For the caller's use.
+	// IsUrgent marks a chunk whose tenant is unavailable until it commits. No catch-up pauses it.
+	IsUrgent bool
 
 	flow        *flow // Nil unless the item is queued.
 	link        fifo.Link[Item]

@@ -17,6 +17,8 @@ import (
 // canceled first, it may never call done.
 type Import struct {
 	target *tenant
+	// IsSourceSealed says that the tenant is unavailable until the activation.
+	IsSourceSealed bool
 }
 
 // OpenImport creates the target log of record's move, unless it exists.
@@ -84,7 +86,7 @@ func (i Import) enqueueSteps(done func(ok bool), steps ...*importStep) {
 	}
 	steps[len(steps)-1].done = func(failure *fairlogv1.Failure) { done(failure == nil) }
 	for _, step := range steps {
-		step.item.Owner, step.target = step, i.target
+		step.item.Owner, step.item.IsUrgent, step.target = step, i.IsSourceSealed, i.target
 		i.target.share.EnqueueChunk(&step.item)
 	}
 }

@@ -152,7 +152,7 @@ func (m *move) runRound() {
 			return
 		}
 		startedAt := loop.Now()
-		m.roundBytes = 0
+		m.roundBytes, m.target.IsSourceSealed = 0, m.seal
 		round := logcopy.Copy{
 			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, BootID: response.BootId, LogID: m.source.LogId,
 			TenantID: m.source.Id, Target: source, Offset: m.target.GetEndOffset(), SinceTime: m.findCopiedTime(),

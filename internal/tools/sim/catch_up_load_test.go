@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -208,5 +209,25 @@ func TestCatchUpGainsOnDisksThatLackBandwidthAndOperations(t *testing.T) {
 		s.advance(10 * time.Second)
 		actual := measureLag()
 		knownissue.ExpectFailure(s.t, "catch-up-cycles-through-snapshots", actual > previousBytes, "lag = %d bytes, expected under %d", actual, previousBytes)
+	})
+}
+
+// The catch-up cannot gain, so imports get only the probes. The last round has 32 chunks.
+func TestLastRoundOfAMoveDoesNotPauseForACatchUp(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 1, bandwidth: 20e6, readsPerSecond: 20}, func(s *script) {
+		moved := s.addTenant(&fairlogv1.CreateTenantRequest{})
+		s.startSpreadPayments(12e6, 16_000, 30*time.Second)
+		s.restartAfterOutage(5 * time.Second)
+		s.advance(3 * time.Second)
+		for range 32 {
+			s.store(s.newWrite(moved, 1, 60_000))
+		}
+		s.moveTenant(moved, 2)
+		s.waitFor("the start of the move", func() bool { return s.metadata.GetTenant(moved.id).TargetLogId != 0 })
+		update := &metadatapb.UpdateMove{TargetLogId: s.metadata.GetTenant(moved.id).TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
+		s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: update}}, func(*fairlogv1.Failure) {})
+		startTime := s.now
+		s.waitFor("the move", func() bool { return s.metadata.GetTenant(moved.id).GroupId == 2 })
+		s.assertTrue(s.now-startTime < 10*time.Second, "duration of the last round = %v, expected under 10 s", s.now-startTime)
 	})
 }
