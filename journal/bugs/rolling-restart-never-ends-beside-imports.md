@@ -16,7 +16,7 @@ A follower with a slow disk or link does not keep its source's disk busy, so it 
 | Pause floods and imports during any catch-up that waits for the disk | A refill can take hours, and gains well beside them |
 | Lower the disk's grant | It also limits the first second of a payer's backlog, and does not apply to a disk that is flagged slow |
 
-**Cost.** During a pause, imports and tenant moves get what the probes admit, which is 0.8 MB/s in the admission model, and floods get their shares. Payments that alone keep a catch-up from gaining prolong that pause.
+**Cost.** During a pause, imports and tenant moves ([but not their last rounds](pause-of-imports-stops-sealed-move.md)) get what the probes admit, which is 0.8 MB/s in the admission model, and floods get their shares. Payments that alone keep a catch-up from gaining prolong that pause.
 A leader of an earlier release ignores the new field of the status.
 
 **Tests.** `TestImportsPauseUntilACatchUpGains` takes 4.5 s. Before, it had not ended after 20 s. See also `TestImportsDoNotPauseForAFollowerThatCannotKeepUp` and `TestFloodsAndImportsPauseForAStalledCatchUpAndResume`.
