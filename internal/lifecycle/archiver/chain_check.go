@@ -290,6 +290,6 @@ func (g *Group) describeGaps() error {
 	if first == nil {
 		return nil
 	}
-	return fmt.Errorf("restores fail for %d of the tenants in group %d. For the first, copy the missing objects, or trim it to offset %d: %w",
+	return fmt.Errorf("restores fail for %d of the tenants in group %d. For the first, copy the missing objects, or save its earlier records and trim it to offset %d: %w",
 		gapCount, g.id, first.chain.gap.EndOffset, first.chain.gap)
 }

@@ -30,6 +30,27 @@ func TestRestoreReadsTheIntactSegmentsAboveAGap(t *testing.T) {
 	})
 }
 
+func TestLeaderReplacesALostSegmentThatHasOnlyKeys(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		segmentCount := len(s.listSegments(s.tenant))
+		s.resolveKey(s.newPayment())
+		s.advance(260 * archiveInterval) // Each change gets a segment, and each log an audit, within 240 intervals.
+		s.assertTrue(len(s.listSegments(s.tenant)) == segmentCount+1, "segments = %v, expected %d", s.listSegments(s.tenant), segmentCount+1)
+		name := s.getSegmentName(0)
+		s.archiveSegments(1)
+		repair := s.damageObject(name, true)
+		s.advance(260 * archiveInterval)
+		s.expectReadable(0, s.tenant.endOffset)
+		err := s.findRestoreError()
+		if err != nil {
+			s.expectProblem(s.getTenantLeader(), "archive_failing", "save its earlier records")
+		}
+		repair()
+		knownissue.ExpectFailure(t, "lost-key-segment-needs-a-trim", err != nil, "a restore has the error %v, expected none", err)
+	})
+}
+
 // eraseUnusedTenants creates and deletes count tenants that the model does not know, and waits for all erasures.
 func (s *script) eraseUnusedTenants(count int) {
 	creation, resultCount := new(fairlogv1.CreateTenantsRequest), 0
