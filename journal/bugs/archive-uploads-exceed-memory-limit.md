@@ -15,6 +15,6 @@ The budget is the archive's own. With one for all background work, a silent buck
 With 1 GiB and a mock bucket of 25 MB/s for each request, one node uploaded 48 appends of 16 MiB in 42 s, where 2c5a5ba7 took 19 s and 887 MiB instead of 466 (one run each).
 An upload waits for the budget in its shard's slot. With 16 shards, a payment thus reached the bucket after up to 12 s instead of 6, at an interval of 2 s. With 4 shards it was no later.
 
-**Not covered.** Redactions, and the copies of a move of the archive, hold one whole object each without this reservation.
+**Not covered.** Redactions, and the copies of the objects that a new bucket lacks, hold one whole object each without this reservation.
 
 **Test.** `TestNodeUploadsOneOversizedAppendAtATime`, with 1 and 16 shards.

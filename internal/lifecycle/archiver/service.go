@@ -131,7 +131,7 @@ type Service struct {
 	failedAt          time.Duration
 	lastError         error
 
-	largeAppendBudget, largeDownloadBudget *memorybudget.Budget // Of all shards.
+	largeAppendBudget, largeDownloadBudget, largeVerificationBudget *memorybudget.Budget // Of all shards.
 
 	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
 }
@@ -141,8 +141,10 @@ func NewService(config Config) *Service {
 	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	s := &Service{config: config, shardLink: shardLink{uploadDivisor: 1, readDivisor: 1}}
 	s.largeAppendBudget, s.largeDownloadBudget = memorybudget.New(config.MemoryBytes/2), memorybudget.New(config.MemoryBytes)
+	s.largeVerificationBudget = memorybudget.New(config.MemoryBytes)
 	if config.First != nil {
 		s.largeAppendBudget, s.largeDownloadBudget = config.First.largeAppendBudget, config.First.largeDownloadBudget
+		s.largeVerificationBudget = config.First.largeVerificationBudget
 		config.First.others = append(config.First.others, s)
 	}
 	return s

@@ -14,6 +14,9 @@ import (
 // maxVerificationCount bounds the segments that a shard verifies concurrently. Each takes the memory of one block.
 const maxVerificationCount = 4
 
+// maxUnreservedBlockBytes exceeds the size of any block but that of a large append.
+const maxUnreservedBlockBytes = 2 * archive.BlockBytes
+
 // upgradeListingCount is the size of one listing request. After an upgrade, a leader reads only the head of a chain and
 // the segments whose appends the replicas store, and lists this many of the newest, which an outdated copy would lack.
 const upgradeListingCount = 1000
@@ -94,7 +97,7 @@ func (g *Group) queueVerification(t *tracker) {
 	if check.hasVerifiedLocalAppends(t.log) {
 		waiting = &s.verifications.evicted
 	}
-	check.isScheduled, *waiting = true, append(*waiting, func() { g.verifyNextSegment(t, check) })
+	check.isScheduled, *waiting = true, append(*waiting, func() { g.verifyNextSegment(t, check, 0) })
 }
 
 func (s *Service) startVerifications() {
@@ -110,24 +113,39 @@ func (q *verificationQueue) startJobs(maxCount int) {
 	}
 }
 
-func (g *Group) verifyNextSegment(t *tracker, check *locationCheck) {
+// verifyNextSegment releases reservedBytes of largeVerificationBudget. If it meets a larger block, it reserves that and starts again.
+func (g *Group) verifyNextSegment(t *tracker, check *locationCheck, reservedBytes int) {
 	s, verification := g.service, check.verification
 	if !s.acceptsLogs() || !g.isArchivable(t) || check != s.updateLocationCheck(t) || verification.IsComplete(t.log) {
 		check.isScheduled = false
+		s.largeVerificationBudget.Release(reservedBytes)
 		return
 	}
-	chain := archive.Chain{Archive: s.getVerifiedArchive(), TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}
+	limited := s.getVerifiedArchive().WithReadLimit(max(reservedBytes, maxUnreservedBlockBytes))
+	chain := archive.Chain{Archive: limited, TenantID: t.log.TenantID, Head: t.log.GetArchive().Head}
 	log := *t.log
 	skipsEvicted := s.config.Metadata.GetArchiveLocation().GetFollowsUpgrade() && verification.CoversOffset(log.GetLocalStart().Offset)
 	s.verifications.runningCount++
+	var exceeded *archive.ReadLimitError
 	s.runJob(func() (err error) {
 		if skipsEvicted {
 			verification, err = chain.EndVerification(verification, &log, upgradeListingCount)
 		} else {
 			verification, err = chain.VerifyNextSegment(verification)
 		}
+		if errors.As(err, &exceeded) {
+			return nil
+		}
 		return err
 	}, func(err error) {
+		if s.largeVerificationBudget.Release(reservedBytes); exceeded != nil {
+			s.largeVerificationBudget.Reserve(s.config.Loop, exceeded.SizeBytes, func() {
+				s.verifications.runningCount--
+				g.verifyNextSegment(t, check, exceeded.SizeBytes)
+				s.startVerifications()
+			})
+			return
+		}
 		s.verifications.runningCount--
 		if check.verification, check.isScheduled = verification, false; err != nil {
 			check.retryAt = s.config.Loop.Now() + s.config.Interval/roundsPerInterval

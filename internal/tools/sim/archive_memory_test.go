@@ -56,3 +56,22 @@ func TestOversizedAppendIsUploadedBesideNewFences(t *testing.T) {
 		s.assertTrue(actual == expected, "uploaded offset = %d, expected %d", actual, expected)
 	})
 }
+
+func TestNodeVerifiesOneOversizedAppendAtATimeInANewBucket(t *testing.T) {
+	const groupCount, recordCount = 12, 3
+	sizes := makeScriptSettings()
+	sizes.groupCount, sizes.shardCounts = groupCount, []int{4}
+	sizes.archive = archiver.Options{Interval: archiveInterval, MemoryBytes: 4 << 20}
+	runScriptWith(t, sizes, func(s *script) {
+		for groupID := range uint32(groupCount) {
+			s.store(s.newWrite(s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: 1 + groupID}), recordCount, 1<<20))
+		}
+		s.waitForArchive()
+		s.bucket.peakDownloadBytes = 0
+		s.continueInSlowCopy(200 * time.Millisecond)
+		s.advance(10 * time.Second)
+		s.waitForArchive()
+		actual, expected := s.bucket.peakDownloadBytes>>20, sizes.nodeCount*recordCount
+		s.assertTrue(actual >= recordCount && actual <= expected, "concurrent downloads = %d MiB, expected %d to %d", actual, recordCount, expected)
+	})
+}
