@@ -7,7 +7,7 @@ import * as grpc from "@grpc/grpc-js";
 const STATE_CHECK_INTERVAL_MS = 2000;
 const CONNECT_TIMEOUT_MS = 16_000; // Includes a slow name lookup.
 const SCHEME = "fairlog";
-const SOCKET_OPTIONS = "fairlog.socket_options";
+const SOCKET_SET = "fairlog.socket_set";
 
 const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.max_receive_message_length": 128 << 20, // The page of the largest append has about 100 MiB.
@@ -16,6 +16,7 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.enable_retries": 0, // Only the SDK may repeat a send, because it counts them.
   "grpc.enable_channelz": 0,
   "grpc.service_config_disable_resolution": 1,
+  "grpc.dns_min_time_between_resolutions_ms": 500, // The default keeps a node's previous IP address for 30 s.
   "grpc.initial_reconnect_backoff_ms": 100,
   "grpc.max_reconnect_backoff_ms": 500,
   "grpc.client_idle_timeout_ms": 30_000, // A search connects to every replica, and nodes limit their connections.
@@ -23,29 +24,61 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.keepalive_timeout_ms": 10_000,
 };
 
-/** Gives gRPC one unresolved address, which it passes to `net.connect` with its `signal`. Each dial looks the name up. */
+/** Gives each dial its own signal, because Node.js never removes the listener that `net.connect` adds to one. */
+class SocketSet {
+  isDestroyed = false;
+  // A socket keeps its signal alive, and so its controller.
+  private readonly controllers = new WeakMap<AbortSignal, AbortController>();
+  private references: WeakRef<AbortController>[] = [];
+
+  createSignal(): AbortSignal {
+    const controller = new AbortController();
+    this.controllers.set(controller.signal, controller);
+    this.references = [...this.references.filter((reference) => reference.deref()), new WeakRef(controller)];
+    if (this.isDestroyed) controller.abort();
+    return controller.signal;
+  }
+
+  destroySockets(): void {
+    this.isDestroyed = true;
+    for (const reference of this.references) reference.deref()?.abort();
+  }
+}
+
+/** The DNS resolver of gRPC, which passes each address to `net.connect`, with a `signal` in each address. */
 class SocketResolver implements grpc.experimental.Resolver {
-  private hasResolved = false;
+  private readonly resolver: grpc.experimental.Resolver;
 
   constructor(
-    _: grpc.experimental.GrpcUri,
-    private readonly listener: grpc.experimental.ResolverListener,
-    private readonly options: grpc.ChannelOptions,
-  ) {}
+    target: grpc.experimental.GrpcUri,
+    listener: grpc.experimental.ResolverListener,
+    options: grpc.ChannelOptions,
+  ) {
+    const sockets: SocketSet = options[SOCKET_SET];
+    const addSignal = (address: grpc.experimental.SubchannelAddress) => ({
+      ...address,
+      get signal() {
+        return sockets.createSignal();
+      },
+    });
+    const applyResult: grpc.experimental.ResolverListener = (result, ...others) => {
+      if (!result.ok) return listener(result, ...others);
+      const endpoints = result.value.map(({ addresses }) => ({ addresses: addresses.map(addSignal) }));
+      return listener(grpc.experimental.statusOrFromValue(endpoints), ...others);
+    };
+    this.resolver = grpc.experimental.createResolver({ ...target, scheme: "dns" }, applyResult, options);
+  }
 
   static getDefaultAuthority(target: grpc.experimental.GrpcUri): string {
     return target.path;
   }
 
   updateResolution(): void {
-    if (this.hasResolved) return;
-    this.hasResolved = true;
-    const endpoints = grpc.experimental.statusOrFromValue([{ addresses: [this.options[SOCKET_OPTIONS]] }]);
-    process.nextTick(this.listener, endpoints, {}, null, "");
+    this.resolver.updateResolution();
   }
 
   destroy(): void {
-    this.hasResolved = false;
+    this.resolver.destroy();
   }
 }
 
@@ -53,17 +86,13 @@ grpc.experimental.registerResolver(SCHEME, SocketResolver);
 
 export class Channel {
   private readonly client: grpc.Client;
-  private readonly sockets = new AbortController();
+  private readonly sockets = new SocketSet();
   private timer?: NodeJS.Timeout;
   private connectingMs = 0;
 
   constructor(address: string, secureContext: SecureContext | undefined) {
     const host = address.replace(/^\[|\]?:\d+$/g, "");
-    const port = Number(address.slice(address.lastIndexOf(":") + 1));
-    const options: grpc.ChannelOptions = {
-      ...CHANNEL_OPTIONS,
-      [SOCKET_OPTIONS]: { host, port, signal: this.sockets.signal },
-    };
+    const options: grpc.ChannelOptions = { ...CHANNEL_OPTIONS, [SOCKET_SET]: this.sockets };
     let credentials = grpc.credentials.createInsecure();
     if (secureContext) {
       // gRPC sends the host as the TLS server name, where newer versions of Node.js refuse an IP address.
@@ -84,13 +113,13 @@ export class Channel {
   }
 
   isClosed(): boolean {
-    return this.sockets.signal.aborted;
+    return this.sockets.isDestroyed;
   }
 
   close(): void {
     clearInterval(this.timer);
     this.client.close();
-    this.sockets.abort();
+    this.sockets.destroySockets();
   }
 
   private checkState(): void {

@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import dns from "node:dns/promises";
 import { on, once } from "node:events";
-import { type AddressInfo, createServer, type Socket } from "node:net";
+import net, { type AddressInfo, createServer, type Socket } from "node:net";
 import { type TestContext, test } from "node:test";
 import { promisify } from "node:util";
 import { Client } from "fairlog";
+import { MockNode } from "./mock-node.js";
 
 async function startSilentServer(context: TestContext) {
   const server = createServer((socket) => socket.on("error", () => {}).resume()).listen(0, "127.0.0.1");
@@ -36,14 +38,71 @@ for (const tls of [undefined, {}]) {
   });
 }
 
+/** Returns the output of `program`, which has the modules `net` and `fairlog`, and must exit by itself. */
+async function runProgram(program: string): Promise<string> {
+  const source = `const net = require("node:net"), fairlog = require("fairlog"), { connect } = net; ${program}`;
+  const options = { cwd: __dirname, env: {} }; // Without the variables of a proxy.
+  return (await promisify(execFile)(process.execPath, ["--expose-gc", "--eval", source], options)).stdout;
+}
+
 test("close destroys a socket that is not connected yet", async () => {
   // A name lookup stands for an unanswered SYN, which a loopback address cannot have. Both precede the connection.
-  const program = `
-    require("node:dns").lookup = () => setImmediate(() => client.close());
-    const net = require("node:net"), { connect } = net;
-    net.connect = (...parameters) => connect(...parameters).on("error", () => {}).on("close", () => console.log("closed"));
-    const client = new (require("fairlog").Client)({ endpoints: ["node.invalid:1"], token: "t" });
-    client.append("t", ["a"]).catch(() => {});`;
-  const { stdout } = await promisify(execFile)(process.execPath, ["--eval", program], { cwd: __dirname });
-  assert.equal(stdout, "closed\n");
+  const output = await runProgram(`
+    const lookup = () => setImmediate(() => { gc(); client.close(); });
+    net.connect = (options, callback) =>
+      connect({ ...options, host: "node.invalid", lookup }, callback).on("close", () => console.log("closed"));
+    const client = new fairlog.Client({ endpoints: ["127.0.0.1:1"], token: "t" });
+    client.append("t", ["a"]).catch(() => {});`);
+  assert.equal(output, "closed\n");
+});
+
+test("a channel does not keep the sockets of its failed dials", async () => {
+  const output = await runProgram(`
+    const sockets = [], lookup = (_, __, callback) => setImmediate(callback, new Error("injected"));
+    net.connect = (options, callback) => {
+      const socket = connect({ ...options, host: "node.invalid", lookup }, callback);
+      if (sockets.push(new WeakRef(socket)) === 3) {
+        setImmediate(() => { gc(); console.log(sockets[0].deref() ? "kept" : "freed"); client.close(); });
+      }
+      return socket;
+    };
+    const client = new fairlog.Client({ endpoints: ["127.0.0.1:1"], token: "t", timeoutMs: Infinity });
+    client.append("t", ["a"]).catch(() => {});`);
+  assert.equal(output, "freed\n");
+});
+
+test("a client passes a silent address of its endpoint's name", async (context) => {
+  await using node = await MockNode.start();
+  const { endpoints } = await startSilentServer(context);
+  const [silentPort, nodePort] = [...endpoints, node.address].map((address) => Number(address.split(":")[1]));
+  const addresses = ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 }));
+  context.mock.method(dns, "lookup", async () => addresses);
+  // Only Linux has a second loopback address, so the two servers differ in their ports.
+  const connect = net.connect;
+  context.mock.method(net, "connect", (options: net.TcpNetConnectOpts, callback: () => void) => {
+    const port = options.host === "127.0.0.1" ? nodePort : silentPort;
+    return connect({ ...options, host: "127.0.0.1", port: port as number }, callback);
+  });
+  await using client = new Client({ endpoints: ["nodes.invalid:1"], token: "t" });
+  void node.receiveAppend().then((request) => node.storeAppend(request));
+  await client.append("t", ["a"]);
+});
+
+// Expected to fail: journal/bugs/typescript-keeps-pending-proxy-socket.md.
+test("close destroys a socket whose proxy has not answered", async (context) => {
+  const output = await runProgram(`
+    const http = require("node:http"), { request } = http;
+    const proxy = net.createServer((socket) => socket.once("data", async () => {
+      await client.close();
+      setImmediate(() => process.stdout.write(String(tunnel.socket.destroyed), () => process.exit()));
+    }));
+    let client, tunnel;
+    http.request = (options) => (tunnel = request(options));
+    proxy.listen(0, "127.0.0.1", () => {
+      process.env.https_proxy = "http://127.0.0.1:" + proxy.address().port;
+      client = new fairlog.Client({ endpoints: ["node.invalid:1"], token: "t" });
+      client.append("t", ["a"]).catch(() => {});
+    });`);
+  assert.equal(output, "false", "the bug is not reproduced: expect true, and update docs/known-issues.md");
+  context.skip("expected failure");
 });

@@ -26,6 +26,7 @@ function defineMethod(method: DescMethod): grpc.MethodDefinition<Message, Record
 /** Leads every tenant, and lets the test answer each append. It lists one tenant, with one record and no consumer. */
 export class MockNode {
   client!: Client;
+  address = "";
   token = "t";
   stream!: grpc.ServerDuplexStream<AppendBatch, object>;
   /** The next tail gets it. Without it, a tail gets one record. */
@@ -78,6 +79,7 @@ export class MockNode {
         },
       },
     );
+    node.address = grpcAddress;
     node.client = new Client({ endpoints: [grpcAddress], token: () => node.token });
     return node;
   }
