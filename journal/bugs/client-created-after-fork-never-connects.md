@@ -14,3 +14,8 @@ An `AsyncClient` that is used on a second event loop raises likewise.
 **Test.** `test_client_after_a_fork_works_or_names_the_remedy`, on three versions of grpcio, and `test_async_client_refuses_a_second_event_loop`.
 
 **Cost.** A fork just after `close` waits for some 30 ms, or up to 5 s if other code keeps gRPC running. The threads are recognized by their names, and the native ones only on Linux.
+
+## Blocking channels and frozen objects
+
+A second model found two more cases. With an open blocking channel in the parent, as for the generated stubs, the child hung or aborted, whatever `GRPC_ENABLE_FORK_SUPPORT` was. The child now raises if gRPC's native threads ran at the fork.
+After `gc.freeze()`, which servers call before they fork, the cycles were never collected: each fork took 5 s, and the child raised. The collection now includes frozen objects. The same test covers both.

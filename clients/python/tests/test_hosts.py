@@ -15,8 +15,8 @@ import fairlog
 TIMEOUT = 30
 
 FORKING_PROGRAM = """
-import asyncio, multiprocessing, sys
-import fairlog
+import asyncio, gc, multiprocessing, sys
+import fairlog, grpc
 
 def create_client(client_type=fairlog.Client):
     return client_type([sys.argv[1]], token=sys.argv[2])
@@ -53,6 +53,12 @@ with create_client() as client:
 print_results()
 closed_objects = asyncio.run(use_async_client())
 print_results()
+gc.disable()
+append_record(0)
+gc.freeze()
+print_results()
+with grpc.insecure_channel(sys.argv[1]):
+    print_results()
 """
 
 
@@ -77,10 +83,10 @@ def test_client_after_a_fork_works_or_names_the_remedy() -> None:
     with start_cluster("--nodes", "1", "--groups", "1") as cluster:
         cluster.run_command("tenant", "create", "t")
         command = [sys.executable, "-c", FORKING_PROGRAM, cluster.endpoints[0], cluster.admin_token]
-        output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT).stdout
-    refusal, *results = output.splitlines()
+        output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=50).stdout
+    refusal, *results, last_refusal = output.splitlines()
     assert "close them before the fork" in refusal
-    assert results == ["2", "1", "1"]
+    assert [*results, last_refusal] == ["2", "1", "1", "1", refusal]
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="eager tasks need Python 3.12")

@@ -22,10 +22,25 @@ def _is_poller_running() -> bool:
 
 
 def _has_native_threads() -> bool:
-    with contextlib.suppress(OSError):  # A thread has just ended.
-        paths = Path("/proc/self/task").glob("*/comm")
-        return any(path.read_text().startswith(_NATIVE_THREAD_PREFIXES) for path in paths)
-    return True
+    with contextlib.suppress(OSError):  # Only Linux has the directory.
+        for directory in Path("/proc/self/task").iterdir():
+            with contextlib.suppress(OSError):  # The thread has just ended.
+                if (directory / "comm").read_text(errors="replace").startswith(_NATIVE_THREAD_PREFIXES):
+                    return True
+    return False
+
+
+def _is_grpc_running() -> bool:
+    return _is_poller_running() or _has_native_threads()
+
+
+def _collect_garbage() -> None:
+    """Free the finished calls that are in reference cycles, also after the `gc.freeze` of a server that forks."""
+    was_frozen = gc.get_freeze_count() > 0
+    gc.unfreeze()
+    gc.collect()
+    if was_frozen:
+        gc.freeze()
 
 
 class _ForkGuard:
@@ -33,7 +48,7 @@ class _ForkGuard:
         self._open_channels: weakref.WeakSet[grpc.aio.Channel] = weakref.WeakSet()
         self._shutdown_deadline = -math.inf
         self._was_running_at_fork = False
-        self._has_inherited_poller = False
+        self._has_inherited_grpc = False
 
     def record_open(self, channel: grpc.aio.Channel) -> None:
         self._open_channels.add(channel)
@@ -45,22 +60,22 @@ class _ForkGuard:
     def prepare_fork(self) -> None:
         if not self._open_channels:
             if _is_poller_running():
-                gc.collect()  # Finished calls can be in reference cycles.
+                _collect_garbage()
                 if not _is_poller_running():
                     self._shutdown_deadline = time.monotonic() + SHUTDOWN_TIMEOUT
-            while time.monotonic() < self._shutdown_deadline and (_is_poller_running() or _has_native_threads()):
-                gc.collect()
+            while time.monotonic() < self._shutdown_deadline and _is_grpc_running():
+                _collect_garbage()
                 time.sleep(SHUTDOWN_POLL_INTERVAL)
-        self._was_running_at_fork = _is_poller_running()
+        self._was_running_at_fork = _is_grpc_running()
 
     def record_fork(self) -> None:
-        self._has_inherited_poller |= self._was_running_at_fork
+        self._has_inherited_grpc |= self._was_running_at_fork
 
     def check_process(self) -> None:
         """Raise instead of using the parent's descriptors, which would hang this process and disturb the parent."""
-        if self._has_inherited_poller:
+        if self._has_inherited_grpc:
             raise RuntimeError(
-                "gRPC cannot work in this process, because its parent had an open fairlog client or grpc.aio channel "
+                "gRPC cannot work in this process, because its parent had an open fairlog client or gRPC channel "
                 "at the fork: close them before the fork, or use multiprocessing's start method 'spawn' or 'forkserver'"
             )
 
