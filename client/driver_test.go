@@ -50,6 +50,7 @@ type driver struct {
 	input       *json.Encoder
 	replies     sync.Map // Of each request's ID, a chan driverReply.
 	lastID      int
+	tokenMutex  sync.Mutex
 }
 
 // startDriver returns a driver with mockToken. At the end of the test, it must close its client and exit.
@@ -99,6 +100,8 @@ func startDriver(t *testing.T, endpoints ...string) *driver {
 
 // setToken replaces the result of the client's token function.
 func (d *driver) setToken(token string) {
+	d.tokenMutex.Lock() // The hooks of two streams can overlap.
+	defer d.tokenMutex.Unlock()
 	data, err := json.Marshal(map[string]string{"admin_token": token})
 	if err = errors.Join(err, os.WriteFile(d.clusterFile+".new", data, 0o600), os.Rename(d.clusterFile+".new", d.clusterFile)); err != nil {
 		d.t.Errorf("replace the token: %v", err)

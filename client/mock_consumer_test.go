@@ -16,7 +16,7 @@ func (n *mockNode) GetConsumerLag(_ context.Context, request *fairlogv1.GetConsu
 		for name, tenant := range n.cluster.tenants {
 			if strings.HasPrefix(name, request.GetTenantPrefix()) && (len(request.Tenants) == 0 || slices.Contains(request.Tenants, name)) {
 				consumer := cmp.Or(tenant.consumer.CloneVT(), new(fairlogv1.Consumer))
-				consumer.Tenant, consumer.TenantId, consumer.Name = name, tenant.id, request.Name
+				consumer.Tenant, consumer.TenantId, consumer.Name, consumer.LogEpoch = name, tenant.id, request.Name, tenant.logEpoch
 				response.Consumers = append(response.Consumers, consumer)
 			}
 		}
@@ -33,7 +33,9 @@ func (n *mockNode) PutConsumer(ctx context.Context, request *fairlogv1.PutConsum
 			failure.CurrentGeneration = &generation
 			return failure
 		}
-		stored = &fairlogv1.Consumer{Tenant: request.Tenant, TenantId: tenant.id, Name: request.Name, Offset: request.Offset, Generation: generation + 1}
+		stored = &fairlogv1.Consumer{
+			Tenant: request.Tenant, TenantId: tenant.id, Name: request.Name, LogEpoch: tenant.logEpoch, Offset: request.Offset, Generation: generation + 1,
+		}
 		tenant.consumer = stored
 		return nil
 	})

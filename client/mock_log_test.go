@@ -56,7 +56,7 @@ func (t *mockTenant) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.Ap
 	failure := fairlogv1.NewRefusal(fairlogv1.Reason_REASON_UNSPECIFIED, "refused by the mock")
 	epochEndOffset, isEarlierEpoch := t.epochEndOffsets[request.AfterLogEpoch]
 	switch original := t.appends[key]; {
-	case isEarlierEpoch && request.AfterOffset > epochEndOffset:
+	case (isEarlierEpoch || t.logEpoch != 0 && request.AfterLogEpoch > t.logEpoch) && request.AfterOffset > epochEndOffset:
 		failure.Reason, failure.EndOffset, failure.LogEpoch = fairlogv1.Reason_POSITION_DISCARDED, epochEndOffset, t.logEpoch
 	case original != nil && slices.EqualFunc(original.records, request.Records, bytes.Equal):
 		return &fairlogv1.AppendResult{FirstOffset: original.firstOffset, RecordCount: recordCount, Duplicate: true, LogEpoch: t.logEpoch}

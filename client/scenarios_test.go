@@ -35,6 +35,20 @@ var sdkScenarios = map[string]func(*scenario){
 		s.startWriter(1, newAppend("1"), newAppend("2"), newAppend("3"), newAppendAfter("4", 1, 1), newAppendAfter("5", 1, 2)).
 			requireOutcomes("stored", "stored", "stored", "stored", "NOT_STORED POSITION_DISCARDED")
 	},
+	"writer-checks-one-of-two-positions/another log's later epoch": func(s *scenario) {
+		s.update(func() { s.tenants["a"].logEpoch = 1 })
+		s.startWriter(1, newAppend("1"), newAppendAfter("2", 2, 1)).requireOutcomes("stored", "NOT_STORED POSITION_DISCARDED")
+	},
+	"writer-checks-one-of-two-positions/another log's epoch before a recovery": func(s *scenario) {
+		tenant := s.tenants["a"]
+		s.setIntercept(func(request *fairlogv1.AppendRequest) fault {
+			if tenant.logEpoch = 1; request.IdempotencyKey == "2" {
+				tenant.logEpoch, tenant.epochEndOffsets = 3, map[uint64]uint64{1: 1, 2: 0} // A node gives an unknown epoch the end 0.
+			}
+			return fault{}
+		})
+		s.startWriter(1, newAppend("1"), newAppendAfter("2", 2, 1)).requireOutcomes("stored", "NOT_STORED POSITION_DISCARDED")
+	},
 	"writer-misses-recreated-tenant": func(s *scenario) {
 		s.storeAppend("old")
 		s.createTenant("a", 1)
@@ -270,6 +284,17 @@ var sdkScenarios = map[string]func(*scenario){
 		s.update(func() { s.tenants["a"].consumer = &fairlogv1.Consumer{Generation: 1, DiscardedOffset: new(uint64)} })
 		s.startWorker().requireOutcomes("NOT_STORED POSITION_DISCARDED")
 		s.waitUntil("no put has removed the mark", func() bool { return s.tenants["a"].consumer.Generation == 1 })
+	},
+	"takeover-hides-recovery": func(s *scenario) {
+		s.storeAppend("1")
+		s.update(func() { s.tenants["a"].logEpoch, s.tenants["a"].consumer = 1, &fairlogv1.Consumer{Generation: 1} })
+		s.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+			if _, isPut := request.(*fairlogv1.PutConsumerRequest); isPut {
+				s.update(func() { s.tenants["a"].logEpoch = 2 })
+			}
+			return nil
+		})
+		s.startWorker().requireOutcomes("NOT_STORED POSITION_DISCARDED")
 	},
 	"fenced-worker-gets-unknown-error": func(s *scenario) {
 		worker := s.startIdleWorker()

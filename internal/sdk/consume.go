@@ -174,6 +174,10 @@ func (w *consumeWorker) takeOver(found Consumer, claims []*tenantClaim) (taken C
 			return Consumer{}, false, NewError(failure)
 		}
 		taken, err = w.putPosition(ctx, found, found.Position)
+		if err == nil && found.Generation != 0 && taken.Position.LogEpoch != found.Position.LogEpoch { // A recovery followed the read.
+			taken.DiscardedOffset = &taken.Position.Offset
+			err = NewError(taken.checkStart())
+		}
 		if _, isMismatch := errors.AsType[*GenerationMismatchError](err); !isMismatch {
 			return taken, found.Generation == 0, err
 		}

@@ -3,11 +3,16 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"math"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
 const defaultMaxPendingAppends = 1024
+
+// probeValue is an epoch that no log has, and an offset that no earlier epoch has. The refusal of the first names the
+// current epoch, and that of the second the end of the earlier one.
+const probeValue = math.MaxUint64
 
 // Writer pipelines appends to one tenant, and stores them in the order in which they were issued.
 //
@@ -194,14 +199,21 @@ func (c *call) namePredecessor(stream *appendStream) bool {
 }
 
 // nameEndPosition makes a detached call depend on the caller's position and on its Writer's acknowledged appends.
-// A request has one position. The earlier epoch with the higher offset fails whenever either of the two would.
+// A request has one position. The earlier epoch with the higher offset fails whenever either of the two would, if the log
+// has both epochs. A later epoch of the caller can be another log's, so probes first move the Writer's to the current one.
 func (c *call) nameEndPosition() {
-	own, given := c.writer.updateEpoch(c.writer.endPosition), c.writer.updateEpoch(c.givenPosition)
+	w := c.writer
+	own, given := w.updateEpoch(w.endPosition), w.updateEpoch(c.givenPosition)
+	needsProbe := c.givenPosition.LogEpoch > own.LogEpoch && w.retainedEnd.LogEpoch != own.LogEpoch
 	switch {
 	case given.Offset == 0:
 		c.request.After = own
 	case own.Offset == 0:
 		c.request.After = given
+	case needsProbe && w.currentEpoch < c.givenPosition.LogEpoch:
+		c.request.After = Position{LogEpoch: probeValue, Offset: given.Offset}
+	case needsProbe:
+		c.request.After = Position{LogEpoch: own.LogEpoch, Offset: probeValue}
 	default:
 		c.request.After = Position{LogEpoch: min(own.LogEpoch, given.LogEpoch), Offset: max(own.Offset, given.Offset)}
 	}
@@ -215,13 +227,13 @@ func (w *Writer) updateEpoch(position Position) Position {
 	return position
 }
 
-// recordDiscard applies the POSITION_DISCARDED of a detached call. It reports whether the position of the earlier
-// epoch has survived, so that the call must be sent again to check the other one.
+// recordDiscard applies the POSITION_DISCARDED of a detached call. It reports whether it has answered a probe, or
+// the position of the earlier epoch has survived, so that the call must be sent again to check the rest.
 func (c *call) recordDiscard(failure *fairlogv1.Failure) bool {
-	sentEpoch := c.request.After.LogEpoch
-	c.writer.retainedEnd, c.writer.currentEpoch = Position{LogEpoch: sentEpoch, Offset: failure.EndOffset}, failure.LogEpoch
+	sent := c.request.After
+	c.writer.retainedEnd, c.writer.currentEpoch = Position{LogEpoch: sent.LogEpoch, Offset: failure.EndOffset}, failure.LogEpoch
 	c.nameEndPosition()
-	return c.request.After.LogEpoch > sentEpoch
+	return c.request.After.LogEpoch > sent.LogEpoch || max(sent.LogEpoch, sent.Offset) == probeValue && c.request.After != sent
 }
 
 // findDependent returns the unfinished call whose predecessor is c, or nil.

@@ -13,3 +13,5 @@
 **Test.** `test_canceled_call_ends_its_rpc_without_canceling_the_task_that_frees_it`.
 
 **Cost.** It uses two private attributes of grpc.aio, which the tests cover on three versions. Streaming calls are still canceled as before: 8,000 canceled tails added under 2 MB, and 8,000 canceled uploads about 4 MB.
+
+**Open.** Uploads that are canceled at a random step leak 0.65 KB each, with both versions. Shielding their reads and writes left 0.12 KB, probably of the batches that fail, and costs a task for each chunk, so it was not kept. `test_canceled_uploads_free_their_native_memory` is the expected failure.

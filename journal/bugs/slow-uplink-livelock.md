@@ -24,4 +24,4 @@ At 32 KB/s, a Go `Writer` with 400 appends of 1 KB still failed after 30 s: each
 An append in flight now starts its next attempt without a resend while the node has answered no later request, and has just sent results or a `Ping` that is no echo. The case then succeeds.
 Python and TypeScript already kept late results and their part of the window, and now omit a queued resend once its append has a result.
 The tests are `TestAppendsInTransitAreNotResentAfterTheirAttempt` and `TestOnlyAPingThatIsNoEchoShowsAnAppendInTransit`.
-It costs two stores for each result. Behind an HTTP/2 proxy there are no such pings, so a message that needs longer than an attempt is still sent again.
+It costs two stores for each result. Behind an HTTP/2 proxy there are no such pings, so a message that needs longer than an attempt is still sent again, and can time out. `TestMessageThatOutlastsItsAttemptIsStoredThroughAProxy` is the expected failure.

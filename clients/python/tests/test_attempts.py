@@ -13,6 +13,7 @@ import pytest
 from google.protobuf import any_pb2
 
 import fairlog
+from fairlog._writer import PROBE_VALUE
 from fairlog.v1 import cluster_pb2, cluster_pb2_grpc, log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import NOT_STORED, UNKNOWN, Failure, Reason
 
@@ -212,8 +213,8 @@ def test_append_that_waits_for_a_reduced_window_is_throttled(node: MockNode) -> 
     [
         ("7:2:5", 4, [(2, 11)]),
         ("7:2:5", 5, [(2, 11), (3, 11)]),
-        ("7:4:20", 10, [(3, 20)]),
-        ("7:4:20", 11, [(3, 20), (4, 20)]),
+        ("7:4:20", 10, [(PROBE_VALUE, 20), (3, PROBE_VALUE), (3, 20)]),
+        ("7:4:20", 11, [(PROBE_VALUE, 20), (3, PROBE_VALUE), (4, 20)]),
     ],
 )
 def test_writer_checks_the_callers_position_and_its_own(
@@ -224,15 +225,16 @@ def test_writer_checks_the_callers_position_and_its_own(
     node.store_append(node.receive_append(), offset=10)
     writer.flush()
     outcome = writer.submit([b"a"], **(options | {"after_position": fairlog.Position.parse(given)}))
+    is_discarded = end_offset in (4, 10)
     for expected in expected_positions:
         request = node.receive_append()
         assert (request.after_log_epoch, request.after_offset) == expected
         refusal = Failure(outcome=NOT_STORED, reason=Reason.POSITION_DISCARDED, end_offset=end_offset, log_epoch=5)
-        if expected is expected_positions[0]:
-            node.fail_append(request, refusal)
-        else:
+        if expected is expected_positions[-1] and not is_discarded:
             node.store_append(request, offset=30)
-    assert isinstance(outcome.exception(TIMEOUT), fairlog.PositionDiscardedError) == (len(expected_positions) == 1)
+        else:
+            node.fail_append(request, refusal)
+    assert isinstance(outcome.exception(TIMEOUT), fairlog.PositionDiscardedError) == is_discarded
 
 
 def test_writer_sets_first_sent_time_at_the_first_send(node: MockNode) -> None:

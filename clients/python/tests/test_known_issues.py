@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 
 import grpc
@@ -46,3 +47,38 @@ def test_idle_connection_closes_without_a_collection(
         assert asyncio.run(is_idle_connection_closed(cluster, tenant, time_limit=4 if HAS_CALL_CYCLE else 30))
     finally:
         gc.enable()
+
+
+class HeapStatistics(ctypes.Structure):
+    """The result of `mallinfo2` in glibc."""
+
+    _fields_ = (("earlier", ctypes.c_size_t * 7), ("allocated_bytes", ctypes.c_size_t), ("later", ctypes.c_size_t * 2))
+
+
+# It is not strict, because gRPC's threads allocate and free meanwhile.
+@pytest.mark.xfail(reason="python-canceled-call-leaks", raises=AssertionError, strict=False)
+def test_canceled_uploads_free_their_native_memory(cluster: LocalCluster, tenant: str) -> None:
+    upload_count = 300
+    get_statistics = getattr(ctypes.CDLL(None), "mallinfo2", None) or pytest.skip("the C library has no mallinfo2")
+    get_statistics.restype = HeapStatistics
+
+    async def cancel_uploads(client: fairlog.AsyncClient) -> int:
+        for index in range(upload_count):
+            upload = asyncio.create_task(client.append(tenant, [b"a"], bulk=True))
+            for _ in range(index % 12):
+                await asyncio.sleep(0)
+            upload.cancel()
+            await asyncio.gather(upload, return_exceptions=True)
+        await client.read(tenant, max_bytes=1)
+        gc.collect()
+        return int(get_statistics().allocated_bytes)
+
+    async def measure_growth() -> int:
+        async with fairlog.AsyncClient(
+            cluster.endpoints, token=cluster.admin_token, credentials=cluster.credentials
+        ) as client:
+            await client.append(tenant, [b"a"], bulk=True)
+            initial_bytes = await cancel_uploads(client)
+            return await cancel_uploads(client) - initial_bytes
+
+    assert asyncio.run(measure_growth()) < 50 * upload_count

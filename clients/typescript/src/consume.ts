@@ -130,6 +130,9 @@ export class Worker {
       }
       try {
         const committed = await this.putPosition(current, signal);
+        if (current.generation > 0n && committed.position.logEpoch !== current.position.logEpoch) {
+          checkStart({ ...committed, discardedOffset: committed.position.offset }); // A recovery followed the read.
+        }
         const claim = { committed, commitTime: performance.now(), handled: committed.position, isCommitting: false };
         this.claims.set(tenant, claim);
         if (this.latestClaims.push(claim) > MAX_CHECKED_CLAIMS) this.latestClaims.shift();

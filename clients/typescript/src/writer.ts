@@ -12,6 +12,9 @@ import type { Position } from "./position.js";
 import { Queue } from "./queue.js";
 import type { AppendOptions, AppendResult, CallOptions, Key, RecordData, SubmitOptions } from "./types.js";
 
+// An epoch that no log has, and an offset that no earlier epoch has.
+// The refusal of the first names the current epoch, and that of the second the end of the earlier one.
+const PROBE_VALUE = 2n ** 64n - 1n;
 const MAX_PENDING_BYTES = 64 << 20;
 // After a failure, the appends in flight have this long to be answered. Their outcomes are unknown otherwise.
 const DRAIN_TIMEOUT_MS = 1000;
@@ -169,6 +172,13 @@ export class Writer {
       if (!request.afterOffset || logEpoch < request.afterLogEpoch) request.afterLogEpoch = logEpoch;
       if (position.offset > request.afterOffset) request.afterOffset = position.offset;
     }
+    // A later epoch of the caller can be another log's, so probes first move the writer's to the current one.
+    const given = append.afterPosition;
+    const ownEpoch = this.endPosition && this.findLatestEpoch(this.endPosition);
+    if (given?.offset && ownEpoch !== undefined && given.logEpoch > ownEpoch && this.retained?.logEpoch !== ownEpoch) {
+      const isKnown = given.logEpoch <= (this.retained?.currentEpoch ?? 0n);
+      [request.afterLogEpoch, request.afterOffset] = isKnown ? [ownEpoch, PROBE_VALUE] : [PROBE_VALUE, given.offset];
+    }
     return append;
   }
 
@@ -178,17 +188,20 @@ export class Writer {
     return retained?.logEpoch === logEpoch && offset <= retained.endOffset ? retained.currentEpoch : logEpoch;
   }
 
-  /** Sends one attempt of the first pending append, again if only the merger of two positions was refused. */
+  /** Sends one attempt of the first pending append, again if only a probe or a merged position was refused. */
   private readonly sendFirst = async (append: Append, node: Node): Promise<AppendResult> => {
     for (;;) {
-      const sentEpoch = append.request.afterLogEpoch;
+      const { afterLogEpoch: sentEpoch, afterOffset: sentOffset } = append.request;
       try {
         return await this.sendChain(append, node);
       } catch (error) {
         const { reason, endOffset, logEpoch } = requireAttemptError(error).failure;
         if (reason !== Reason.POSITION_DISCARDED) throw error;
         this.retained = { logEpoch: sentEpoch, endOffset, currentEpoch: logEpoch };
-        if (this.bindAppend(append).request.afterLogEpoch <= sentEpoch) throw error;
+        const { afterLogEpoch, afterOffset } = this.bindAppend(append).request;
+        const isChanged = afterLogEpoch !== sentEpoch || afterOffset !== sentOffset;
+        const isAnsweredProbe = isChanged && [sentEpoch, sentOffset].includes(PROBE_VALUE);
+        if (afterLogEpoch <= sentEpoch && !isAnsweredProbe) throw error;
       }
     }
   };

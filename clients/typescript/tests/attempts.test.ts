@@ -153,11 +153,12 @@ test("an append that waits for a reduced window is throttled", async () => {
 });
 
 test("a writer checks the caller's position and its own", async () => {
+  const probes = [`${2n ** 64n - 1n}:20`, `3:${2n ** 64n - 1n}`];
   const cases: [string, bigint, string[]][] = [
     ["7:2:5", 4n, ["2:11"]],
     ["7:2:5", 5n, ["2:11", "3:11"]],
-    ["7:4:20", 10n, ["3:20"]],
-    ["7:4:20", 11n, ["3:20", "4:20"]],
+    ["7:4:20", 10n, [...probes, "3:20"]],
+    ["7:4:20", 11n, [...probes, "4:20"]],
   ];
   for (const expectedVersions of [undefined, { s: 1 }]) {
     for (const [given, endOffset, expectedPositions] of cases) {
@@ -167,14 +168,15 @@ test("a writer checks the caller's position and its own", async () => {
       node.storeAppend(await node.receiveAppend(), 10n);
       await writer.flush();
       await writer.submit(["a"], { expectedVersions, afterPosition: Position.parse(given) });
+      const isStored = endOffset === 5n || endOffset === 11n;
       for (const [index, expected] of expectedPositions.entries()) {
         const request = await node.receiveAppend();
         assert.equal(`${request.afterLogEpoch}:${request.afterOffset}`, expected);
-        if (index > 0) node.storeAppend(request, 30n);
+        if (isStored && index === expectedPositions.length - 1) node.storeAppend(request, 30n);
         else
           node.failAppend(request, { outcome: NOT_STORED, reason: Reason.POSITION_DISCARDED, endOffset, logEpoch: 5n });
       }
-      await (expectedPositions.length > 1 ? writer.close() : assert.rejects(writer.close(), /POSITION_DISCARDED/));
+      await (isStored ? writer.close() : assert.rejects(writer.close(), /POSITION_DISCARDED/));
     }
   }
 });

@@ -36,6 +36,10 @@ func (n *Node) storeAppend(request *fairlogv1.AppendRequest) *fairlogv1.AppendRe
 	entry, endOffset := n.keys[request.IdempotencyKey], uint64(len(n.records))
 	logEpoch := uint64(len(n.epochEndOffsets) + 1)
 	switch {
+	case request.AfterLogEpoch > logEpoch && request.AfterOffset > 0:
+		result := refuse(fairlogv1.Reason_POSITION_DISCARDED)
+		result.Failure.LogEpoch = logEpoch
+		return result
 	case request.AfterLogEpoch != 0 && request.AfterLogEpoch < logEpoch && request.AfterOffset > n.epochEndOffsets[request.AfterLogEpoch-1]:
 		result := refuse(fairlogv1.Reason_POSITION_DISCARDED)
 		result.Failure.EndOffset, result.Failure.LogEpoch = n.epochEndOffsets[request.AfterLogEpoch-1], logEpoch

@@ -6,7 +6,7 @@ import itertools
 import math
 import secrets
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from fairlog._consumers import ConsumerCalls, check_start, create_consumer_error, create_lag_request
 from fairlog._dispatcher import Dispatcher
@@ -124,6 +124,8 @@ class Worker:
                 if error.reason != "GENERATION_MISMATCH":
                     raise
             else:
+                if found.generation and taken.position.log_epoch != found.position.log_epoch:
+                    check_start(replace(taken, discarded_offset=taken.position.offset))  # A recovery followed the read.
                 self._claims[found.tenant] = _Claim(taken, asyncio.get_running_loop().time(), taken.position)
                 return found
             # The previous worker has committed meanwhile. If this read fails, so does the next put.

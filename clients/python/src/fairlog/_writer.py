@@ -17,6 +17,9 @@ from fairlog._tasks import capture_arguments, handle_cancellation
 from fairlog._types import AppendOptions, AppendResult, Position, RetryPolicy
 from fairlog.v1.failure_pb2 import Failure, Reason
 
+# An epoch that no log has, and an offset that no earlier epoch has.
+# The refusal of the first names the current epoch, and that of the second the end of the earlier one.
+PROBE_VALUE = 2**64 - 1
 MAX_PENDING_BYTES = 64 << 20
 # After a failure, the appends in flight have this long to be answered. Their outcomes are unknown otherwise.
 DRAIN_TIMEOUT = 1.0
@@ -169,6 +172,11 @@ class AsyncWriter:
             if not append.is_pinned:
                 append.tenant_id, append.is_pinned = last.tenant_id, True
             positions.append(self._update_epoch(last.log_epoch, last.first_offset + last.record_count))
+            own_epoch = positions[-1][0]
+            # A later epoch of the caller can be another log's, so probes first move the writer's to the current one.
+            if given and given.offset and given.log_epoch > own_epoch != self._retained_end.log_epoch:
+                is_known = given.log_epoch <= self._current_epoch
+                positions = [(own_epoch, PROBE_VALUE) if is_known else (PROBE_VALUE, given.offset)]
         if positions:
             # A request has one position. The earlier epoch with the higher offset fails whenever either one would.
             append.request.after_log_epoch = min(positions[0][0], positions[-1][0])
@@ -181,17 +189,19 @@ class AsyncWriter:
         return self._current_epoch if is_retained else log_epoch, offset
 
     async def _send_first(self, append: Append, node: Node) -> AppendResult:
-        """Send one attempt of the first pending append, again if only the merger of two positions was refused."""
+        """Send one attempt of the first pending append, again if only a probe or a merged position was refused."""
         while True:
-            sent_epoch = append.request.after_log_epoch
+            sent = append.request.after_log_epoch, append.request.after_offset
             try:
                 return await self._send_chain(append, node)
             except AttemptError as error:
                 if error.failure.reason != Reason.POSITION_DISCARDED:
                     raise
-                self._retained_end = Position(log_epoch=sent_epoch, offset=error.failure.end_offset)
+                self._retained_end = Position(log_epoch=sent[0], offset=error.failure.end_offset)
                 self._current_epoch = error.failure.log_epoch
-                if self._bind_append(append).request.after_log_epoch <= sent_epoch:
+                request = self._bind_append(append).request
+                is_answered_probe = PROBE_VALUE in sent and (request.after_log_epoch, request.after_offset) != sent
+                if request.after_log_epoch <= sent[0] and not is_answered_probe:
                     raise
 
     async def _send_chain(self, append: Append, node: Node) -> AppendResult:
