@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -278,6 +279,32 @@ var sdkScenarios = map[string]func(*scenario){
 		worker := s.startIdleWorker()
 		s.addClaimedTenant(func() {})
 		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a2")
+	},
+	"replaced-worker-fences-successor/creation follows the takeovers": func(s *scenario) {
+		s.createTenant("a2", 1)
+		s.update(func() {
+			s.tenants["a"].storeAppend(newAppend("1"))
+			s.tenants["a2"].consumer = &fairlogv1.Consumer{Generation: 1}
+		})
+		getSearchTime := sync.OnceValue(time.Now)
+		s.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+			switch request := request.(type) {
+			case *fairlogv1.GetConsumerLagRequest:
+				getSearchTime()
+			case *fairlogv1.PutConsumerRequest:
+				if request.Tenant == "a2" {
+					time.Sleep(300 * time.Millisecond)
+				}
+				s.update(func() {
+					// A worker waits for its takeovers for 1 s, less the resolution of its timers.
+					if request.Tenant == "a" && s.tenants["a2"].consumer.Generation == 1 && time.Since(getSearchTime()) < 900*time.Millisecond {
+						s.t.Error("the consumer of a was created before the takeover of a2")
+					}
+				})
+			}
+			return nil
+		})
+		s.startWorker().receiveBatch()
 	},
 	"consumer-misses-discarded-records": func(s *scenario) {
 		s.storeAppend("1")

@@ -23,6 +23,9 @@ const (
 	maxPutCountTime = time.Second
 	// maxCheckedClaimCount is the number of claims that are read to tell whether another worker has replaced this one.
 	maxCheckedClaimCount = 16
+	// maxCreationDelay limits the wait of a new consumer for the takeovers of existing ones, whose groups can lose their leaders.
+	// A predecessor that finds the new consumer must see that it has lost its tenants, or it would take this one over.
+	maxCreationDelay = time.Second
 )
 
 // ConsumeRequest selects what Consume processes. It needs Tenants, TenantPrefix or AllTenants.
@@ -120,6 +123,9 @@ type consumeWorker struct {
 	// Only the tail's goroutine uses these.
 	claims       map[string]*tenantClaim
 	latestClaims []*tenantClaim // Including ended ones. Its elements are never overwritten.
+	// takeoverCount counts the running takeovers of existing consumers. takeoversEnded is closed when it returns to 0.
+	takeoverCount  int
+	takeoversEnded chan struct{}
 
 	mutex      sync.Mutex
 	finalError error // Of the first commit that has failed after the tail's end.
@@ -214,9 +220,27 @@ func (c *tenantClaim) isOlderThan(current Consumer) bool {
 func (w *consumeWorker) startTenant(found Consumer) error {
 	t, claims := w.tail, w.latestClaims
 	t.backgroundCount++
+	if found.Generation != 0 {
+		if w.takeoverCount++; w.takeoverCount == 1 {
+			w.takeoversEnded = make(chan struct{})
+		}
+	}
+	mustWait, takeoversEnded := found.Generation == 0 && w.takeoverCount > 0, w.takeoversEnded
 	w.goroutines.Go(func() {
+		if mustWait {
+			select {
+			case <-takeoversEnded:
+			case <-time.After(maxCreationDelay):
+			case <-t.ctx.Done():
+			}
+		}
 		taken, isNew, err := w.takeOver(found, claims)
 		t.postAction(func() error {
+			if found.Generation != 0 {
+				if w.takeoverCount--; w.takeoverCount == 0 {
+					close(takeoversEnded)
+				}
+			}
 			if knownID := t.discovery.knownIDs[found.Tenant]; err == nil && knownID != 0 && knownID != found.Position.TenantID {
 				err = newRecreationError(found.Tenant) // The takeover of the later tenant can have ended first.
 			}

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -144,7 +145,9 @@ func (d *tailDiscovery) forgetIfDeleted(tenant string, tenantID uint64, err erro
 	}
 }
 
+// startTenants starts the tenants that have the consumer first.
 func (d *tailDiscovery) startTenants(consumers []Consumer) error {
+	slices.SortStableFunc(consumers, func(a, b Consumer) int { return cmp.Compare(b.Generation, a.Generation) })
 	for _, consumer := range consumers {
 		if err := d.startTenant(consumer); err != nil {
 			return err

@@ -13,3 +13,8 @@
 **Test.** Two rows of `TestSDKScenarios`.
 
 **Cost.** One `GetConsumerLag` for each such tenant. After an operator's put in one of the 16, a worker also refuses a restored tenant until it is restarted. A worker that has no tenant, or can read none, cannot tell that it has been replaced.
+
+## A tenant that the predecessor had not found yet
+
+A second model started a successor while tenants were created, and in one of nine runs both workers ended. The successor created the consumer of a new tenant concurrently with its takeovers. The predecessor found that consumer while its own claims were still intact, and took it over.
+A worker now creates consumers only after its running takeovers of existing ones, for which it waits for at most 1 s. The test is a third row. A start with both kinds of tenants takes one more round trip. The race remains if the takeovers need longer.

@@ -1,7 +1,7 @@
 /** Takes the tenants of a consumer over, runs a handler, and commits the positions. */
 
 import { randomUUID } from "node:crypto";
-import { Deferred, startTimer, subscribeToAbort } from "./async.js";
+import { Deferred, startTimer, subscribeToAbort, waitForFirst } from "./async.js";
 import { checkStart, createConsumerError, fetchLag, putConsumer } from "./consumers.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { createArgumentError, createRefusal, FairlogError, OutcomeUnknownError } from "./errors.js";
@@ -18,6 +18,9 @@ const FINAL_COMMIT_TIMEOUT_MS = 10_000;
 const MAX_CONCURRENT_PUTS = 128;
 const MAX_PUT_COUNT_TIME_MS = 1000;
 const MAX_CHECKED_CLAIMS = 16; // Are read to tell whether another worker has replaced this one.
+// Limits the wait of a new consumer for the takeovers of existing ones, whose groups can lose their leaders.
+// A predecessor that finds the new consumer must see that it has lost its tenants, or it would take this one over.
+const MAX_CREATION_DELAY_MS = 1000;
 
 /** A tenant that the worker has taken over. */
 interface Claim {
@@ -37,6 +40,9 @@ export class Worker {
   private readonly committers = new Set<Promise<void>>();
   private readonly putWaiters = new Queue<() => void>();
   private putCount = 0;
+  /** Of existing consumers. */
+  private takeoverCount = 0;
+  private takeoversEnded = new Deferred();
   /** Aborted once the handler has ended, and once the last commits have timed out. */
   private readonly handling = new AbortController();
   private readonly committing = new AbortController();
@@ -118,11 +124,24 @@ export class Worker {
     }
   }
 
-  /** Stores the consumer's own position, and returns the consumer that the put has replaced. */
   private readonly takeOver = async (found: Consumer): Promise<Consumer> => {
+    const claims = [...this.latestClaims];
+    if (found.generation === 0n) {
+      if (this.takeoverCount > 0) await waitForFirst([this.takeoversEnded.promise], MAX_CREATION_DELAY_MS);
+      return this.claimTenant(found, claims);
+    }
+    if (this.takeoverCount++ === 0) this.takeoversEnded = new Deferred();
+    try {
+      return await this.claimTenant(found, claims);
+    } finally {
+      if (--this.takeoverCount === 0) this.takeoversEnded.resolve();
+    }
+  };
+
+  /** Stores the consumer's own position, and returns the consumer that the put has replaced. */
+  private async claimTenant(found: Consumer, claims: Claim[]): Promise<Consumer> {
     const { tenant, name, position } = found;
     const { signal } = this.handling;
-    const claims = [...this.latestClaims];
     for (let current = found; ;) {
       checkStart(current);
       if (current.generation > 0n && (await this.hasLostClaim(name, claims))) {
@@ -145,7 +164,7 @@ export class Worker {
       const [newest] = (await fetchLag(this.dispatcher, name, options).catch(() => undefined))?.consumers ?? [];
       if (newest?.position.tenantId === position.tenantId) current = newest;
     }
-  };
+  }
 
   /** Reports whether another writer has changed one of `claims`. An idle worker does not notice that otherwise. */
   private async hasLostClaim(name: string, claims: Claim[]): Promise<boolean> {

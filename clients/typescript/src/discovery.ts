@@ -49,7 +49,9 @@ export class Discovery {
       if (!isFirst) await sleep(DISCOVERY_INTERVAL_MS, undefined, { signal }).catch(() => {});
       for (const search of [this.searchSelection, this.readNamedTenants]) {
         try {
-          yield* await search.call(this, limits);
+          const found = await search.call(this, limits);
+          const exists = (event: Consumer | FairlogError): boolean => "generation" in event && event.generation > 0n;
+          yield* [...found.filter(exists), ...found.filter((event) => !exists(event))];
         } catch (error) {
           const isTransient = error instanceof FairlogError && TRANSIENT_REASONS.has(error.failure.reason);
           if (isFirst || !isTransient || signal.aborted || this.dispatcher.session.isClosed) throw error;

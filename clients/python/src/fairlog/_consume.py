@@ -21,6 +21,9 @@ FINAL_COMMIT_TIMEOUT = 10.0
 MAX_CONCURRENT_PUTS = 128
 MAX_PUT_COUNT_TIME = 1.0
 MAX_CHECKED_CLAIMS = 16  # Are read to tell whether another worker has replaced this one.
+# Limits the wait of a new consumer for the takeovers of existing ones, whose groups can lose their leaders.
+# A predecessor that finds the new consumer must see that it has lost its tenants, or it would take this one over.
+MAX_CREATION_DELAY = 1.0
 
 _UNLIMITED = RetryPolicy(timeout=math.inf)
 
@@ -63,6 +66,8 @@ class Worker:
         self._claims: dict[str, _Claim] = {}
         self._committers: set[asyncio.Task[None]] = set()
         self._put_slots = asyncio.Semaphore(MAX_CONCURRENT_PUTS)
+        self._takeover_count = 0  # Of existing consumers.
+        self._takeovers_ended = asyncio.Event()
         self._stopped = asyncio.Event()
         self._commit_errors: list[FairlogError] = []  # Until the caller has received them.
 
@@ -112,8 +117,24 @@ class Worker:
             slot.close()
 
     async def _take_over(self, found: Consumer) -> Consumer:
-        """Store the consumer's own position, and return the consumer that the put has replaced."""
         claims = list(itertools.islice(reversed(self._claims.values()), MAX_CHECKED_CLAIMS))
+        if not found.generation:
+            if self._takeover_count:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(MAX_CREATION_DELAY):
+                        await self._takeovers_ended.wait()
+            return await self._claim_tenant(found, claims)
+        self._takeover_count += 1
+        self._takeovers_ended.clear()
+        try:
+            return await self._claim_tenant(found, claims)
+        finally:
+            self._takeover_count -= 1
+            if not self._takeover_count:
+                self._takeovers_ended.set()
+
+    async def _claim_tenant(self, found: Consumer, claims: list[_Claim]) -> Consumer:
+        """Store the consumer's own position, and return the consumer that the put has replaced."""
         while True:
             check_start(found)
             if found.generation and await self._has_lost_claim(claims):

@@ -48,7 +48,7 @@ class Discovery:
                     if is_first or error.failure.reason not in TRANSIENT_REASONS or self._calls.is_closed():
                         raise
                     continue
-                for event in found:
+                for event in sorted(found, key=lambda event: not getattr(event, "generation", 0)):  # Existing first.
                     yield event
             is_first = False
 
