@@ -833,3 +833,16 @@ The node now [refuses invalid headers itself, and resets single calls](charged-i
 | Test | Change |
 |---|---|
 | `TestPaymentsStayFastBesideNeighborsInEveryShardOfASlowDisk` | It ran one seed, which an unrelated change of four bytes in a message took from 14 to 20.2 ms. That is [an open bug](bugs/shards-raise-latency-on-slow-disks.md), which 2 of 12 seeds show and which was not fixed. It now runs five seeds with the same load and limit, marks each miss as that bug, and fails unless most pass. **Weaker** for seed 1, which no longer has to pass |
+
+## A second reading of the SDKs' tests
+
+The verdicts are model-labelled, by a model that wrote none of the first three changes. No other model has checked the last three.
+
+| Test | Verdict or change |
+|---|---|
+| The three tests of a writer's two positions | Stricter: they keep both earlier cases, and also check the outcome |
+| `TestConsumersOfAnIdleTenantAreRestoredAndErased` | As strict. The assertion that it drops was the bug |
+| `TestConsumeFindsRestoredTenantsAndIgnoresMoves`, `TestTailsFollowATenantWhoseDeletionARecoveryHasLost` | As strict about finding the tenants. They no longer start from a restored position, which is now refused |
+| The two positions in Python and TypeScript | They expect [two probes](bugs/writer-checks-one-of-two-positions.md#a-later-epoch-of-another-log) before the same positions and outcomes. The Go mocks refuse an unknown epoch, as a node does |
+| "close destroys a socket that is not connected yet" | It holds the socket in a lookup of its own, because the SDK now resolves names first. It also collects garbage before `close` |
+| Tests of a `Tail` or a Go `Consume` without tenants | They select all tenants explicitly. The assertions are the same |

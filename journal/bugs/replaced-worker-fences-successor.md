@@ -16,5 +16,5 @@
 
 ## A tenant that the predecessor had not found yet
 
-A second model started a successor while tenants were created, and in one of nine runs both workers ended. The successor created the consumer of a new tenant concurrently with its takeovers. The predecessor found that consumer while its own claims were still intact, and took it over.
-A worker now creates consumers only after its running takeovers of existing ones, for which it waits for at most 1 s. The test is a third row. A start with both kinds of tenants takes one more round trip. The race remains if the takeovers need longer.
+A second model started a successor while tenants were created, and in one of nine runs both workers ended. By its error, the successor created the consumer of a new tenant concurrently with its takeovers. The predecessor found that consumer while its own claims were still intact, and took it over.
+A worker now creates consumers only after its running takeovers of existing ones, for which it waits for at most 1 s. The test is a third row. A start with both kinds of tenants takes one more round trip. Fourteen aimed runs did not repeat it with either version. The race remains if the takeovers need longer.
