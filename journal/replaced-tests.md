@@ -836,7 +836,7 @@ The node now [refuses invalid headers itself, and resets single calls](charged-i
 
 ## A second reading of the SDKs' tests
 
-The verdicts are model-labelled, by a model that wrote none of the first three changes. No other model has checked the last three.
+The verdicts are model-labelled, by a model that wrote none of the first three changes. No other model has checked the last four.
 
 | Test | Verdict or change |
 |---|---|
@@ -845,4 +845,5 @@ The verdicts are model-labelled, by a model that wrote none of the first three c
 | `TestConsumeFindsRestoredTenantsAndIgnoresMoves`, `TestTailsFollowATenantWhoseDeletionARecoveryHasLost` | As strict about finding the tenants. They no longer start from a restored position, which is now refused |
 | The two positions in Python and TypeScript | They expect [two probes](bugs/writer-checks-one-of-two-positions.md#a-later-epoch-of-another-log) before the same positions and outcomes. The Go mocks refuse an unknown epoch, as a node does |
 | "close destroys a socket that is not connected yet" | It holds the socket in a lookup of its own, because the SDK now resolves names first. It also collects garbage before `close` |
+| The refused retries in Python and TypeScript | An attempt of 1 s expired in 1 of 8 runs under load and pauses. Only the case without an answer keeps it, and refuses every later attempt. The assertions are the same |
 | Tests of a `Tail` or a Go `Consume` without tenants | They select all tenants explicitly. The assertions are the same |

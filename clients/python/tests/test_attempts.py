@@ -136,12 +136,17 @@ def test_stream_to_a_former_leader_is_closed(node: MockNode) -> None:
 def test_outcome_of_a_refused_retry(
     node: MockNode, first_failure: Failure | None, last_reason: Reason, expected_type: type[fairlog.FairlogError]
 ) -> None:
-    outcome = node.executor.submit(node.client.append, "t", [b"a"], retry=fairlog.RetryPolicy(attempt_timeout=1))
+    retry = fairlog.RetryPolicy(attempt_timeout=TIMEOUT if first_failure else 1)
+    outcome = node.executor.submit(node.client.append, "t", [b"a"], retry=retry)
     first = node.receive_append()
     if first_failure:
         node.fail_append(first, first_failure)
     second = node.receive_append()
-    node.fail_append(second, Failure(outcome=NOT_STORED, reason=last_reason))
+    refusal = Failure(outcome=NOT_STORED, reason=last_reason)
+    node.fail_append(second, refusal)
+    while not first_failure and not outcome.done():  # A short attempt can time out again.
+        with contextlib.suppress(queue.Empty):
+            node.fail_append(node.requests.get(timeout=0.01), refusal)
     error = outcome.exception(TIMEOUT)
     assert type(error) is expected_type
     assert first.idempotency_key == second.idempotency_key == error.key

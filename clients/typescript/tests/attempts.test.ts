@@ -25,12 +25,16 @@ for (const [firstFailure, lastReason, name] of refusedRetries) {
   test(`${Reason[lastReason]} after ${Reason[firstFailure?.reason ?? -1] ?? "no answer"} is a ${name}`, async () => {
     await using node = await MockNode.start();
     const record = Buffer.from("a");
-    const outcome = node.client.append("t", [record], { attemptTimeoutMs: 1000 });
+    const outcome = node.client.append("t", [record], { attemptTimeoutMs: firstFailure ? 30_000 : 1000 });
     const first = await node.receiveAppend();
     record.fill(0);
     if (firstFailure) node.failAppend(first, firstFailure);
     const second = await node.receiveAppend();
-    node.failAppend(second, { outcome: NOT_STORED, reason: lastReason });
+    const refuseAppends = async (request: typeof second): Promise<void> => {
+      node.failAppend(request, { outcome: NOT_STORED, reason: lastReason });
+      if (!firstFailure) await refuseAppends(await node.receiveAppend()); // A short attempt can time out again.
+    };
+    void refuseAppends(second);
     const firstSentTime = first.firstSentTime && timestampDate(first.firstSentTime);
     await assert.rejects(outcome, { name, key: first.idempotencyKey, firstSentTime, tenantId: 7n });
     assert.deepEqual({ ...second, requestId: first.requestId, timeoutMs: first.timeoutMs }, first);
