@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -99,9 +98,9 @@ func (s *requestStream) SendMsg(message any) error {
 	case *trackedMessage: // Its sender pays for it, and waits until it is written.
 		s.unwrittenBytes = 0
 		return s.ServerStream.SendMsg(message)
+	case grpccodec.Encoded: // The same, with the trackedMessage that follows it.
+		return s.ServerStream.SendMsg(message)
 	case framed.Buffer: // Its sender pays for it, and gRPC queues at most 64 KiB of them.
-	case grpccodec.Encoded: // Its sender pays for it.
-		sizeBytes = mem.BufferSlice(message).Len()
 	case sizedMessage:
 		sizeBytes = s.chargeResponse(message.SizeVT())
 	case proto.Message:

@@ -209,3 +209,16 @@ func TestTenantsThatAreBehindShareTheGrowthOfTheirPages(t *testing.T) {
 		t.Errorf("%d tenants caught up in %d pages, expected under %d", tenantCount, pageCount, 2*tenantCount)
 	}
 }
+
+func TestLiveTailOfATenantNeedsOnlyDeliveryBytes(t *testing.T) {
+	const appendCount, recordBytes = 4, 2 * smallResponseBytes
+	l := &liveTail{fixture: startFixture(t), t: t, records: map[string][]*fairlogv1.Record{}}
+	l.request = &fairlogv1.TailRequest{MaxBytes: recordBytes, Positions: []*fairlogv1.TailPosition{{Tenant: "alpha", LogEpoch: mockLogEpoch}}}
+	l.stream = must(l.leader.log.Tail(l.withTenantToken("alpha"), l.request))
+	l.waitForSubscriptions(1)
+	for _, resource := range []tenantlimit.Resource{tenantlimit.ResponseBytes, tenantlimit.MessageBytes} {
+		must(0, l.getLeaderAccount("alpha").GetHolder(resource).Acquire(l.admin, l.leader.getCapacity(resource)/2))
+	}
+	l.commitAppends([]string{"alpha"}, appendCount, make([]byte, recordBytes))
+	l.receiveRecords(appendCount)
+}
