@@ -55,6 +55,7 @@ func (s *Server) newGRPCSocket(socket net.Conn) net.Conn {
 			return s.checkLibraryCall(meter.source, call, header, refusal)
 		},
 		ReportHeaderBlock: table.recordHeaderBlock,
+		PassWindowUpdate:  table.passWindowUpdate,
 		ReserveBytes:      meter.source.reserveUnreadBytes,
 		Go:                s.workers.Go,
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -10,8 +11,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	grpcmetadata "google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/sdk"
@@ -173,4 +176,59 @@ func TestConnectionThatAcceptsNoResetIsClosed(t *testing.T) {
 		f.leader.sweepConnections(time.Now().Add(2 * sendTimeout))
 		return connections.GetUsed() == 0
 	})
+}
+
+func TestCallsAboveASmallWindowNeedNoUnreadBytes(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 1 << 20
+	p := startFixture(t).openPooledConnection()
+	account, record := p.getLeaderAccount("alpha"), strings.Repeat("x", recordBytes)
+
+	// The library withholds the window of these bytes, because they are below a quarter of its own.
+	stream := must(p.log.AppendStream(p.alpha))
+	batch := make([]*fairlogv1.AppendRequest, 8)
+	for index := range batch {
+		batch[index] = newAppend("alpha", "point", record[:2*pieceBytes])
+	}
+	sendBatch(stream, batch...)
+
+	holder := account.GetHolder(tenantlimit.UnreadBytes)
+	must(0, holder.Acquire(p.admin, holder.Pool.GetCapacity()/2))
+	for _, source := range p.leader.connections.listConnections() {
+		if source.hasSeveralPayers.Load() {
+			source.streams.Load().reduceWindows()
+		}
+	}
+	must(p.log.Read(p.beta, &fairlogv1.ReadRequest{Tenant: "beta"})) // Its response follows the SETTINGS frame.
+	must(p.log.Read(p.beta, &fairlogv1.ReadRequest{Tenant: "beta"}))
+	for index := range 3 {
+		if _, err := p.log.Append(p.alpha, newAppend("alpha", fmt.Sprint(index), record)); err != nil {
+			t.Errorf("error of append %d = %v, expected none", index, err)
+		}
+		if failure := sendBatch(stream, batch...)[0].Failure; failure != nil {
+			t.Errorf("failure of batch %d = %v, expected none", index, failure)
+		}
+	}
+}
+
+func TestCallInDebtStopsOnlyItsStreamAfterTheFirstOverflow(t *testing.T) {
+	t.Parallel()
+	p := startFixture(t).openPooledConnection()
+	account, request := p.getLeaderAccount("alpha"), newAppend("alpha", "key", strings.Repeat("x", 1<<20))
+	holder := account.GetHolder(tenantlimit.UnreadBytes)
+	must(0, holder.Acquire(p.admin, holder.Pool.GetCapacity()/2))
+	account.ChargeWork(24 * time.Hour)
+	if _, err := p.log.Append(p.alpha, request); status.Code(err) != codes.Internal {
+		t.Fatalf("error of the append with a large window = %v, expected a reset", err)
+	}
+	ctx, cancel := context.WithCancel(p.alpha)
+	waiting := must(p.log.AppendStream(ctx))
+	must(0, waiting.Send(&fairlogv1.AppendBatch{Appends: []*fairlogv1.AppendRequest{request}}))
+	for range 20 {
+		must(p.log.Read(p.beta, &fairlogv1.ReadRequest{Tenant: "beta"}))
+	}
+	cancel()
+	if _, err := waiting.Recv(); status.Code(err) != codes.Canceled {
+		t.Errorf("error of the next call = %v, expected that it waits until it is canceled", err)
+	}
 }

@@ -39,15 +39,17 @@ type streamTable struct {
 
 	// Of the goroutine that reads.
 	reader         *bufio.Reader
-	remainingBytes int    // Of the current frame.
-	lastHeadersID  uint32 // The stream of the last HEADERS frame.
+	remainingBytes int           // Of the current frame.
+	lastHeadersID  uint32        // The stream of the last HEADERS frame.
+	pooledStopTime time.Duration // See maxPooledStopTime.
 
 	headersStartTime atomic.Pointer[time.Time] // Set while headers are unfinished that precede a valid token.
 
 	written frameScanner
 
-	mutex   sync.Mutex
-	streams map[uint32]*trackedStream // Those that gRPC still has.
+	mutex           sync.Mutex
+	streams         map[uint32]*trackedStream // Those that gRPC still has.
+	hasSmallWindows bool                      // See reduceWindows.
 }
 
 // trackedStream is a gRPC call. It holds the call's reservations until both gRPC and the handler have ended it.
@@ -67,6 +69,8 @@ type trackedStream struct {
 	unreadBytes   int
 	reservedBytes int // Of tenantlimit.UnreadBytes, for the unreadBytes above freeUnreadBytes and windowBytes.
 	windowBytes   int // Reserved by reserveWindow.
+
+	unreturnedBytes int // What its DATA frames have taken of its receive window.
 }
 
 func newStreamTable(source *connection) *streamTable {
@@ -131,7 +135,7 @@ func (t *streamTable) startFrame() error {
 			dataBytes -= 1 + int(peeked[http2frame.HeaderBytes])
 		}
 		t.selectPayer(header.GetStreamID())
-		return t.awaitRoom(header.GetStreamID(), max(dataBytes, 0))
+		return t.awaitRoom(header.GetStreamID(), max(dataBytes, 0), header.GetLength())
 	default:
 	}
 	return nil
@@ -150,18 +154,21 @@ func (t *streamTable) selectPayer(streamID uint32) {
 	}
 }
 
-// awaitRoom stops the connection until dataBytes are counted for a stream. If other tenants use it too, it resets the stream instead.
-func (t *streamTable) awaitRoom(streamID uint32, dataBytes int) error {
+// awaitRoom stops the connection until the dataBytes of a frame are counted for a stream. frameBytes includes the padding.
+// If other tenants use the connection too, it reduces the windows, and after maxPooledStopTime it resets the stream instead.
+func (t *streamTable) awaitRoom(streamID uint32, dataBytes, frameBytes int) error {
 	var deadline time.Time
-	for blocked := t.addData(streamID, dataBytes); blocked != nil; blocked = t.addData(streamID, dataBytes) {
-		if t.source.hasSeveralPayers.Load() {
+	for blocked := t.addData(streamID, dataBytes, frameBytes); blocked != nil; blocked = t.addData(streamID, dataBytes, frameBytes) {
+		now, isPooled := time.Now(), t.source.hasSeveralPayers.Load()
+		switch {
+		case isPooled && t.pooledStopTime >= maxPooledStopTime:
 			t.resetCall(blocked.caller)
 			return nil
-		}
-		// A handler that waits for processor time will read again.
-		if now := time.Now(); deadline.IsZero() || blocked.account.GetDelay() > 0 {
+		case isPooled:
+			t.reduceWindows()
+		case deadline.IsZero() || blocked.account.GetDelay() > 0: // A handler that waits for processor time will read again.
 			deadline = now.Add(unreadTimeout)
-		} else if now.After(deadline) {
+		case now.After(deadline):
 			return errUnreadBytes
 		}
 		select {
@@ -170,12 +177,15 @@ func (t *streamTable) awaitRoom(streamID uint32, dataBytes int) error {
 		case <-t.source.closed:
 			return net.ErrClosed
 		}
+		if isPooled {
+			t.pooledStopTime += time.Since(now)
+		}
 	}
 	return nil
 }
 
 // addData returns the stream if it has no room for dataBytes, and otherwise nil.
-func (t *streamTable) addData(streamID uint32, dataBytes int) (blocked *trackedStream) {
+func (t *streamTable) addData(streamID uint32, dataBytes, frameBytes int) (blocked *trackedStream) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := t.streams[streamID]
@@ -188,7 +198,8 @@ func (t *streamTable) addData(streamID uint32, dataBytes int) (blocked *trackedS
 		}
 		s.reservedBytes += missingBytes
 	}
-	s.unreadBytes += dataBytes
+	s.unreadBytes, s.unreturnedBytes = s.unreadBytes+dataBytes, s.unreturnedBytes+frameBytes
+	s.returnWindow() // For the padding.
 	return nil
 }
 
@@ -313,7 +324,10 @@ func (s *trackedStream) endHandler() {
 
 // recordRead follows each read of the handler.
 func (s *trackedStream) recordRead(byteCount int) {
-	s.changeState(func() { s.unreadBytes -= byteCount })
+	s.changeState(func() {
+		s.unreadBytes -= byteCount
+		s.returnWindow()
+	})
 }
 
 // reserveWindow lets the handler wait while windowBytes arrive, without stopping the connection's other calls.

@@ -8,7 +8,7 @@
 //   - Refusals. The library gets only valid headers, because it would quote the others in a queue that nothing bounds in bytes.
 //   - Stream IDs. The library requires ascending ones, so a call is held only until its request is complete or
 //     another frame goes to the library. A GOAWAY of the library is raised to the last direct call.
-//   - The receive window. Each side returns the bytes that it has received.
+//   - The receive window. Each side returns the bytes that it has received. The owner can take over those of the library's streams.
 //   - The send window. Connection counts the DATA of both sides, and withholds its own bytes from the client's
 //     WINDOW_UPDATE frames. A frame of the library waits if direct responses have taken its part of the window.
 //   - PING. The library permits frequent ones only after its own responses, so Connection answers after a direct call.
@@ -57,6 +57,9 @@ type Config struct {
 	CheckCall func(call *Call, header Header, refusal error) (isPassed bool)
 	// ReportHeaderBlock is called with true before a header block is read, and with false afterwards.
 	ReportHeaderBlock func(isUnfinished bool)
+	// PassWindowUpdate reports whether the client gets the library's WINDOW_UPDATE for a stream. It runs on the goroutine that writes.
+	// If it is nil, the client gets each.
+	PassWindowUpdate func(streamID uint32, byteCount int) bool
 	// ReserveBytes returns nil if the connection's client may not have byteCount more bytes of memory. Neither function may block,
 	// and any goroutine may call release.
 	ReserveBytes func(byteCount int) (release func())

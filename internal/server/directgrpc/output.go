@@ -171,6 +171,9 @@ func measureFrames(data []byte) int {
 // queueLibraryFrames takes one frame or header block.
 func (c *Connection) queueLibraryFrames(frames []byte) error {
 	header := (*http2frame.Header)(frames)
+	if c.isDroppedWindowUpdate(header, frames[http2frame.HeaderBytes:]) {
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.unlock()
 	if header.GetType() == http2.FrameData {
