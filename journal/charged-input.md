@@ -34,7 +34,8 @@ The builds alternated, for three runs of 10,000 calls each. The processor time i
 | Unary gRPC, 20 KB, through grpc-go | 376, 393, 375 | 368, 389, 384 | 172, then 173 | 130.6, unchanged |
 | HTTP, 1 byte | 178, 201, 141 | 195, 208, 196 | 114, unchanged | 54.6, unchanged |
 
-The noise exceeds any difference for gRPC. HTTP was slower in these pairs, and in two of three earlier ones. Its only new step is the check of the path, and a quiet machine has not settled that.
+The noise exceeds any difference for gRPC. HTTP was slower in these pairs, and in two of three earlier ones. Its only new step is the check of the path.
+On a real cluster of three nodes on 3 cores, the leader's processor time for each of 6,000 sequential HTTP appends was 358, 283, 332 and 357 µs before, and 313, 324, 312 and 299 µs after, in alternating runs. So that was noise.
 The SDKs' streams were not measured: they get one addition for each result.
 A first version allocated once more for each call, because a closure captured the grown `callHeader` by reference.
 
@@ -45,6 +46,6 @@ Each got its status. The exception is as before the change: HAProxy cancels most
 
 ## Not covered
 
-- A response is unreserved while its handler builds it. `/metrics` and the profiles have no reservation, and need a token for all tenants.
-- With a valid token, a byte of an HTTP body costs 2 ns even in chunks of one byte.
+- A response is unreserved while its handler builds it. 500 concurrent listings of 90 KB took a node to 385 MiB of its 512. `/metrics` and the profiles have no reservation, and need a token for all tenants.
+- With a valid token, a byte of an HTTP body costs 2 ns even in chunks of one byte. Eight such connections took a node to 1.2 of 4 cores, of which the tenant's part is 1.
 - A tenant's tails can fill its own part of `calls`.

@@ -818,7 +818,8 @@ The tests of `dev`, the crash loop, the WAL's rewrite, the failed writeback, the
 
 ## Input that precedes admission
 
-The node now [refuses invalid headers itself, and resets single calls](charged-input.md). No other model has checked these changes yet.
+The node now [refuses invalid headers itself, and resets single calls](charged-input.md). Another model has read all five changes, and judged each as strict as before (model-labelled).
+The fourth still requires that every reservation is released, and the fifth now compares whole records.
 
 | Test | Change |
 |---|---|
