@@ -848,3 +848,9 @@ The verdicts are model-labelled, by a model that wrote none of the first three c
 | "close destroys a socket that is not connected yet" | It holds the socket in a lookup of its own, because the SDK now resolves names first. It also collects garbage before `close` |
 | The refused retries in Python and TypeScript | An attempt of 1 s expired in 1 of 8 runs under load and pauses. Only the case without an answer keeps it, and refuses every later attempt. The assertions are the same |
 | Tests of a `Tail` or a Go `Consume` without tenants | They select all tenants explicitly. The assertions are the same |
+
+## Scripts whose setup the default shards outdated
+
+| Script | Change |
+|---|---|
+| `trim-of-large-records-frees-nothing`, `compaction-cannot-end-full-disk` | They measured only the first shard's `offset-index`. They now sum the directories of all shards, with the same limits. Nobody else has checked that |

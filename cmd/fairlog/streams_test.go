@@ -220,6 +220,8 @@ func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 	t.Parallel()
 	c := startRelease(t, metadata.MinFormatVersion, 3)
 	c.checkCommand("tenant create ledger", "", 0, "")
+	c.checkCommand("append ledger", "trimmed\n", 0, "")
+	c.checkCommand("trim ledger 1 --yes", "", 0, "")
 	tenant, err := c.sdk.Cluster().GetTenant(c.newContext(), &fairlogv1.GetTenantRequest{Name: "ledger"})
 	c.requireNoError(err)
 	request := client.AppendRequest{Tenant: "ledger", Records: [][]byte{{1}}, Streams: []string{"account"}, ExpectedVersions: map[string]uint64{"account": 7}}
@@ -231,7 +233,7 @@ func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 					t.Fatalf("error with %d upgraded nodes = %v, expected a refusal that asks for the upgrade", nodeID-1, err)
 				}
 			}
-			if status := c.getStream(1, c.GetAdminToken()); status == http.StatusOK {
+			if status := c.getStream(1, c.GetAdminToken()); status == http.StatusOK || status == http.StatusGone {
 				t.Fatalf("status of a read with %d upgraded nodes = %d, expected a refusal", nodeID-1, status)
 			}
 		}
@@ -240,7 +242,7 @@ func TestStreamsAreRefusedUntilTheUpgradeIsComplete(t *testing.T) {
 		c.requireNoError(c.WaitUntilReady(c.newContext()))
 	}
 	c.waitForUpgrade()
-	c.checkCommand("append ledger --stream account --expected-version account=0", "first\n", 0, "at offset 0")
+	c.checkCommand("append ledger --stream account --expected-version account=0", "first\n", 0, "at offset 1")
 }
 
 func TestRestoreOfStreamsNeedsAnUpgrade(t *testing.T) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/storage/record"
 )
@@ -45,14 +47,14 @@ func (s *Server) handleReadStream(writer http.ResponseWriter, request *http.Requ
 
 // readStream serves ReadStream. The caller releases the page.
 func (s *Server) readStream(ctx context.Context, request *fairlogv1.ReadStreamRequest) (*page, *fairlogv1.Failure) {
-	result, failure := s.readRecords(ctx, &fairlogv1.ReadRequest{
+	if !s.metadata.HasFormatVersion(metadata.FormatVersion4) { // An earlier leader would read the log instead.
+		if failure := cmp.Or(s.syncMetadata(ctx), metadata.CheckStreamFormat(s.metadata.GetFormatVersion())); failure != nil {
+			return nil, failure
+		}
+	}
+	return s.readRecords(ctx, &fairlogv1.ReadRequest{
 		Tenant: request.Tenant, TenantId: request.TenantId, MaxBytes: request.MaxBytes, Stream: request,
 	})
-	if failure == nil && result.StreamVersion == nil {
-		result.release()
-		return nil, fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the tenant's leader runs a release without streams: upgrade every node first")
-	}
-	return result, failure
 }
 
 // selectStreamRecords reduces response, which has the whole appends of result, to the records that selection names.
