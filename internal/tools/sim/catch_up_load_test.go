@@ -174,18 +174,32 @@ func TestCatchUpReadsTheGapsBetweenEntriesOnDisksThatLackOperations(t *testing.T
 	})
 }
 
-// The 12,000 retained records are never sorted, and are 40 s of a disk's reads.
+// measureSnapshotOutages returns the outages of groups whose quorums wait for snapshots. The 12,000 retained records are
+// never sorted, and are 40 s of a disk's reads.
+func (s *script) measureSnapshotOutages(timeout time.Duration) []time.Duration {
+	probes, payments := s.addTenantToEachGroup(), s.startSpreadPayments(500e3, 1000, 24*time.Second)
+	deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
+	s.store(s.newWrite(deleted, 1, 1000))
+	s.after(3*time.Second, func() { s.deleteTenant(deleted, func() {}) }) // Its erasure frees the WAL of an absent follower.
+	s.restartAfterOutage(36 * time.Second)
+	payments.isStopped = true
+	s.advance(300 * time.Millisecond)
+	outages := s.measureOutages(probes, timeout)
+	s.assertTrue(s.counts[copiedSnapshotLog] >= len(probes), "snapshot count = %d, expected one for each group", s.counts[copiedSnapshotLog])
+	return outages
+}
+
 func TestSnapshotsThatQuorumsWaitForShareTheirDiskReads(t *testing.T) {
 	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 2, bandwidth: 60e6, readsPerSecond: 300}, func(s *script) {
-		probes, payments := s.addTenantToEachGroup(), s.startSpreadPayments(500e3, 1000, 24*time.Second)
-		deleted := s.addTenant(&fairlogv1.CreateTenantRequest{})
-		s.store(s.newWrite(deleted, 1, 1000))
-		s.after(3*time.Second, func() { s.deleteTenant(deleted, func() {}) }) // Its erasure frees the WAL of an absent follower.
-		s.restartAfterOutage(36 * time.Second)
-		payments.isStopped = true
-		s.advance(300 * time.Millisecond)
-		s.measureOutages(probes, 12*time.Second)
-		s.assertTrue(s.counts[copiedSnapshotLog] >= len(probes), "snapshot count = %d, expected one for each group", s.counts[copiedSnapshotLog])
+		s.measureSnapshotOutages(12 * time.Second)
+	})
+}
+
+// Each shard's compaction reads the WAL again.
+func TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 9, bandwidth: 60e6, readsPerSecond: 300}, func(s *script) {
+		actual := slices.Max(s.measureSnapshotOutages(time.Minute))
+		knownissue.ExpectFailure(s.t, "urgent-snapshot-reads-each-record", actual > 12*time.Second, "longest outage = %v, expected at most 12 s", actual)
 	})
 }
 
