@@ -854,3 +854,12 @@ The verdicts are model-labelled, by a model that wrote none of the first three c
 | Script | Change |
 |---|---|
 | `trim-of-large-records-frees-nothing`, `compaction-cannot-end-full-disk` | They measured only the first shard's `offset-index`. They now sum the directories of all shards, with the same limits. Nobody else has checked that |
+
+## Catch-up on limited disks
+
+The verdicts are model-labelled, by a model that wrote none of the catch-up's changes.
+
+| Test | Verdict |
+|---|---|
+| The fixtures of `admission`, `peers` and `logcopy` | As strict: each gained a field or a method whose default changes no existing test |
+| `TestSnapshotsThatQuorumsWaitForShareTheirDiskReads` | Its body is now a function that a test with 9 shards shares, with the same load, limit and assertions. No other model has checked that |

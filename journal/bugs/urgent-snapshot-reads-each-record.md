@@ -1,6 +1,6 @@
 # Snapshots that a quorum waited for took one disk read for each record
 
-Found by a model that tested real processes on modelled disks. **Fixed,** but the outage is 5 times its limit.
+Found by a model that tested real processes on modelled disks. **Fixed for few shards,** where the outage is 5 times its limit.
 
 **Symptom.** Three nodes have 16 groups, disks of 125 MB/s and 3,000 IOPS, 10,000 appends/s of 1 KB and a retention of 40 s. One restarts and needs snapshots, and another is killed 1 s later.
 The groups return after 15 to over 99 s. Their records are 4 s of a disk.
@@ -16,5 +16,6 @@ A read counts as scattered from 8 operations with under 8 KiB each. It proceeds 
 | Not built: the snapshots share a scan of the WAL | It needs all copies to advance together, and a request covers only 64 logs |
 
 **Cost.** Those records are written once more. Each shard's compaction reads most of the WAL, so the outage grows with the number of shards. One pass for all shards would be near the limit.
+With 9 shards, another model measured 25 to 46 s on processes, in one run. That is **open**: `TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards` takes 31 s, and is expected to fail.
 
 **Tests.** `TestSnapshotsThatQuorumsWaitForShareTheirDiskReads` takes 4.6 s. Before, 4 of 16 groups had returned after 12 s. See also `TestUrgentCopyHasExpiringAppendsCompacted`.

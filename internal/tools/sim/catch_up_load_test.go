@@ -245,3 +245,15 @@ func TestLastRoundOfAMoveDoesNotPauseForACatchUp(t *testing.T) {
 		s.assertTrue(s.now-startTime < 10*time.Second, "duration of the last round = %v, expected under 10 s", s.now-startTime)
 	})
 }
+
+// The 12,000 retained records are 0.2 s of a disk's bandwidth, and unsorted. A snapshot that no quorum waits for reads each alone.
+func TestRefillOfUnsortedAppendsSharesItsDiskReads(t *testing.T) {
+	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 2, bandwidth: 60e6, readsPerSecond: 100}, func(s *script) {
+		s.startSpreadPayments(500e3, 1000, 24*time.Second)
+		s.advance(36 * time.Second)
+		s.c.eraseDisk()
+		s.c.restartNode()
+		s.advance(20 * time.Second)
+		knownissue.ExpectFailure(s.t, "refill-reads-each-unsorted-record", !s.c.process.engine.GetReport().Ready, "the refill has not ended after 20 s")
+	})
+}
