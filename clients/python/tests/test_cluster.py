@@ -219,12 +219,13 @@ def test_open_streams_leave_the_previous_cluster_key() -> None:
 
 
 def test_untrusted_certificate_is_named_as_the_cause(cluster: LocalCluster, tenant: str) -> None:
-    retry = fairlog.RetryPolicy(timeout=2)
-    with (
-        fairlog.Client(cluster.endpoints, token="t", credentials=grpc.ssl_channel_credentials(), retry=retry) as client,
-        pytest.raises(fairlog.NotStoredError, match=r"(?i)handshake"),
-    ):
-        client.append(tenant, [b"a"])
+    with fairlog.Client(cluster.endpoints, token="t", credentials=grpc.ssl_channel_credentials()) as client:
+        for timeout in (2, 20):  # On a busy machine, the first call can end before a handshake does.
+            with pytest.raises(fairlog.NotStoredError) as raised:
+                client.append(tenant, [b"a"], retry=fairlog.RetryPolicy(timeout=timeout))
+            if "handshake" in str(raised.value).lower():
+                break
+    raised.match(r"(?i)handshake")
 
 
 def test_calls_and_tails_leave_a_frozen_leader(cluster: LocalCluster, client: fairlog.Client, tenant: str) -> None:

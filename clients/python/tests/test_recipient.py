@@ -15,19 +15,24 @@ async def relay_bytes(source: asyncio.StreamReader, destination: asyncio.StreamW
             destination.write(data)
 
 
-async def create_refused_client(cluster: LocalCluster, expected_text: str) -> fairlog.AsyncClient:
-    """Return a client whose first append has failed with `expected_text`.
+async def create_refused_client(cluster: LocalCluster, expected_text: str) -> tuple[fairlog.AsyncClient, str]:
+    """Return a client whose first append has failed with `expected_text`, and its tenant.
 
-    On a busy machine, that append can end before the wrong node has answered.
+    On a busy machine, that append can end before the wrong node has answered, or reach another leader.
     """
-    for _ in range(30):
+    for index in range(30):
+        tenant = f"payments-{index}"
+        await asyncio.to_thread(cluster.run_command, "tenant", "create", tenant)
+        await asyncio.to_thread(cluster.run_command, "group", "transfer-leader", "1", "1")
         client = fairlog.AsyncClient(cluster.endpoints[:1], token=cluster.admin_token)
-        with pytest.raises(fairlog.FairlogError) as raised:
-            await client.append("payments", [b"first"], retry=fairlog.RetryPolicy(timeout=0.7))
-        if expected_text in str(raised.value):
-            return client
+        try:
+            outcome = str(await client.append(tenant, [b"first"], retry=fairlog.RetryPolicy(timeout=0.7)))
+        except fairlog.FairlogError as error:
+            outcome = str(error)
+        if expected_text in outcome:
+            return client, tenant
         await client.close()
-    pytest.fail(f"last error = {raised.value}, expected {expected_text!r}")
+    pytest.fail(f"last outcome = {outcome}, expected {expected_text!r}")
 
 
 async def append_through_stale_name(cluster: LocalCluster) -> None:
@@ -42,14 +47,13 @@ async def append_through_stale_name(cluster: LocalCluster) -> None:
     with contextlib.closing(await asyncio.start_server(relay_connection, "127.0.0.1")) as proxy:
         address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
         await asyncio.to_thread(cluster.run_command, "node", "update", "1", "--grpc-address", address)
-        async with await create_refused_client(cluster, "leads to node 2, expected node 1") as client:
+        client, tenant = await create_refused_client(cluster, "leads to node 2, expected node 1")
+        async with client:
             target = cluster.endpoints[0]
-            await client.append("payments", [b"second"])
-            assert [record.data for record in (await client.read("payments")).records] == [b"second"]
+            await client.append(tenant, [b"second"])
+            assert [record.data for record in (await client.read(tenant)).records] == [b"second"]
 
 
 def test_connection_to_the_wrong_node_is_replaced() -> None:
     with start_cluster("--groups", "1") as cluster:
-        cluster.run_command("tenant", "create", "payments")
-        cluster.run_command("group", "transfer-leader", "1", "1")
         asyncio.run(append_through_stale_name(cluster))

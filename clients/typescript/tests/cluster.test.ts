@@ -209,14 +209,20 @@ test("open streams leave the previous cluster key", async (context) => {
   }
 });
 
-test("an untrusted certificate is named as the cause", async () => {
-  await using other = new Client({ ...cluster.clientOptions, tls: {}, timeoutMs: 1500 });
-  const expected = { name: "NotStoredError", message: /certificate/ };
-  await Promise.all([
-    assert.rejects(other.append(tenant, ["a"]), expected),
-    assert.rejects(other.tail({ [tenant]: 0 }).next(), expected),
-  ]);
-});
+/** A call names a certificate only if a handshake has ended within its timeout, so a failed `check` gets a longer one. */
+async function runWithRisingTimeout(check: (timeoutMs: number) => Promise<void>): Promise<void> {
+  await check(1500).catch(() => check(20_000));
+}
+
+test("an untrusted certificate is named as the cause", () =>
+  runWithRisingTimeout(async (timeoutMs) => {
+    await using other = new Client({ ...cluster.clientOptions, tls: {}, timeoutMs });
+    const expected = { name: "NotStoredError", message: /certificate/ };
+    await Promise.all([
+      assert.rejects(other.append(tenant, ["a"]), expected),
+      assert.rejects(other.tail({ [tenant]: 0 }).next(), expected),
+    ]);
+  }));
 
 test("a certificate for another IP address is refused", async (context) => {
   const nodePort = Number(cluster.clientOptions.endpoints[0]?.split(":")[1]);
@@ -224,8 +230,10 @@ test("a certificate for another IP address is refused", async (context) => {
   context.after(() => proxy.close());
   await once(proxy.listen(0, "127.0.0.2"), "listening");
   const endpoints = [`127.0.0.2:${(proxy.address() as AddressInfo).port}`];
-  await using other = new Client({ ...cluster.clientOptions, endpoints, timeoutMs: 1500 });
-  await assert.rejects(other.append(tenant, ["a"]), /127.0.0.2 is not in the cert/);
+  await runWithRisingTimeout(async (timeoutMs) => {
+    await using other = new Client({ ...cluster.clientOptions, endpoints, timeoutMs });
+    await assert.rejects(other.append(tenant, ["a"]), /127.0.0.2 is not in the cert/);
+  });
 });
 
 test("calls and tails leave a frozen leader", async () => {

@@ -5,22 +5,24 @@ import { once } from "node:events";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
-import { Client, type ClientOptions } from "fairlog";
+import { Client } from "fairlog";
 import { LocalCluster } from "../tools/local-cluster.js";
 
 /**
- * Returns a client whose first append has failed with `expectedMessage`.
- * On a busy machine, that append can end before the wrong node has answered.
+ * Returns a client whose first append has failed with `expectedMessage`, and its tenant.
+ * On a busy machine, that append can end before the wrong node has answered, or reach another leader.
  */
-async function createRefusedClient(options: ClientOptions, tenant: string, expectedMessage: RegExp): Promise<Client> {
+async function createRefusedClient(cluster: LocalCluster, expectedMessage: RegExp): Promise<[Client, string]> {
   let message = "";
   for (let clientCount = 0; clientCount < 30; clientCount++) {
-    const client = new Client(options);
+    const tenant = await cluster.createTenant();
+    await cluster.runCommand("group", "transfer-leader", "1", "1");
+    const client = new Client({ ...cluster.clientOptions, endpoints: cluster.clientOptions.endpoints.slice(0, 1) });
     message = await client.append(tenant, ["first"], { timeoutMs: 700 }).then(
-      () => assert.fail("the append through the wrong address succeeded"),
+      () => "the append through the wrong address succeeded",
       (error: unknown) => String(error),
     );
-    if (expectedMessage.test(message)) return client;
+    if (expectedMessage.test(message)) return [client, tenant];
     await client.close();
   }
   assert.fail(`last error = ${message}, expected ${expectedMessage}`);
@@ -29,8 +31,6 @@ async function createRefusedClient(options: ClientOptions, tenant: string, expec
 test("a connection to the wrong node is replaced", async (context) => {
   const cluster = await LocalCluster.start("--groups", "1");
   context.after(() => cluster.stop());
-  const tenant = await cluster.createTenant();
-  await cluster.runCommand("group", "transfer-leader", "1", "1");
 
   const { endpoints } = cluster.clientOptions;
   let targetIndex = 1;
@@ -47,8 +47,8 @@ test("a connection to the wrong node is replaced", async (context) => {
     `127.0.0.1:${(proxy.address() as AddressInfo).port}`,
   );
 
-  const options = { ...cluster.clientOptions, endpoints: endpoints.slice(0, 1) };
-  await using client = await createRefusedClient(options, tenant, /leads to node 2, expected node 1/);
+  const [refusedClient, tenant] = await createRefusedClient(cluster, /leads to node 2, expected node 1/);
+  await using client = refusedClient;
   targetIndex = 0;
   await client.append(tenant, ["second"]);
   assert.deepEqual(
