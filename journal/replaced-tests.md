@@ -837,7 +837,7 @@ The fourth still requires that every reservation is released, and the fifth now 
 
 ## A second reading of the SDKs' tests
 
-The verdicts are model-labelled, by a model that wrote none of the first three changes. No other model has checked the last four.
+The verdicts are model-labelled, by a model that wrote none of the first three changes. No other model has checked the last six.
 
 | Test | Verdict or change |
 |---|---|
@@ -847,6 +847,8 @@ The verdicts are model-labelled, by a model that wrote none of the first three c
 | The two positions in Python and TypeScript | They expect [two probes](bugs/writer-checks-one-of-two-positions.md#a-later-epoch-of-another-log) before the same positions and outcomes. The Go mocks refuse an unknown epoch, as a node does |
 | "close destroys a socket that is not connected yet" | It holds the socket in a lookup of its own, because the SDK now resolves names first. It also collects garbage before `close` |
 | The refused retries in Python and TypeScript | An attempt of 1 s expired in 1 of 8 runs under load and pauses. Only the case without an answer keeps it, and refuses every later attempt. The assertions are the same |
+| The connection to the wrong node, in Python and TypeScript | Under pauses, its first append was stored once, probably by another leader. Such a setup is now repeated in a new tenant. The same refusal and records are required |
+| The three tests of a refused certificate | A call whose 1.5 or 2 s end before a handshake is repeated with 20 s. The same error is required |
 | Tests of a `Tail` or a Go `Consume` without tenants | They select all tenants explicitly. The assertions are the same |
 
 ## Scripts whose setup the default shards outdated
