@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/server/directgrpc"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
@@ -86,7 +87,7 @@ func (s *Server) admitCaller(ctx context.Context, header callHeader, c *caller, 
 		return nil, failure
 	}
 	if failure == nil {
-		c.callHolder.Store(c.account)
+		c.callHolder.Store(c.account.GetHolder(tenantlimit.Calls))
 	}
 	c.context.Context, c.context.caller = ctx, c
 	return &c.context, nil
@@ -111,8 +112,29 @@ func (c *caller) finish() {
 	c.chargeUnstartedCall(time.Duration(c.unpaidWork.Swap(0)))
 	c.connection.removeCall(c)
 	if holder := c.callHolder.Swap(nil); holder != nil {
-		holder.Release(tenantlimit.Calls, 1)
+		holder.Release(1)
 	}
+}
+
+// replaceReservation releases the call's reservation of tenantlimit.Calls, in favor of the one that holder has just made.
+func (c *caller) replaceReservation(holder *fairpool.Holder) {
+	if previous := c.callHolder.Load(); previous != nil && c.callHolder.CompareAndSwap(previous, holder) {
+		previous.Release(1)
+	} else { // The call has ended, or is not counted.
+		holder.Release(1)
+	}
+}
+
+// chargeTail moves the call of a tenant's Tail to a part of its own, so that open tails never cause the refusal of an append.
+func (c *caller) chargeTail() *fairlogv1.Failure {
+	if c.account.IsShared() {
+		return nil
+	}
+	holder, failure := c.account.TryAcquireTailCall()
+	if failure == nil {
+		c.replaceReservation(holder)
+	}
+	return failure
 }
 
 // payForCall makes the caller's account the payer of its connection, and stops that connection while the account is
@@ -162,18 +184,14 @@ func (s *Server) selectWaitEnd(source *connection) <-chan struct{} {
 // not wait for that tenant's processor time, so the call does.
 func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.Failure {
 	c := getCaller(ctx)
-	if previous := c.account; previous.IsShared() {
+	if c.account.IsShared() {
 		c.addAllowance(callAllowance, 0)
 		account := s.limiter.GetAccount(tenantID)
 		if failure := account.TryAcquire(tenantlimit.Calls, 1); failure != nil {
 			c.countRefusal(account, failure)
 			return failure
 		}
-		if c.callHolder.CompareAndSwap(previous, account) {
-			previous.Release(tenantlimit.Calls, 1)
-		} else { // The call has ended, or is not counted.
-			account.Release(tenantlimit.Calls, 1)
-		}
+		c.replaceReservation(account.GetHolder(tenantlimit.Calls))
 		c.account = account
 		account.AwaitWork(ctx.Done(), tenantlimit.CallWork)
 	}

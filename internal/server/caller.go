@@ -11,6 +11,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
+	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/directgrpc"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
@@ -30,7 +31,7 @@ type caller struct {
 	// account pays for the call: the token's, or the tenant's once a token for all tenants has named one.
 	account *tenantlimit.Account
 	// callHolder has the call's reservation of tenantlimit.Calls, if there is one.
-	callHolder atomic.Pointer[tenantlimit.Account]
+	callHolder atomic.Pointer[fairpool.Holder]
 	listIndex  int // In connection.calls, whose mutex protects it.
 	mayForward bool
 	watchOnly  bool               // A node's Tail that only waits for records.
@@ -56,7 +57,7 @@ type caller struct {
 // hasHeadroom reports whether the accounts of the call and of its token are far from their limits of calls and connections.
 func (c *caller) hasHeadroom() bool {
 	holder := c.callHolder.Load()
-	return holder != nil && holder.GetHolder(tenantlimit.Calls).HasHeadroom() &&
+	return holder != nil && holder.HasHeadroom() &&
 		c.server.limiter.GetAccount(c.TenantID).GetHolder(tenantlimit.Connections).HasHeadroom()
 }
 

@@ -43,3 +43,26 @@ func TestTenantAtItsPartOfTheCallsIsReported(t *testing.T) {
 		return isCounted
 	})
 }
+
+func TestTailsLeaveCallsForTheirTenantsAppends(t *testing.T) {
+	const maxCallCount = 64
+	for _, isAdmin := range []bool{false, true} {
+		f := startFixture(t, func(options *Options) { options.MaxCalls = maxCallCount })
+		ctx := f.admin
+		if !isAdmin {
+			ctx = f.withToken(f.createToken("alpha", "append", "read").Token)
+		}
+		must(f.leader.log.Append(ctx, newAppend("alpha", "before", "x")))
+		var err error
+		for tailCount := 0; err == nil; tailCount++ {
+			if tailCount > maxCallCount/4 {
+				t.Fatalf("%d tails are open, expected at most a quarter of %d calls", tailCount, maxCallCount)
+			}
+			_, err = openTail(ctx, f.leader.log, "alpha").Recv()
+		}
+		f.expectRefusal("a tail", err, fairlogv1.Reason_THROTTLED)
+		if _, err := f.leader.log.Append(ctx, newAppend("alpha", "after", "x")); err != nil {
+			t.Errorf("an append beside tails with isAdmin = %t has failed: %v", isAdmin, err)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func TestBulkAppendWaitsForMemoryUntilItsDeadline(t *testing.T) {
 // startGatewayReceive starts a request for tenant 2 with a token for all tenants.
 func startGatewayReceive(t *testing.T, g *tenantlimit.Limiter) *requestReceiver {
 	c := &caller{Claims: new(auth.Claims), server: &Server{stopping: t.Context(), limiter: g}}
-	c.callHolder.Store(g.GetAccount(2))
+	c.callHolder.Store(g.GetAccount(2).GetHolder(tenantlimit.Calls))
 	return c.startReceive(func(*fairlogv1.Failure) {})
 }
 

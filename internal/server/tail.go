@@ -124,6 +124,9 @@ func (s *Server) runTail(ctx context.Context, request *fairlogv1.TailRequest, ou
 			}
 		}
 	}
+	if failure := c.chargeTail(); failure != nil {
+		return newStatusError(failure)
+	}
 	if failure := c.account.TryAcquire(tenantlimit.TailPositions, max(positionCount, 1)); failure != nil {
 		return newStatusError(failure)
 	}

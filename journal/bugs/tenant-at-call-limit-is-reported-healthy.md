@@ -8,6 +8,6 @@
 
 **Fix.** A pool keeps its last refusal, and the node reports `client_limit` with that tenant's name for 20 s. A refused call of an append method counts as one `THROTTLED` attempt.
 
-**Not changed.** A tenant's tails can still take all of its calls, and the SDKs retry a throttled tail without a limit. With several refused tenants, each report names only the last.
+**Not changed.** The SDKs retry a throttled tail without a limit. With several refused tenants, each report names only the last.
 
 **Test.** `TestTenantAtItsPartOfTheCallsIsReported`.

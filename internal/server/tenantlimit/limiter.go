@@ -77,6 +77,8 @@ type Account struct {
 	tenantID uint64 // 0 for the shared account.
 	throttle atomic.Pointer[throttle]
 	holders  [resourceCount]fairpool.Holder
+	// tailCalls is a second part of Calls, for calls that stay open until their client ends them.
+	tailCalls fairpool.Holder
 
 	metadataVersion   atomic.Uint64 // At which weight was computed.
 	weight            atomic.Uint64 // The guaranteed rate.
@@ -115,6 +117,7 @@ func (l *Limiter) newAccount(tenantID uint64) *Account {
 	for resource := range account.holders {
 		account.holders[resource] = fairpool.Holder{Pool: l.pools[resource].Pool, IsShared: tenantID == 0}
 	}
+	account.tailCalls.Pool = l.pools[Calls].Pool
 	return account
 }
 

@@ -101,6 +101,14 @@ func (a *Account) TryAcquire(resource Resource, amount int) *fairlogv1.Failure {
 	return a.refuseResource(resource)
 }
 
+// TryAcquireTailCall reserves one of Calls from the part for the tenant's tails and returns its holder, or returns THROTTLED.
+func (a *Account) TryAcquireTailCall() (*fairpool.Holder, *fairlogv1.Failure) {
+	if a.tailCalls.TryAcquire(1) {
+		return &a.tailCalls, nil
+	}
+	return nil, a.refuseResource(Calls)
+}
+
 // TryGrow turns a reservation of amount, which may be 0, into one of newAmount, or returns THROTTLED.
 func (a *Account) TryGrow(resource Resource, amount, newAmount int) *fairlogv1.Failure {
 	if a.holders[resource].TryGrow(amount, newAmount) {
