@@ -124,11 +124,14 @@ func (c *Coverage) measureGaps(groupID uint32, bounds interval) (gapMs int64) {
 
 // listGaps returns the parts of bounds in which a group's counts can be lost. A node stores its coverage together with its
 // counts, so those are the times that no leader has covered, and the ends of the terms that no leader has recorded.
-// A new group's coverage begins at the start of a minute, and the time before that is no gap.
+// A new group's coverage begins at the start of a minute, and the time before that is no gap, unless a leader's files of it are lost.
 func (c *Coverage) listGaps(groupID uint32, bounds interval) []interval {
 	gaps, intervals := c.terms.listUnrecordedEnds(groupID, bounds), c.intervals[groupID]
-	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 {
-		bounds.start = max(bounds.start, intervals[0].start)
+	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 && bounds.start < intervals[0].start {
+		for _, lost := range c.nodes.listLostIntervals() {
+			gaps = append(gaps, subtractIntervals(interval{max(lost.start, bounds.start), min(lost.end, bounds.end, intervals[0].start)}, nil)...)
+		}
+		bounds.start = intervals[0].start
 	}
 	return append(gaps, subtractIntervals(bounds, intervals)...)
 }

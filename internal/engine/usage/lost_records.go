@@ -63,8 +63,17 @@ func getPeriodInterval(startUnixNano int64) interval {
 
 // RecordLeader records that a replica of this node sees nodeID lead its group in the current period.
 func (r *Recorder) RecordLeader(nodeID uint32) {
-	if len(r.coverage.nodes.leading[nodeID]) == 0 && r.period.StartUnixNano != 0 {
+	if r.period.StartUnixNano == 0 {
+		return
+	}
+	if len(r.coverage.nodes.leading[nodeID]) == 0 {
 		r.coverage.nodes.leading.addInterval(nodeID, getPeriodInterval(r.period.StartUnixNano))
+	}
+	if !r.hasRecordedLeader && r.OnPeriod != nil { // Without a stored period, a crash in the first would equal a loss of files.
+		r.hasRecordedLeader = true
+		first := Period{StartUnixNano: r.period.StartUnixNano}
+		first.Coverage.nodes.leading.addInterval(nodeID, getPeriodInterval(first.StartUnixNano))
+		r.OnPeriod(first)
 	}
 }
 

@@ -49,6 +49,8 @@ type Recorder struct {
 	unmetered     map[uint64]*Counts // Of the appends without a Meter in this period, by tenant ID.
 	coverage      Coverage           // That no period has taken yet.
 
+	hasRecordedLeader bool
+
 	sampleCount int
 	samples     [128]sample
 

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
 )
 
@@ -39,4 +42,35 @@ func TestCrashOfAnObservedLeaderIsAnOutage(t *testing.T) {
 	c.nodes[2].leadGroup(75*time.Second, 2*time.Minute)
 	c.flushNodes()
 	c.expectOutages(false, "14:00 0 false; 14:01 15000 true; ")
+}
+
+// Node 1 leads for two minutes. Only the second has a file, because the first one's copy was on a node that is also lost.
+func TestLostFirstMinuteOfALeaderMakesASummaryIncomplete(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[2].observeLeader(1, 0, 2*time.Minute)
+	c.nodes[1].leadGroup(time.Minute, 2*time.Minute)
+	c.nodes[1].observeLeader(1, time.Minute, 2*time.Minute)
+	c.flushNodes()
+	for _, isSummary := range []bool{false, true} {
+		request := &fairlogv1.GetUsageHistoryRequest{From: timestamppb.New(testStart), Summary: isSummary}
+		query, err := NewQuery(request, 7, testStart.Add(2*time.Minute))
+		c.requireNoError(err)
+		rows := query.CollectPage(t.Context(), []uint32{1, 2}, c.readNodeRecords).Rows
+		if len(rows) != 1 || rows[0].Incomplete != isSummary || rows[0].UnavailableMs != 0 {
+			t.Errorf("summary=%t: rows = %v, expected one without an outage, which is incomplete only as a summary", isSummary, rows)
+		}
+	}
+}
+
+// Node 1 starts at 21 s, leads from 22 s on, and crashes before the end of that period. Node 2 leads again from 28 s on.
+func TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	crashed := usage.Recorder{OnPeriod: c.nodes[1].AddPeriod}
+	crashed.Tick(testStart.Add(21*time.Second).UnixNano(), 20*time.Millisecond)
+	crashed.RecordLeader(2)
+	c.nodes[2].leadGroup(0, 22*time.Second)
+	c.nodes[2].observeLeader(1, 22*time.Second, 24*time.Second)
+	c.nodes[2].leadGroup(28*time.Second, time.Minute)
+	c.flushNodes()
+	c.expectOutages(false, "14:00 6000 true; ")
 }
