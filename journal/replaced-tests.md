@@ -865,3 +865,12 @@ The verdicts are model-labelled, by a model that wrote none of the catch-up's ch
 |---|---|
 | The fixtures of `admission`, `peers` and `logcopy` | As strict: each gained a field or a method whose default changes no existing test |
 | `TestSnapshotsThatQuorumsWaitForShareTheirDiskReads` | Its body is now a function that a test with 9 shards shares, with the same load, limit and assertions. No other model has checked that |
+
+## Review of the five seeds, and of the blocked lookups
+
+The verdicts are model-labelled, by a model that wrote neither change. Each rests on a mutation.
+
+| Test | Verdict |
+|---|---|
+| `TestPaymentsStayFastBesideNeighborsInEveryShardOfASlowDisk` | As strict for its bug: if the shards divide nothing, all five seeds have 72 to 98 ms, and it fails. Unchanged, all five had 14 to 17 ms. **Weaker** in that two seeds may miss by any amount. Not restored, because the open bug decides which seed misses |
+| `TestAppendReturnsToARestartedLeaderWithoutALookup` | As strict for a lookup that the append waits for: it fails without `retryNamedNode`. **Weaker** for a lookup that nothing waits for, which it cannot tell from a late one |

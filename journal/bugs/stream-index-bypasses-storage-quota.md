@@ -15,3 +15,6 @@ A run whose entries have partly expired may never be merged, so the estimate omi
 `tenant get` and the balancer still show and use the size of the log alone. Keys count toward no limit, as documented.
 
 **Tests.** `TestStreamIndexIsLimitedByTheQuota`, `TestEstimateOfStreamBytesFollowsTheFilesAndTheHorizon`.
+
+**Second test.** Another model wrote 500,000 records with streams, partly at 2c5a5ba7, and read each replica's estimate from the refusal. After the upgrade, crashes, a catch-up and two moves, it was between 80% and 109% of 35 bytes a record.
+The upgrade step named too small a quota: a floor has a backup, so a stream takes 70 bytes, and entries outlast `key_retention` by up to a quarter. The refusal also advised a trim, which frees no floor. Both texts are corrected.

@@ -206,7 +206,7 @@ func (t *tenant) checkSpace(op *operation) *fairlogv1.Failure {
 		// The index has a limit of its own, because a trim does not shrink it before the keys expire.
 		if indexBytes := t.getApplied().EstimateStreamIndexBytes(t.set.keys, t.logID); indexBytes >= quota {
 			return fairlogv1.NewRefusal(fairlogv1.Reason_QUOTA_EXCEEDED, "the stream index of tenant %q has %d bytes, and its storage_quota is %d: "+
-				"raise the quota, or trim and wait for key_retention", t.record.Name, indexBytes, quota)
+				"raise the quota. A trim frees the entries of records after key_retention, but not those of streams", t.record.Name, indexBytes, quota)
 		}
 	}
 	return nil
