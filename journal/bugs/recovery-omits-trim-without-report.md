@@ -10,6 +10,9 @@ the cluster was at format version 4, or the tenant had since moved to a group th
 **Fix.** The survivor keeps the omitted trims in its checkpoint, by tenant ID, and adds them to its own reports. The replicated fields are gone.
 A trim leaves the list once the tenant's log on that node has it.
 
-**Cost.** Only the node that has omitted a trim lists it. Below format version 5, a move's source is retained without its unapplied entries, as in 2c5a5ba7, so those trims are not listed.
+**Cost.** Only the node that has omitted a trim lists it.
+
+**Both at once.** Below format version 5, a move's source is retained without its unapplied entries, as in 2c5a5ba7, so its trims were skipped and still not listed.
+They are now listed up to the retained log's end, because later offsets can be given to other records.
 
 **Tests.** `TestRecoveryListsAnOmittedTrimDuringAnUpgrade`, `TestRecoveryListsAnOmittedTrimOfAMovesSource`.

@@ -12,5 +12,7 @@ Every other tenant [adopted that epoch](second-recovery-discards-archived-epoch.
 **Rejected.** Deleting the mark. A delayed request could remove that of a later deletion, and a recovery needs it to explain the erased segments.
 
 **Left.** `restore --before-recovery` refuses such a tenant, because it cannot tell which earlier states the erasure has damaged.
+No fix has been built. Ignoring the mark would return a partly erased history as a complete one. An exact fix records the erased tenant's last epoch in the mark, and permits only later states.
+`TestStateBeforeALaterRecoveryOfARevivedTenantIsComplete` is expected to fail for that.
 
 **Test.** `TestRecoveryAdoptsTheArchivedEpochOfARevivedTenant`.

@@ -63,6 +63,10 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 			continue
 		}
 		kind, subject := reader.ReadUvarint(), reader.ReadUvarint()
+		if kind == commandTrim && s.skipsLog(subject) {
+			s.omitRetainedTrim(indexes.Retained[subject], readBoundary(&reader).Offset)
+			continue
+		}
 		if s.skipsLog(subject) && changesLog(kind) && skipFields(&reader, kind) {
 			continue
 		}
@@ -134,6 +138,13 @@ func (s *State) Apply(indexes *Indexes, index, term uint64, payload []byte, scan
 
 // skipsLog reports whether a recovery has removed the log logID before it applies the remaining entries.
 func (s *State) skipsLog(logID uint64) bool { return s.KeepsLogs && s.Logs[logID] == nil }
+
+// omitRetainedTrim records a trim of a log that a recovery has retained without its unapplied entries. log can be nil.
+func (s *State) omitRetainedTrim(log *DetachedLog, offset uint64) {
+	if log != nil && min(offset, log.EndOffset) > log.Start.Offset { // Later offsets can be given to other records.
+		s.OmittedTrimOffsets[log.TenantID] = max(s.OmittedTrimOffsets[log.TenantID], min(offset, log.EndOffset))
+	}
+}
 
 // changesLog reports whether the subject of a command of kind is the ID of an existing log.
 func changesLog(kind uint64) bool {

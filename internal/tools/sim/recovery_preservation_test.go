@@ -113,22 +113,29 @@ func TestRecoveryListsAnOmittedTrimDuringAnUpgrade(t *testing.T) {
 
 // The tenant has moved to a group that another node rebuilds.
 func TestRecoveryListsAnOmittedTrimOfAMovesSource(t *testing.T) {
-	runMoveLoss(t, func(s *script) {
-		s.recoversBesideDownNodes = true
-		survivor := s.getTenantLeader()
-		s.dropSelectedMessages(survivor, sourceGroupID, func(message *replica.Message) bool { return len(message.Entries) > 0 })
-		s.trimAt(survivor, 2)
-		s.advance(100 * time.Millisecond)
-		survivor.setIsolated(true)
-		s.dropSelectedMessages(survivor, sourceGroupID, func(*replica.Message) bool { return false })
-		s.advance(3 * time.Second)
-		s.loseMovedTenantsGroups(survivor)
-		s.recoverGroupOn(survivor, sourceGroupID)
-		s.expectOmittedChange(survivor, &fairlogv1.OmittedChange{TrimOffset: 2})
-		s.recoverLostGroups()
-		s.advance(5 * time.Second)
-		s.expectRecoveredLog(0, 3)
-	})
+	t.Parallel()
+	for _, formatVersion := range []uint32{metadata.FormatVersion4, metadata.MaxFormatVersion} {
+		t.Run(fmt.Sprint("formatVersion=", formatVersion), func(t *testing.T) {
+			runMoveLoss(t, func(s *script) {
+				s.recoversBesideDownNodes = true
+				survivor := s.getTenantLeader()
+				s.dropSelectedMessages(survivor, sourceGroupID, func(message *replica.Message) bool { return len(message.Entries) > 0 })
+				s.trimAt(survivor, 2)
+				s.advance(100 * time.Millisecond)
+				survivor.setIsolated(true)
+				s.dropSelectedMessages(survivor, sourceGroupID, func(*replica.Message) bool { return false })
+				s.advance(3 * time.Second)
+				s.loseMovedTenantsGroups(survivor)
+				survivor.setFormatVersion(formatVersion)
+				s.recoverGroupOn(survivor, sourceGroupID)
+				s.expectOmittedChange(survivor, &fairlogv1.OmittedChange{TrimOffset: 2})
+				survivor.setFormatVersion(metadata.MaxFormatVersion)
+				s.recoverLostGroups()
+				s.advance(5 * time.Second)
+				s.expectRecoveredLog(0, 3)
+			})
+		})
+	}
 }
 
 func TestRecoveryGivesAFollowersUncommittedTenantNoArchiveOfAnother(t *testing.T) {
