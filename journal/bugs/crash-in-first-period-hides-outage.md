@@ -10,4 +10,4 @@
 
 **Not changed.** That period takes up to 3 s to reach the disk of its copy. If the node crashes before then, the outage in that period is still missing, although the row is `incomplete`. One real run with a crash 1 s after the start showed that.
 
-**Test.** `TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage`.
+**Tests.** `TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage`. `TestCrashOfALeaderBeforeItsFirstFileIsAnOutage` is expected to fail.

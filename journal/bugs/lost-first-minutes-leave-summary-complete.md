@@ -10,4 +10,4 @@
 
 **Not changed.** Those counts are still lost, because copies are not made again. If every replica's files of the first minutes are lost, or they precede format version 5, nothing distinguishes the group from a new one.
 
-**Test.** `TestLostFirstMinuteOfALeaderMakesASummaryIncomplete`.
+**Tests.** `TestLostFirstMinuteOfALeaderMakesASummaryIncomplete`. `TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete` is expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // observeLeader records that leaderNodeID leads from start to end after testStart.
@@ -73,4 +74,30 @@ func TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage(t *testing.T) {
 	c.nodes[2].leadGroup(28*time.Second, time.Minute)
 	c.flushNodes()
 	c.expectOutages(false, "14:00 6000 true; ")
+}
+
+// As above, but node 1 crashes before its first period has reached a disk.
+func TestCrashOfALeaderBeforeItsFirstFileIsAnOutage(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[2].leadGroup(0, 22*time.Second)
+	c.nodes[2].observeLeader(1, 22*time.Second, 24*time.Second)
+	c.nodes[2].leadGroup(28*time.Second, time.Minute)
+	c.flushNodes()
+	rows, _ := c.queryAllPages(7, false)
+	if len(rows) != 1 || !rows[0].Incomplete {
+		t.Fatalf("rows = %v, expected one that is incomplete", rows)
+	}
+	knownissue.ExpectFailure(t, "crash-in-first-period-hides-outage", rows[0].UnavailableMs == 0, "unavailable_ms = 0, expected at least 4000")
+}
+
+// Node 1 leads for two minutes, and no node has a file of the first.
+func TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	c.nodes[1].leadGroup(time.Minute, 2*time.Minute)
+	c.nodes[1].observeLeader(1, time.Minute, 2*time.Minute)
+	c.flushNodes()
+	query, err := NewQuery(&fairlogv1.GetUsageHistoryRequest{From: timestamppb.New(testStart), Summary: true}, 7, testStart.Add(2*time.Minute))
+	c.requireNoError(err)
+	row := query.CollectPage(t.Context(), []uint32{1}, c.readNodeRecords).Rows[0]
+	knownissue.ExpectFailure(t, "lost-first-minutes-leave-summary-complete", !row.Incomplete, "incomplete = false, expected true")
 }
