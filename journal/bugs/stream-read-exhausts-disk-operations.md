@@ -14,4 +14,7 @@ A limit on all lookups would also have slowed the appends within a share that ha
 **Cost.** Those reads wait on a busy disk: the reader above gets 0.13 MB/s. On an unthrottled disk that other programs loaded, two alternating runs gave 2.5 and 0.8 MB/s, against 3.0 and 2.6 before.
 The same applies to all appends of a tenant that need the disk, during its own flood of retries or mismatches, and for a second after it.
 
-**Tests.** `TestStreamLookupsStayWithinTheDiskBudgetAndDelayNoUrgentOne`, `TestOnlyLookupsThatStoreNothingWaitForTheDiskBudget`.
+**A mistake in the first fix.** It also counted the lookups that expired in the paced queue. In simulator seed 9501735, the only failure of 4,000, the retries of a pipeline then sustained the pacing:
+430 refusals and 2 appends a second, without end. Only lookups that have read the disk count now, and that pipeline ends within 5 s of the faults.
+
+**Tests.** `TestThrottledLookupsDoNotSustainThePacing`, `TestStreamLookupsStayWithinTheDiskBudgetAndDelayNoUrgentOne`, `TestOnlyLookupsThatStoreNothingWaitForTheDiskBudget`.

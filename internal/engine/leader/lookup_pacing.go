@@ -3,6 +3,7 @@ package leader
 import (
 	"time"
 
+	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
 
@@ -35,7 +36,11 @@ func (t *tenant) selectLookupPacing() keyindex.Pacing {
 }
 
 // countLookups adds disk lookups to op. They are unpaid once op has ended without a proposal.
-func (op *operation) countLookups(addedCount int) {
+// Lookups with a failure do not count: one that expires in the queue reads nothing, and its retries would sustain the pacing.
+func (op *operation) countLookups(addedCount int, failure *fairlogv1.Failure) {
+	if failure != nil {
+		return
+	}
 	if op.diskLookupCount += addedCount; op.diskLookupCount > 0 && op.stage == stageEnded {
 		op.tenant.unpaidLookups.addLookups(op.set.loop.Now(), op.diskLookupCount)
 		op.diskLookupCount = 0

@@ -204,7 +204,7 @@ func (op *operation) loadKey(key keyindex.Key, resume func(value keyindex.Value,
 	}
 	expectedStage := op.stage
 	op.tenant.loadKey(key, op.tenant.selectLookupPacing(), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
-		op.countLookups(1)
+		op.countLookups(1, failure)
 		switch {
 		case op.stage != expectedStage:
 		case failure != nil:
@@ -250,7 +250,7 @@ func (op *operation) endUnproposed(answer func()) {
 	if op.stage < stageProposed {
 		op.leavePending(stageEnded)
 		op.unpinStreams()
-		op.countLookups(0)
+		op.countLookups(0, nil)
 		answer()
 		op.unlockKey()
 	}

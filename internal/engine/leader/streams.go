@@ -128,7 +128,7 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 			t.set.keys.GetStreamCache().SetVersion(t.streams.cacheOwner, stream.key, version)
 		}
 		op.chargeLookups(diskLookupCount)
-		op.countLookups(diskLookupCount)
+		op.countLookups(diskLookupCount, failure)
 		for _, op := range waiters {
 			if failure != nil {
 				op.refuse(failure)

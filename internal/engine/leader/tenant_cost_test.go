@@ -120,6 +120,31 @@ func TestOnlyLookupsThatStoreNothingWaitForTheDiskBudget(t *testing.T) {
 	}
 }
 
+func TestThrottledLookupsDoNotSustainThePacing(t *testing.T) {
+	const keyCount, operationRate, retryRate = 5000, 10, 500
+	f := leadertest.New(t, "a")
+	for index := range keyCount {
+		expectOutcome(t, "stored", commitAppend(f, "a", strconv.Itoa(index)))
+	}
+	flushKeys(t, f)
+	f.GetIOScheduler().SetLimits(ioscheduler.Limits{OperationsPerSecond: operationRate})
+	var retries []*attempt
+	for index := range keyCount {
+		retries = append(retries, submitAppend(f, "a", strconv.Itoa(index)))
+		f.Commit()
+		f.Loop.Advance(time.Second / retryRate)
+	}
+	duplicateCount := 0
+	for _, retry := range retries[keyCount-5*retryRate:] { // The burst has ended.
+		if retry.describeOutcome() == "duplicate" {
+			duplicateCount++
+		}
+	}
+	if duplicateCount < 400 {
+		t.Errorf("%d retries have been answered in the last 5 s, expected about 100 a second", duplicateCount)
+	}
+}
+
 func TestConsumersBeyondTheMemoryOfTheGroupAreRefused(t *testing.T) {
 	f := leadertest.New(t, "b", "a")
 	f.MaxConsumerBytes = 400 // Two consumers with names of 128 bytes.
