@@ -736,7 +736,7 @@ A model that wrote none of them read these changes. It ran no mutation, and its 
 | `TestStallsOfAnotherCauseStartNoOverloadNearTheLimit` | Stricter for the start of an overload. No test shows that a true overload ends with payers at 88% of the limit, which the name of the replaced expected failure suggested |
 | `TestStepThatBusyProcessorsCanStoreIsNotRefused` | Stricter: the same load and seed, with a bound on the latency and no refusal |
 | `TestManyRefusalsBeforeAWindowUpdateKeepTheConnection` | Stricter for calls: it checks the statuses, later calls and the released memory. The case of `SETTINGS` frames is gone, as its row says |
-| `TestImportsOfThreeLeadersShareByWeight` | **Weaker,** as its row says. The load and the bound on the imports' part are the original ones. The bound on their spread uses `AllowFailure`, so no spread fails it |
+| `TestImportsOfThreeLeadersShareByWeight` | **Weaker,** as its row says. The load and the bound on the imports' part are the original ones. The bound on their spread uses `ExpectFailure`, so no spread fails it |
 | `TestLowGrantDoesNotCutARetainedShareUnlessTheDiskIsOverloaded` | **Weaker,** as its row says. The test and the reverted change are both later than 858226d1 |
 
 ## Preconditions of the tests of real processes
@@ -764,7 +764,7 @@ A model that wrote none of them read these changes. Its verdicts are model-label
 | `checkNodeCommand` | As strict for a wrong success, and for a wrong message that lasts. **Weaker** for a wrong refusal of `node recover` or `confirm-disk` that ends within a minute |
 | The users of `runInOneTerm` | As strict: a failed check inside a repeated step still fails the test |
 | `TestUsageIsExactUntilItsLeaderCrashes` | Skips half of one check after an extra election. Three runs had none |
-| `TestBinaryPipeOfAFailedProducerStoresNoRecord` | With `AllowFailure`, it no longer reports that its bug is gone |
+| `TestBinaryPipeOfAFailedProducerStoresNoRecord` | With `ExpectFailure`, it no longer reports that its bug is gone |
 | `TestPartsOfATailDivideItsTenants` | Stricter: two more refused queries |
 | `TestConsumeFindsRestoredTenantsAndIgnoresMoves`, `TestTailsFollowATenantWhoseDeletionARecoveryHasLost` | They now start without a stored position, because one needs a put after a restore or a recovery. `TestConsumersOfAnIdleTenantAreRestoredAndErased` checks that refusal |
 

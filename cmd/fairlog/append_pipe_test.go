@@ -100,5 +100,5 @@ func TestBinaryPipeOfAFailedProducerStoresNoRecord(t *testing.T) {
 	t.Parallel()
 	node, runner := startMockCluster(t, mocknode.Options{})
 	runner.readOutput("append payments --binary", "payme")
-	knownissue.AllowFailure(t, "interrupt-stores-partial-line", len(node.GetRecords()) > 0, "records = %q, expected none", node.GetRecords())
+	knownissue.ExpectFailure(t, "interrupt-stores-partial-line", len(node.GetRecords()) > 0, "records = %q, expected none", node.GetRecords())
 }

@@ -57,7 +57,7 @@ func TestReceiveBufferOfAConnectionFitsItsMemory(t *testing.T) {
 	if bufferBytes == 0 {
 		t.Fatal("the leader has no connection")
 	}
-	knownissue.AllowFailure(t, "socket-buffers-outside-memory-limit", bufferBytes > connectionBytes,
+	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", bufferBytes > connectionBytes,
 		"receive buffer = %d bytes, expected at most %d", bufferBytes, connectionBytes)
 }
 

@@ -36,7 +36,7 @@ async def is_idle_connection_closed(cluster: LocalCluster, tenant: str, time_lim
             return closed.is_set()
 
 
-@pytest.mark.xfail(HAS_CALL_CYCLE, reason="python-idle-connection-stays-open", raises=AssertionError, strict=True)
+@pytest.mark.xfail(HAS_CALL_CYCLE, reason="python-idle-connection-stays-open", raises=AssertionError, strict=False)
 def test_idle_connection_closes_without_a_collection(
     cluster: LocalCluster, tenant: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

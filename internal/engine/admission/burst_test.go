@@ -45,7 +45,7 @@ func TestBurstOf60MillisecondsOfAShareStaysFast(t *testing.T) {
 		c.runFor(4 * time.Second)
 		payments.expectLatency(t, maxP99)
 		if actual := payer.getWorstP99(); s.isExpectedToFail {
-			knownissue.AllowFailure(t, "bursts-within-a-share-wait", actual >= maxP99, "the bursts' worst p99 of a second = %v, expected under %v", actual, maxP99)
+			knownissue.ExpectFailure(t, "bursts-within-a-share-wait", actual >= maxP99, "the bursts' worst p99 of a second = %v, expected under %v", actual, maxP99)
 		}
 		payer.expectLatency(t, maxP99)
 	})

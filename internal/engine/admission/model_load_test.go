@@ -251,7 +251,7 @@ func (p *population) expectLatency(t *testing.T, maxP99 time.Duration) {
 func (p *population) expectLatencyMiss(t *testing.T, slug string, maxP99 time.Duration) {
 	t.Helper()
 	p.expectLatency(t, admission.MaxQueueTime)
-	knownissue.AllowFailure(t, slug, p.getWorstP99() >= maxP99, "worst p99 of a second = %v, expected under %v", p.getWorstP99(), maxP99)
+	knownissue.ExpectFailure(t, slug, p.getWorstP99() >= maxP99, "worst p99 of a second = %v, expected under %v", p.getWorstP99(), maxP99)
 }
 
 func (p *population) expectGoodput(t *testing.T, minGoodput float64) {

@@ -41,6 +41,6 @@ func TestPaymentsAreNotRefusedBesideFloodsWhileTheCapacityVaries(t *testing.T) {
 	if floodRate < 10e6 {
 		t.Errorf("goodput of the floods = %.1f MB/s, expected at least 10", floodRate/1e6)
 	}
-	knownissue.AllowFailure(t, "separate-machines-miss-latency", refusalCount > 0,
+	knownissue.ExpectFailure(t, "separate-machines-miss-latency", refusalCount > 0,
 		"%d payments were refused while floods got %.0f MB/s, expected none", refusalCount, floodRate/1e6)
 }

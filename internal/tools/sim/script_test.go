@@ -292,7 +292,7 @@ func (s *script) runMeasured(duration time.Duration) (peak shard.Audit) {
 
 func (s *script) assertLatency(condition bool, format string, arguments ...any) {
 	if s.latencyBugSlug != "" {
-		knownissue.AllowFailure(s.t, s.latencyBugSlug, !condition, format, arguments...)
+		knownissue.ExpectFailure(s.t, s.latencyBugSlug, !condition, format, arguments...)
 	}
 	s.assertTrue(condition, format, arguments...)
 }

@@ -84,7 +84,7 @@ func TestImportsOfThreeLeadersShareByWeight(t *testing.T) {
 	sizes.groupCount, sizes.shardCounts, sizes.diskBandwidth, sizes.storage.SegmentBytes = 12, []int{9}, 30e6, 8<<20
 	var importBytes []int
 	runScriptWith(t, sizes, func(s *script) { importBytes, _ = s.measureImportsAndFloods(2 * time.Second) })
-	knownissue.AllowFailure(t, "imports-of-different-leaders-converge-slowly", !isWithinFactor(importBytes, 2),
+	knownissue.ExpectFailure(t, "imports-of-different-leaders-converge-slowly", !isWithinFactor(importBytes, 2),
 		"the imports stored %d bytes, expected within a factor of 2", importBytes)
 }
 

@@ -55,7 +55,7 @@ func TestMoveOnEquallySlowDisksCausesOneHandoffAtAnotherSeed(t *testing.T) {
 	runScriptWith(t, makeSlowMoveSettings(), func(s *script) {
 		s.random = newRandom(13)
 		handoffCount := s.countHandoffsOfMove()
-		knownissue.AllowFailure(t, "move-on-slow-disks-moves-leaders", handoffCount > 1, "handoffCount = %d, expected at most 1", handoffCount)
+		knownissue.ExpectFailure(t, "move-on-slow-disks-moves-leaders", handoffCount > 1, "handoffCount = %d, expected at most 1", handoffCount)
 	})
 }
 
