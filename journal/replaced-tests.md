@@ -837,7 +837,7 @@ The fourth still requires that every reservation is released, and the fifth now 
 
 ## A second reading of the SDKs' tests
 
-The verdicts are model-labelled, by a model that wrote none of the first three changes. No other model has checked the last six.
+The verdicts are model-labelled, by a model that wrote none of the first three changes. Another model found the changes for the wrong node and the refused certificates as strict. None has checked the other four.
 
 | Test | Verdict or change |
 |---|---|

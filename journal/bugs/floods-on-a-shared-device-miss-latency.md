@@ -10,7 +10,7 @@
 | `flood-growing`, `floods-together`, on modelled disks | 27.3 in the worst second; 30 to 78 in the first second on 8 cores |
 | `slow-disk`, `bursts` | Unknown. The first failed its last three full runs, on an earlier engine, and neither has a final run |
 
-**Cause.** The device stalls for all of its nodes at once, and floods give way too late: see [shared-device.md](../shared-device.md). The first second of floods is in [processor-isolation.md](../processor-isolation.md).
+**Cause.** The device stalls for all of its nodes at once, and floods give way too late: see [shared-device.md](../../journal/shared-device.md). The first second of floods is in [processor-isolation.md](../processor-isolation.md).
 
 **Fix.** None was tried on these workloads. [Credit](credits-refilled-by-commits.md) and [the probes](admission-model-fails-at-other-seeds.md) have changed since, and the workloads have not been run again.
 
