@@ -10,6 +10,7 @@ Each shard also downloaded and kept one block of any size.
 **Fix.** The cache makes room at each arrival too. A block above 1 MiB waits, without a slot, for a budget of all shards, and leaves a full cache once it has answered a read. The same runs peak at 232 and 222 MiB, and take the same time.
 
 **Cost.** A repeated read of an append that exceeds its shard's part of the cache downloads it again. At 256 MiB a node downloads one append of 16 MiB at a time.
+From a mock bucket of 30 MB/s for each request, 32 such reads thus took 19 s, where 2c5a5ba7 took 3 to 5 s. A read that waits for over 5 s gets `THROTTLED`, and the SDK repeats it.
 
 **Limit.** A block whose reads have all timed out stays for their retry, so each shard can keep one for 5 s.
 

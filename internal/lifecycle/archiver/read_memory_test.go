@@ -1,9 +1,11 @@
 package archiver
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
@@ -68,5 +70,35 @@ func TestBlocksOfConcurrentReadsStayWithinTheMemoryOfTheNode(t *testing.T) {
 				t.Errorf("%d answers and up to %d blocks in memory, expected %d and at most %d", answeredCount, peakCount, tenantCount, maxCount)
 			}
 		})
+	}
+}
+
+// The downloads of one shard can hold the budget for longer than readTimeout.
+func TestReadThatTimesOutBehindAnotherShardsDownloadsRefusesNoOtherRead(t *testing.T) {
+	const memoryBytes = 2 << 20
+	for _, isBucketSilent := range []bool{false, true} {
+		a, block := putBlock(t, 3<<20)
+		loop := eventloop.NewManual()
+		config := Config{Loop: loop, Options: Options{MemoryBytes: memoryBytes}}
+		config.First = NewService(config)
+		waiting := NewService(config)
+		waiting.archive = a
+		waiting.largeDownloadBudget.Reserve(loop, memoryBytes, func() {})
+		var readErr error
+		r := waiting.getReader(new(groupstate.Log))
+		r.requests = []*readRequest{{deadline: readTimeout, done: func(_ *reader, _ *cachedBlock, err error) { readErr = err }}}
+		r.awaitBlock(r.requests[0], r.loadBlock(block))
+		loop.Advance(readTimeout - time.Second)
+		if !isBucketSilent {
+			var small archive.Block
+			config.First.archive, small = putBlock(t, 10)
+			config.First.getReader(new(groupstate.Log)).loadBlock(small)
+		}
+		loop.Advance(time.Second)
+		waiting.expireReaders(loop.Now())
+		loop.RunUntilIdle()
+		if isAdmitted := waiting.reads.admitRead(loop.Now()); !errors.Is(readErr, errTimeout) || isAdmitted == isBucketSilent {
+			t.Errorf("isBucketSilent=%t: error = %v and isAdmitted=%t, expected a timeout and %t", isBucketSilent, readErr, isAdmitted, !isBucketSilent)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -23,7 +24,8 @@ type readSet struct {
 	runningCount int
 	blockBytes   int // Of the cached blocks, and of those on their way.
 
-	jobEndedAt time.Duration
+	// jobEndedAt is a time.Duration of all shards, because a large download waits for those of the others.
+	jobEndedAt *atomic.Int64
 	// nextStalledReadAt is 0 unless a read has timed out while no job ended. The reads that would wait for the bucket
 	// are then refused at once, because they hold the node's read slots. One is let through at this time.
 	nextStalledReadAt time.Duration
@@ -179,7 +181,8 @@ func (s *Service) startReadJobs() {
 		var err error
 		s.config.Loop.Go(func() { err = job.work() }, func() {
 			r.runningCount, set.runningCount, r.usedAt = r.runningCount-weight, set.runningCount-weight, s.config.Loop.Now()
-			if set.jobEndedAt, set.nextStalledReadAt = r.usedAt, 0; err != nil {
+			set.jobEndedAt.Store(int64(r.usedAt))
+			if set.nextStalledReadAt = 0; err != nil {
 				s.recordError(err)
 			}
 			if job.done(err); job.isLarge() {
@@ -197,7 +200,7 @@ func (s *Service) expireReaders(now time.Duration) {
 	}
 	for _, r := range s.reads.readers {
 		for len(r.requests) > 0 && now >= r.requests[0].deadline {
-			if s.reads.nextStalledReadAt == 0 && now >= s.reads.jobEndedAt+readTimeout {
+			if s.reads.nextStalledReadAt == 0 && now >= time.Duration(s.reads.jobEndedAt.Load())+readTimeout {
 				s.reads.nextStalledReadAt = now + stalledReadInterval
 			}
 			r.answerRequest(r.requests[0], nil, errTimeout)

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -141,10 +142,10 @@ func NewService(config Config) *Service {
 	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	s := &Service{config: config, shardLink: shardLink{uploadDivisor: 1, readDivisor: 1}}
 	s.largeAppendBudget, s.largeDownloadBudget = memorybudget.New(config.MemoryBytes/2), memorybudget.New(config.MemoryBytes)
-	s.largeVerificationBudget = memorybudget.New(config.MemoryBytes)
+	s.largeVerificationBudget, s.reads.jobEndedAt = memorybudget.New(config.MemoryBytes), new(atomic.Int64)
 	if config.First != nil {
 		s.largeAppendBudget, s.largeDownloadBudget = config.First.largeAppendBudget, config.First.largeDownloadBudget
-		s.largeVerificationBudget = config.First.largeVerificationBudget
+		s.largeVerificationBudget, s.reads.jobEndedAt = config.First.largeVerificationBudget, config.First.reads.jobEndedAt
 		config.First.others = append(config.First.others, s)
 	}
 	return s
