@@ -855,7 +855,15 @@ The verdicts are model-labelled, by a model that wrote none of the first three c
 
 | Script | Change |
 |---|---|
-| `trim-of-large-records-frees-nothing`, `compaction-cannot-end-full-disk` | They measured only the first shard's `offset-index`. They now sum the directories of all shards, with the same limits. Nobody else has checked that |
+| `trim-of-large-records-frees-nothing`, `compaction-cannot-end-full-disk` | They measured only the first shard's `offset-index`. They now sum the directories of all shards, with the same limits |
+| `sealed-move-starved`, `metadata-outage-strands-sealed-tenant`, `sealed-move-copies-all-keys-again` | They took any failure of a `CheckDeletion` with a timeout of 25 ms for a move's last round |
+
+A model that wrote neither change has run them. Its verdicts are model-labelled.
+
+| Scripts | Verdict |
+|---|---|
+| The first two | As strict: each still waits until the measured files hold its records, so a wrong pattern fails the setup. Both pass |
+| The other three | The timeout found the last round in 7 of 7 runs, but any slow answer would end the wait early, and the script would then pass without its trigger. They now poll every node with `fairlog-no-forward: 1`, for `TENANT_MOVING`. All three pass, and report their bugs in 77f9a9b |
 
 ## Catch-up on limited disks
 
