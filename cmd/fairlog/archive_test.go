@@ -250,9 +250,11 @@ func hidePacks(t *testing.T, address string) (restorePacks func()) {
 func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
 	t.Parallel()
 	address := "file://" + t.TempDir()
-	c := startArchivingCluster(t, 3, address, segmentInterval)
+	// The large records get segments at once. The small one stays in a pack, which hidePacks requires.
+	kept, later := strings.Repeat("k", 1<<20)+"\n", strings.Repeat("l", 1<<20)+"\n"
+	c := startArchivingCluster(t, 3, address, packInterval)
 	c.checkCommand("tenant create payments", "", 0, "")
-	c.checkCommand("append payments", "kept\n", 0, "")
+	c.checkCommand("append payments", kept, 0, "")
 	c.waitForEviction("payments")
 	c.applyToNodes(c.Terminate, 3)
 	c.checkCommand("append payments", "discarded\n", 0, "")
@@ -262,12 +264,12 @@ func TestRestoreHasTheRecordsThatARecoveryDiscarded(t *testing.T) {
 	restorePacks := hidePacks(t, address)
 	c.waitForOutput("node recover 3 --accept-data-loss --allow-single-voter", "payments")
 	restorePacks()
-	c.checkCommand("append payments", "later\n", 0, "")
+	c.checkCommand("append payments", later, 0, "")
 	c.waitForEviction("payments")
 	c.waitForUploads()
-	c.checkStdout("read payments", "kept\nlater\n")
+	c.checkStdout("read payments", kept+later)
 
-	for flag, expected := range map[string]string{"": "kept\nlater\n", "--before-recovery": "kept\ndiscarded\n"} {
+	for flag, expected := range map[string]string{"": kept + later, "--before-recovery": kept + "discarded\n"} {
 		restored := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
 		restored.checkCommand("restore "+flag+" --archive-url "+address, "", 0, "")
 		restored.checkStdout("read payments", expected)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -19,13 +18,18 @@ func TestClientThatReadsNoAcknowledgementIsNotRead(t *testing.T) {
 		}
 		sent := make(chan struct{}, frameCount)
 		f.pendingWindows = make([]int, frameCount)
+		// The server handles each frame before the next, so that the library's writer is the goroutine that blocks on the socket.
+		// If a flush task did, the library would also fill the output buffer.
+		endTime := time.Now().Add(time.Millisecond)
 		go func() {
 			for range frameCount {
 				must(0, f.framer.WriteSettings())
-				sent <- struct{}{}
+				if sent <- struct{}{}; time.Now().Before(endTime) {
+					time.Sleep(time.Nanosecond)
+				}
 			}
 		}()
-		if synctest.Wait(); len(sent) > bufferedCount {
+		if time.Sleep(time.Until(endTime)); len(sent) > bufferedCount {
 			f.Errorf("sent %d SETTINGS frames without reading, expected at most %d", len(sent), bufferedCount)
 		}
 		f.settle()
