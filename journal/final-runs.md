@@ -36,3 +36,14 @@ The baseline ran with `--send-interval 100us`, today's default. Dragonboat had 3
 - **One node reached 2.0 GiB** in one run of `hollowmere-modelled`, against 0.6 in the other five of both builds. So did one in `unary --variant http`. Neither was traced.
 - **Python's concurrent callers** took 71 to 80 µs for an append, against 43 to 66 in earlier runs on another machine. The two were not run alternately.
 - **`peak`** varied from a p99 of 48 ms to refusals on one host with under 1% steal time. Its slowest appends waited in the client in the two worse runs.
+
+## The main job with format version 5
+
+`hollowmere-modelled.yaml` on tmpfs, alternating with 2c5a5ba7. Every run verified its answers, and refused nothing.
+
+| Commit | p99 | Worst tenant | 2c5a5ba7's p99 | Its worst tenant | Steal time |
+|---|---|---|---|---|---|
+| 7e095cbe | 16.3, 15.3, 15.3 | 17.9, 16.5, 16.6 | 15.6, 15.9, 19.1 | 17.0, 17.4, **20.5** | 8% in the run that missed |
+| 2a50cb7a | 18.6, 14.4, 14.1 | **20.2**, 16.0, 15.3 | 14.8, 15.2, 14.6 | 16.5, 16.9, 16.1 | Up to 16% in the run that missed |
+
+Both series took about 2% more CPU time than 2c5a5ba7. The runs of format version 4 had 14.0, 14.0 and, at 44% steal time, 238, against 16.1, 14.5 and 14.0 for c141ecf.
