@@ -626,7 +626,7 @@ Expected failures that became normal tests with their fixes.
 |---|---|
 | `TestCrashInTheTargetGroupMarksTheRowOfAMovedTenant` | The source also records the move, as its leader now does. It asserts the mark for the summary too |
 | `TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove` | It has the same faults, and now reads every record and appends. The model keeps the appends of a tenant whose lost move the command completes |
-| No row: `TestOnlyPathsToTheSameNodesDivideAWindowAndTheProbes` uses the over-share window instead of the bulk window | Unchecked. The bulk window is now divided by weight, which `TestShardsDivideTheBulkWindowByTheWeightsOfTheirImports` tests |
+| No row: `TestOnlyPathsToTheSameNodesDivideAWindowAndTheProbes` checks the fraction only of the over-share window | Model-labelled, by reading the current test alone: it checks the probes' turns for both windows. The bulk window is now divided by weight, which `TestShardsDivideTheBulkWindowByTheWeightsOfTheirImports` tests |
 | `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords` | It has the same faults, asserts the version, and then appends to every stream |
 | `TestFloorsReplaceExpiredVersions`, which was no expected failure | It expects exactly two entries for each stream instead of one: the floor and its backup |
 
@@ -654,7 +654,7 @@ It also added to the four replacements since 2c5a5ba7 that are marked as weaker:
 |---|---|
 | `TestShortStallsStartNoOverload`, and the expected failure `TestOverloadEndsWhenTheDiskCarriesThePayments` | `TestStallsOfAnotherCauseStartNoOverloadNearTheLimit`: the same load with stalls of 15, 40 and 80 ms. No overload may start at any time, where the old tests looked only at the end |
 | The expected failure `TestStepThatBusyProcessorsCanStoreIsNotRefused` | It now asserts no refusal at the same load and seed. The mark moved to a new test with 1.3 times the load |
-| `TestLowGrantDoesNotCutARetainedShareUnlessTheDiskIsOverloaded` | **Weaker,** and unchecked: its case without an overload is an expected failure, because [its change was reverted](shares-on-throttled-disks.md#reverted-a-retained-share-is-bounded-again). The load and the bound are the same |
+| `TestLowGrantDoesNotCutARetainedShareUnlessTheDiskIsOverloaded` | **Weaker** (model-labelled, by reading the current test alone): its case without an overload is an expected failure, because [its change was reverted](shares-on-throttled-disks.md#reverted-a-retained-share-is-bounded-again). The load and the bound are the same |
 
 A model that wrote neither of the first two changes checked them. Its verdicts are model-labelled.
 The first is stricter, and fails without the condition on the arrival rate. The second is stricter: it also bounds the p99, and has 668 refusals without the least rate.
@@ -837,19 +837,19 @@ The fourth still requires that every reservation is released, and the fifth now 
 
 ## A second reading of the SDKs' tests
 
-The verdicts are model-labelled, by a model that wrote none of the first three changes. Another model found the changes for the wrong node and the refused certificates as strict. None has checked the other four.
+The verdicts are model-labelled, by a model that wrote none of the first three changes. Another model found the changes for the wrong node and the refused certificates as strict. A third judged the other four by reading.
 
 | Test | Verdict or change |
 |---|---|
 | The three tests of a writer's two positions | Stricter: they keep both earlier cases, and also check the outcome |
 | `TestConsumersOfAnIdleTenantAreRestoredAndErased` | As strict. The assertion that it drops was the bug |
 | `TestConsumeFindsRestoredTenantsAndIgnoresMoves`, `TestTailsFollowATenantWhoseDeletionARecoveryHasLost` | As strict about finding the tenants. They no longer start from a restored position, which is now refused |
-| The two positions in Python and TypeScript | They expect [two probes](bugs/writer-checks-one-of-two-positions.md#a-later-epoch-of-another-log) before the same positions and outcomes. The Go mocks refuse an unknown epoch, as a node does |
-| "close destroys a socket that is not connected yet" | It holds the socket in a lookup of its own, because the SDK now resolves names first. It also collects garbage before `close` |
-| The refused retries in Python and TypeScript | An attempt of 1 s expired in 1 of 8 runs under load and pauses. Only the case without an answer keeps it, and refuses every later attempt. The assertions are the same |
+| The two positions in Python and TypeScript | They expect [two probes](bugs/writer-checks-one-of-two-positions.md#a-later-epoch-of-another-log) before the last position. The second replaces the attempt at `3:20` of the case that is stored. The Go mocks refuse an unknown epoch, as a node does. As strict: every request and outcome is still exact |
+| "close destroys a socket that is not connected yet" | It holds the socket in a lookup of its own, because the SDK now resolves names first. It also collects garbage before `close`. As strict: the same output, and the process must exit |
+| The refused retries in Python and TypeScript | An attempt of 1 s expired in 1 of 8 runs under load and pauses. Only the case without an answer keeps it, and refuses every later attempt. The assertions are the same, and run once. Seven cases are as strict. That case is **weaker:** it accepts a retry of the final refusal, which the other two cases with `DISK_FULL` do not |
 | The connection to the wrong node, in Python and TypeScript | Under pauses, its first append was stored once, probably by another leader. Such a setup is now repeated in a new tenant. The same refusal and records are required |
 | The three tests of a refused certificate | A call whose 1.5 or 2 s end before a handshake is repeated with 20 s. The same error is required |
-| Tests of a `Tail` or a Go `Consume` without tenants | They select all tenants explicitly. The assertions are the same |
+| Tests of a `Tail` or a Go `Consume` without tenants | As strict: they select all tenants explicitly, with the same assertions |
 
 ## Scripts whose setup the default shards outdated
 
@@ -872,7 +872,7 @@ The verdicts are model-labelled, by a model that wrote none of the catch-up's ch
 | Test | Verdict |
 |---|---|
 | The fixtures of `admission`, `peers` and `logcopy` | As strict: each gained a field or a method whose default changes no existing test |
-| `TestSnapshotsThatQuorumsWaitForShareTheirDiskReads` | Its body is now a function that a test with 9 shards shares, with the same load, limit and assertions. No other model has checked that |
+| `TestSnapshotsThatQuorumsWaitForShareTheirDiskReads` | As strict, by another model's reading: its body is now a function that a test with 9 shards shares, with the same load, limit of 12 s and assertions |
 
 ## Review of the five seeds, and of the blocked lookups
 
@@ -885,11 +885,11 @@ The verdicts are model-labelled, by a model that wrote neither change. Each rest
 
 ## Two failures under load and pauses
 
-Each failed once in 8 minutes, and neither showed a defect of the product. No other model has checked these changes.
+Each failed once in 8 minutes, and neither showed a defect of the product. The verdicts are model-labelled, by a model that wrote neither change.
 
-| Test | Cause | Change |
+| Test | Cause | Change and verdict |
 |---|---|---|
-| `TestRestoreHasTheRecordsThatARecoveryDiscarded` | After 2.4 s, the record to be discarded was in a segment, from which the recovery correctly took it. A delay of 4 s reproduces that | It stays in a pack for 120 s. The other two records have 1 MiB, so they still leave the disks. The assertions are the same |
-| `TestClientThatReadsNoAcknowledgementIsNotRead` | By reading: if a flush task blocks on the socket instead of the library's writer, the 48 KiB of the output buffer fill too. That gave 6,594 frames against a bound of 2,000 | Each frame is handled before the next, so the writer blocks. The bound is the same, and the test still fails without the pacing |
+| `TestRestoreHasTheRecordsThatARecoveryDiscarded` | After 2.4 s, the record to be discarded was in a segment, from which the recovery correctly took it. A delay of 4 s reproduces that | It stays in a pack for 120 s. The other two records have 1 MiB, so they still leave the disks. As strict, by reading: the same faults and exact contents, and no step is repeated |
+| `TestClientThatReadsNoAcknowledgementIsNotRead` | By reading: if a flush task blocks on the socket instead of the library's writer, the 48 KiB of the output buffer fill too. That gave 6,594 frames against a bound of 2,000 | Each frame is handled before the next, so the writer blocks. The bound is the same. As strict for its bug, by a mutation: without the pacing, all 8,000 frames are sent in 10 of 10 runs. **Weaker** for a burst: nothing in it bounds the frames when a flush task blocks |
 
 `knownissue.ExpectFailure` and Python's `xfail` no longer fail a test whose bug does not show. That is **weaker:** only a log line reports a mark that a fix has outdated.
