@@ -8,8 +8,9 @@ Only separate machines can answer:
 1. At the full size, how far are the typical payment and the slowest 1% from what the hardware needs, and in which phase?
 2. Are the machines computing, sending, on disk or waiting?
 3. Why do [earlier runs](separate-machines.md) refuse payments, and copy snapshots to healthy followers?
+4. With TLS, a client for each tenant and a tail, where does the time go before and after the work on catch-up and admission, and does the cluster return to three replicas after faults at its full rate?
 
-The smallest cluster for that has 12 nodes, four generators for the payments and two for their neighbors. The third question needs three nodes and two generators.
+The smallest cluster for that has 12 nodes, four generators for the payments and two for their neighbors. The third question needs three nodes and two generators, and the fourth six generators for the payments.
 
 ## Method
 
