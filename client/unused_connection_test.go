@@ -38,28 +38,47 @@ func TestStreamEndsOnceItsNodeLeadsNoGroupOfTheClient(t *testing.T) {
 }
 
 func TestClientStopsDialingAFormerLeaderThatIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		listeners := map[string]*bufconn.Listener{}
-		cluster := startClusterOn(t, func() (net.Listener, string) {
-			address := string(rune('a'+len(listeners))) + ".invalid:1"
-			listeners[address] = bufconn.Listen(1 << 20)
-			return listeners[address], address
+	calls := map[string]func(context.Context, *client.Client) error{
+		"append": func(ctx context.Context, c *client.Client) error {
+			return <-startAppend(ctx, c, newRequest("a", "during"))
+		},
+		"bulk append": func(ctx context.Context, c *client.Client) error {
+			request := newRequest("a", "during")
+			request.Bulk = true
+			return <-startAppend(ctx, c, request)
+		},
+		"read": func(ctx context.Context, c *client.Client) error {
+			_, err := c.Read(ctx, client.ReadRequest{Tenant: "a"})
+			return err
+		},
+	}
+	for name, sendCall := range calls {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { checkDialsEndAfterCall(t, sendCall) })
 		})
-		var dialCount atomic.Int32
-		dial := func(ctx context.Context, address string) (net.Conn, error) {
-			dialCount.Add(1)
-			return listeners[address].DialContext(ctx)
-		}
-		c := cluster.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}})
-		synctest.Wait()
-		cluster.nodes[1].server.Stop()
-		finished := startAppend(newContext(t), c, newRequest("a", "during"))
-		time.Sleep(100 * time.Millisecond)
-		cluster.setLeader(1, 2)
-		requireNoError(t, <-finished)
-		time.Sleep(time.Minute)
-		expected := dialCount.Load()
-		time.Sleep(time.Minute)
-		requireEqual(t, "dials", dialCount.Load(), expected)
+	}
+}
+
+// checkDialsEndAfterCall stops the leader of tenant a, and names its successor while sendCall runs.
+func checkDialsEndAfterCall(t *testing.T, sendCall func(context.Context, *client.Client) error) {
+	listeners := map[string]*bufconn.Listener{}
+	cluster := startClusterOn(t, func() (net.Listener, string) {
+		address := string(rune('a'+len(listeners))) + ".invalid:1"
+		listeners[address] = bufconn.Listen(1 << 20)
+		return listeners[address], address
 	})
+	var dialCount atomic.Int32
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return listeners[address].DialContext(ctx)
+	}
+	c := cluster.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}})
+	synctest.Wait()
+	cluster.nodes[1].server.Stop()
+	time.AfterFunc(100*time.Millisecond, func() { cluster.setLeader(1, 2) })
+	requireNoError(t, sendCall(newContext(t), c))
+	time.Sleep(time.Minute)
+	expected := dialCount.Load()
+	time.Sleep(time.Minute)
+	requireEqual(t, "dials", dialCount.Load(), expected)
 }

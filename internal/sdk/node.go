@@ -131,6 +131,9 @@ func (c *Client) getConnection(node *node, lane lane) (*grpc.ClientConn, error) 
 			return nil, fmt.Errorf("connect to %q: %w", node.address, err)
 		}
 		node.connections[lane] = connection
+		if lane != laneLookup {
+			go c.watchConnection(node, lane, connection)
+		}
 	}
 	return node.connections[lane], nil
 }

@@ -27,3 +27,21 @@ func (c *Client) closeUnusedStreams() {
 func (n *node) closeFailedConnection(lane lane) {
 	n.closeConnection(lane, func(connection *grpc.ClientConn) bool { return connection.GetState() == connectivity.TransientFailure })
 }
+
+// watchConnection calls closeFailedConnection for a connection that fails to connect while no probe waits for it,
+// whichever call has caused its first dial. The delay lets the calls that waited for that dial return its error.
+func (c *Client) watchConnection(node *node, lane lane, connection *grpc.ClientConn) {
+	for state := connection.GetState(); state != connectivity.Shutdown && c.ctx.Err() == nil; state = connection.GetState() {
+		if state != connectivity.TransientFailure {
+			connection.WaitForStateChange(c.ctx, state)
+			continue
+		}
+		c.sleep(lookupIdleTimeout)
+		c.lock()
+		isProbing := node.isProbing
+		c.mutex.Unlock()
+		if !isProbing {
+			node.closeFailedConnection(lane)
+		}
+	}
+}
