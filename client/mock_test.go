@@ -106,14 +106,29 @@ func startCluster(t testing.TB) *mockCluster {
 
 // startMemoryCluster uses no sockets, so it can run under synctest. Its clients need the returned Config.
 func startMemoryCluster(t testing.TB) (*mockCluster, client.Config) {
-	listeners := map[string]*bufconn.Listener{}
+	return new(memoryNetwork).startCluster(t)
+}
+
+// memoryNetwork has the newest listener of each address.
+type memoryNetwork struct{ listeners sync.Map }
+
+func (n *memoryNetwork) openListener(address string) net.Listener {
+	listener := bufconn.Listen(1 << 20)
+	n.listeners.Store(address, listener)
+	return listener
+}
+
+// startCluster is startMemoryCluster for a test that restarts a node.
+func (n *memoryNetwork) startCluster(t testing.TB) (*mockCluster, client.Config) {
+	listenerCount := 0
 	m := startClusterOn(t, func() (net.Listener, string) {
-		address := fmt.Sprintf("node%d.invalid:1", len(listeners))
-		listeners[address] = bufconn.Listen(1 << 20)
-		return listeners[address], address
+		address := fmt.Sprintf("node%d.invalid:1", listenerCount)
+		listenerCount++
+		return n.openListener(address), address
 	})
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
-		return listeners[address].DialContext(ctx)
+		listener, _ := n.listeners.Load(address)
+		return listener.(*bufconn.Listener).DialContext(ctx)
 	}
 	return m, client.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}}
 }

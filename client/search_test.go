@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -93,20 +94,25 @@ func TestAppendFindsTheSuccessorOfAStoppedLeaderWithoutALookup(t *testing.T) {
 }
 
 func TestAppendReturnsToARestartedLeaderWithoutALookup(t *testing.T) {
-	cluster := startCluster(t)
-	c := cluster.newClient(client.Config{SilenceTimeout: time.Minute})
-	requireAppend(t, c, "a", "before")
-	restarted := cluster.nodes[1]
-	for round := range 2 {
-		restarted.server.Stop()
-		cluster.setLeader(1, 2)
-		requireAppend(t, c, "a", fmt.Sprint("during-", round))
-		restarted.startServer(listenLocally(t, restarted.address))
-		cluster.setLeader(1, 1)
-		cluster.update(func() { cluster.blocksLookups = true }) // A count would include late lookups of the previous search.
-		requireAppend(t, c, "a", fmt.Sprint("after-", round))
-		cluster.update(func() { cluster.blocksLookups = false })
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var network memoryNetwork
+		cluster, config := network.startCluster(t)
+		c := cluster.newClient(config)
+		requireAppend(t, c, "a", "before")
+		restarted := cluster.nodes[1]
+		for round := range 2 {
+			restarted.server.Stop()
+			cluster.setLeader(1, 2)
+			requireAppend(t, c, "a", fmt.Sprint("during-", round))
+			time.Sleep(time.Minute) // Ends the search's probe of the stopped node, and its redials.
+			lookupCount := cluster.getEventCount("GetRoutes")
+			restarted.startServer(network.openListener(restarted.address))
+			cluster.setLeader(1, 1)
+			requireAppend(t, c, "a", fmt.Sprint("after-", round))
+			time.Sleep(time.Second) // The count includes a lookup that the append does not wait for.
+			requireEqual(t, "lookups", cluster.getEventCount("GetRoutes"), lookupCount)
+		}
+	})
 }
 
 func TestReplicasThatRefuseStreamsAreNotDialedInALoop(t *testing.T) {
