@@ -177,28 +177,26 @@ func (l *link) releaseBatch(batch *writeBatch) {
 
 // waitForConnection dials if the link has no connection, and returns nil if that fails. A connection
 // that the peer dials ends the wait too, because a name lookup can take many seconds.
+// A dial that is left over from such a wait says nothing about the peer now, so another follows it.
 func (l *link) waitForConnection() *connection {
-	if c := l.getConnection(); c != nil {
-		return c
-	}
-	if t := l.transport; l.dialDone == nil || isClosed(l.dialDone) {
-		done := make(chan struct{})
-		l.dialDone = done
-		t.goroutines.Go(func() {
-			defer close(done)
-			if target := t.chooseTarget(l.nodeID, l.class); target.address != "" {
-				_, _ = t.dialConnection(target)
-			}
-		})
-	}
-	for {
+	for hasDialed := false; ; {
+		isDialing := l.dialDone != nil && !isClosed(l.dialDone)
+		if c := l.getConnection(); c != nil || hasDialed && !isDialing {
+			return c
+		}
+		if t := l.transport; !isDialing {
+			done := make(chan struct{})
+			l.dialDone, hasDialed = done, true
+			t.goroutines.Go(func() {
+				defer close(done)
+				if target := t.chooseTarget(l.nodeID, l.class); target.address != "" {
+					_, _ = t.dialConnection(target)
+				}
+			})
+		}
 		select {
 		case <-l.dialDone:
-			return l.getConnection()
 		case <-l.attached:
-			if c := l.getConnection(); c != nil {
-				return c
-			}
 		}
 	}
 }

@@ -93,6 +93,34 @@ func TestSlowNameLookupIsNeededOnce(t *testing.T) {
 	}
 }
 
+func TestFrameIsNotDroppedForADialThatPrecedesTheLastConnection(t *testing.T) {
+	t.Parallel()
+	lookupStarted, lookupEnd := make(chan struct{}, 1), make(chan struct{})
+	first := startNode(t, 1, func(options *Options) {
+		options.dialer = dialer.New(func(context.Context, string) ([]string, error) {
+			notifyChannel(lookupStarted)
+			<-lookupEnd
+			return nil, net.ErrClosed
+		})
+	})
+	second := startNode(t, 2)
+	first.SetAddress(second.id, "node2.invalid:1")
+	first.sendText(second.id, Live, "before")
+	<-lookupStarted
+	second.SetAddress(first.id, first.address)
+	second.sendText(first.id, Live, "dial")
+	second.waitForFrames(t, 1)
+	second.Close()
+	first.waitUntil(t, "the close", func() bool { return first.getConnectionCount() == 0 })
+
+	restarted := startNode(t, second.id)
+	first.SetAddress(second.id, restarted.address)
+	first.sendText(second.id, Live, "after")
+	time.Sleep(minRedialDelay) // Lets the writer find the first dial still running.
+	close(lookupEnd)
+	restarted.waitForFrames(t, 1)
+}
+
 func TestNodeAtNewAddressIsReachedAndNamed(t *testing.T) {
 	t.Parallel()
 	withTLS := newTLSModifier(t)
