@@ -59,11 +59,12 @@ func TestRevokedHTTPReadOfADroppedPageHasNoEnd(t *testing.T) {
 	f.adminToken = token.Token
 	receive := stalledReads["http"](f, f.leader)
 	f.adminToken = adminToken
-	f.takeResponseBytes(f.leader)()
+	release := f.takeResponseBytes(f.leader) // Otherwise a call that has not yet filled its socket reads the page again.
 	f.abortCallsOfToken(token.TokenId)
 	if _, err := receive(); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("error = %v, expected a body without its last chunk", err)
 	}
+	release()
 	f.waitUntilReleased()
 }
 
