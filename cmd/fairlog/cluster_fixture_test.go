@@ -154,6 +154,7 @@ func (r *commandRunner) runInOneTerm(cluster *localcluster.Cluster, groupID, nod
 	r.t.Helper()
 	r.waitUntil(r.newContext(), fmt.Sprintf("a step within one term of node %d", nodeID), func() bool {
 		r.checkNodeCommand(fmt.Sprintf("group transfer-leader %d %d", groupID, nodeID), 0, "")
+		r.transferOtherGroups(cluster, groupID, nodeID)
 		leaderID, term := r.findLeader(cluster, groupID)
 		if leaderID != nodeID {
 			return false
@@ -162,6 +163,19 @@ func (r *commandRunner) runInOneTerm(cluster *localcluster.Cluster, groupID, nod
 		_, laterTerm := r.findLeader(cluster, groupID)
 		return laterTerm == term
 	})
+}
+
+// transferOtherGroups leaves nodeID the leader of groupID only. With two groups, its balancer would give one away within 2 s.
+func (r *commandRunner) transferOtherGroups(cluster *localcluster.Cluster, groupID, nodeID uint32) {
+	r.t.Helper()
+	status, _ := cluster.GetStatus(r.newContext())
+	for _, node := range status.GetNodes() {
+		for _, replica := range node.Report.GetReplicas() {
+			if node.Id == nodeID && replica.GroupId != groupID && replica.Role == "leader" {
+				r.checkNodeCommand(fmt.Sprint("group transfer-leader ", replica.GroupId), 0, "")
+			}
+		}
+	}
 }
 
 // waitForOutput repeats commandLine until it prints text.
