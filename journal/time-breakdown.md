@@ -9,6 +9,7 @@ Only separate machines can answer:
 2. Are the machines computing, sending, on disk or waiting?
 3. Why do [earlier runs](separate-machines.md) refuse payments, and copy snapshots to healthy followers?
 4. With TLS, a client for each tenant and a tail, where does the time go before and after the work on catch-up and admission, and does the cluster return to three replicas after faults at its full rate?
+5. Where do `dense`, `peak` and `cpu-overload` spend their processors and their slowest 1%, on 32 cores that run nothing else? That needs one machine.
 
 The smallest cluster for that has 12 nodes, four generators for the payments and two for their neighbors. The third question needs three nodes and two generators, and the fourth six generators for the payments.
 
@@ -188,6 +189,57 @@ The first two have 12 nodes, 300,000 payments a second, 450 MB/s of imports and 
 The limit of the first column is the program that only replicates and fsyncs, on the same machine: a p50 of 0.9 ms and a p99 of 3.7. The release has 3.9 and 9.2, which is 4.3 and 2.5 times that.
 The client's queue and admission, which include the waits for the next batch and round, are a third of its typical payment. Replication, with both nodes' queues, is nearly half of the slowest 1%.
 The two modelled columns need at least 2 ms, for a round trip of 1 ms between zones and a flush of 1 ms. Their largest phase is the follower's flush, on a disk that the payments share with imports.
+
+## Fourth table: with TLS and a client for each tenant, at 795034bf
+
+`workloads/main-job-tls.yaml` on 12 nodes and 8 generators of 8 vCPUs: 300,000 payments a second from 2,700 clients, a tail of all of them, 67 MB/s of imports and a slow zone. It is one run, with 40 scored seconds.
+The program that only replicates and fsyncs ran for 20 s directly before and after it. Five of the eight leading nodes had 12 to 25% steal time, and three of the six generators 28 to 45%.
+
+| The limit, ms | p50 | p99 |
+|---|---|---|
+| Two idle round trips of 3 ms and a flush | 6.2 | |
+| That program before the run; the range over generators | 6.7 to 33 | 39 to 111 |
+| After the run, with a slow zone | 7.8 to 22 | 973 to 991 |
+| **The stored payments** | **169** | **5,322** |
+
+| Phase, ms | Typical | Slowest 1% |
+|---|---|---|
+| The generator is late | 3.0 | 17 |
+| The SDK's queue | 7.0 | **5,229** |
+| The way to the leader and back | **39** | 136 |
+| Decoding, the wait for the loop and the key's check | 2.0 | 2.1 |
+| Admission, with the wait for a round | 6.9 | 178 |
+| Replication, both ways | **78** | 91 |
+| The follower's flush | **33** | 41 |
+| The leader's flush, beyond those | 0.3 | 0.2 |
+| Apply and answer | 1.3 | 1.6 |
+
+| Over the eight leaders: median; last, which is also the 90th percentile | |
+|---|---|
+| p50, ms | 222; 1,170 |
+| p99, ms | 5,288; 6,130 |
+
+| Percent of a machine's processors | Leading nodes | Slow nodes | Generators |
+|---|---|---|---|
+| Computing | 21 to 29 | 5 to 8 | 19 to 23 |
+| The program's system calls | 10 to 15 | 3 to 4 | 12 to 16 |
+| Sending: the tunnel and interrupts | 17 to 25 | 7 to 12 | 8 to 13 |
+| Steal time | 0 to 25 | 0 to 30 | 0 to 45 |
+| Idle | 20 to 35 | 48 to 85 | 13 to 54 |
+| Beside those: threads that wait for a processor | 40 to 51 | 0 to 3 | 7 to 32 |
+| Beside those: the disk is busy | 77 to 86 | 12 to 46 | |
+
+7.1% of the payments were refused, the tail received 172,000 of 276,000 records a second, and the imports stored 13 MB/s. No answer was wrong.
+
+**Why the slowest were slowest.** They waited for others. 62% were beyond their share although nobody flooded, and 69% were in the one triple in which both fast nodes had steal time.
+Three feedbacks turned the machines' noise into a collapse:
+
+1. **Admission blamed the payers.** Payers alone on the same machines had 503,626 refusals, and none with `--admission none`, whose p99 was 885 ms.
+2. **The tail left the cache,** because [commits of over 100 ms ended its subscriptions](bugs/tail-falls-behind-slow-commits.md). The nodes then read 794 MB/s, in 30,000 reads a second.
+3. **Followers fell hundreds of MB behind without a fault,** and copied 23 snapshots. Their reads are a part of that rate.
+
+A run with faults at that rate, without TLS and the tail, verified every answer. A zone that was cut off for 12 s gained only 20 to 35 MB/s at each node. When another zone lost power 26 s later, groups committed nothing for 9.2 s.
+Payments were refused until 44 s after that zone's return: 874,000 in all.
 
 ## What stands in the way
 

@@ -58,6 +58,7 @@ type readMode struct {
 	isArchived              bool // An earlier read has shown that it needs the archive.
 	isSingleAttempt         bool // A forwarded read is not repeated until the deadline, and can fail with sdk.LeaderUnknown.
 	isLocalOnly             bool // The read is not forwarded.
+	queueTime               time.Duration
 }
 
 // selectSlot returns archived if the read can wait for the bucket.
@@ -237,7 +238,7 @@ func limitArchiveWait(ctx context.Context, mode readMode) (context.Context, cont
 func (s *Server) readLocally(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
 	query := nodeapi.ReadRequest{
 		TenantID: request.TenantId, LogEpoch: request.LogEpoch, Offset: request.Offset,
-		MaxBytes: int(request.MaxBytes), Tailing: mode.isTailing, SkipsArchive: mode.skipsArchive, ReadAccount: target.account,
+		MaxBytes: int(request.MaxBytes), Tailing: mode.isTailing, QueueTime: mode.queueTime, SkipsArchive: mode.skipsArchive, ReadAccount: target.account,
 	}
 	if request.Since != nil {
 		query.SinceTime = max(int64(request.Since.AsTime().Sub(time.Unix(0, 0))), 1) // Sub saturates.

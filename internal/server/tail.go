@@ -67,6 +67,11 @@ type tailPosition struct {
 	isArchived   bool // The next read goes through the archiveQueue.
 	hasReadToEnd bool // The last read has reached the end of the log, and no subscription has followed it yet.
 	isRetried    bool // The leader has not answered the last read.
+	// readyTime is the start of the next read. The queued positions of a group thus share one read barrier.
+	readyTime time.Time
+	// pagedBytes bounds the pages since readyTime. Up to maxReadBytes they count as one read, so that a busy
+	// tenant is not limited to one page in each round trip between replicas.
+	pagedBytes uint32
 	// mayForward is set if the next read goes through the groupQueues. Any other read is only local.
 	mayForward bool
 	// nextWatchTime is the time until which the position polls, after its leader has refused a watch.
@@ -296,6 +301,11 @@ func (t *tailStream) tryAddToGroupQueue(position *tailPosition) bool {
 }
 
 func (t *tailStream) markReady(position *tailPosition) {
+	position.readyTime, position.pagedBytes = time.Now(), 0
+	t.enqueuePosition(position)
+}
+
+func (t *tailStream) enqueuePosition(position *tailPosition) {
 	t.mutex.Lock()
 	t.ready = append(t.ready, position)
 	t.mutex.Unlock()
@@ -347,7 +357,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	// The read that finds the log's identity is linearizable, so that a replaced leader cannot supply a deleted log.
 	mode := readMode{isTailing: position.logEpoch != 0, skipsArchive: !position.isArchived, isArchived: position.isArchived, isSingleAttempt: true}
-	mode.isLocalOnly = !position.mayForward
+	mode.isLocalOnly, mode.queueTime = !position.mayForward, time.Since(position.readyTime)
 	result, failure := t.server.readPage(t.ctx, request, mode)
 	if mode.isLocalOnly && shouldForward(t.ctx, failure) {
 		position.mayForward = true
@@ -379,8 +389,12 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	}
 	if isBehind {
 		t.readBytes.CompareAndSwap(readBytes, min(2*readBytes, maxReadBytes))
+		queuePosition := t.markReady
+		if position.pagedBytes += request.MaxBytes; position.pagedBytes+t.maxBytes <= maxReadBytes {
+			queuePosition = t.enqueuePosition
+		}
 		// A tail that catches up would otherwise keep its tenant in debt, which delays the tenant's appends.
-		time.AfterFunc(payer.GetRefillTime(pageWork), func() { t.markReady(position) })
+		time.AfterFunc(payer.GetRefillTime(pageWork), func() { queuePosition(position) })
 	} else {
 		position.hasReadToEnd = true
 		t.watchPosition(position)

@@ -43,6 +43,25 @@ func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
 	}
 }
 
+func TestTailReportsHowLongEachPositionWasQueued(t *testing.T) {
+	const firstReadTime = 20 * time.Millisecond
+	queueTimes, openedAt := make(chan time.Duration, 2), time.Now()
+	f := startFixtureWithReadHook(t, func(_ *fixture, request nodeapi.ReadRequest, _ func(nodeapi.ReadResult, *fairlogv1.Failure)) bool {
+		select {
+		case queueTimes <- request.QueueTime:
+			time.Sleep(firstReadTime)
+		default:
+		}
+		return false
+	})
+	ctx := grpcmetadata.AppendToOutgoingContext(f.admin, "fairlog-no-forward", "1")
+	must(f.leader.log.Tail(ctx, &fairlogv1.TailRequest{HeartbeatIntervalMs: 10_000, Positions: []*fairlogv1.TailPosition{{Tenant: "alpha"}, {Tenant: "beta"}}}))
+	<-queueTimes
+	if actual := <-queueTimes; actual < firstReadTime || actual > time.Since(openedAt) {
+		t.Errorf("QueueTime behind one read = %v, expected from %v to the test's age of %v", actual, firstReadTime, time.Since(openedAt))
+	}
+}
+
 func TestWatchesOfOtherNodesLeaveHalfOfTheCalls(t *testing.T) {
 	f := startFixture(t)
 	if failure := f.getLeaderAccount("beta").TryAcquire(tenantlimit.Calls, f.leader.getCapacity(tenantlimit.Calls)/2+1); failure != nil {

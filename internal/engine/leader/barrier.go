@@ -1,16 +1,20 @@
 package leader
 
 import (
+	"math"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/fifo"
 )
 
+// neverConfirmed precedes every time at which a read can have been queued.
+const neverConfirmed = time.Duration(math.MinInt64 / 2)
+
 // barrier waits for a read round, and for index to be applied.
 type barrier struct {
 	round, index uint64
-	deadline     time.Duration
+	requestedAt  time.Duration
 	done         func(*fairlogv1.Failure)
 }
 
@@ -39,7 +43,7 @@ func (leadership *Leadership) ConfirmProposals(done func(*fairlogv1.Failure)) {
 }
 
 func (leadership *Leadership) makeBarrier(index uint64, done func(*fairlogv1.Failure)) barrier {
-	return barrier{round: leadership.log.RequestReadRound(), index: index, deadline: leadership.set.loop.Now() + commitTimeout, done: done}
+	return barrier{requestedAt: leadership.set.loop.Now(), round: leadership.log.RequestReadRound(), index: index, done: done}
 }
 
 func (leadership *Leadership) countBarriers() int {
@@ -52,13 +56,17 @@ func (leadership *Leadership) advanceBarriers() {
 		leadership.log.StartReadRound()
 		confirmedRound, appliedIndex := leadership.log.GetConfirmedReadRound(), leadership.log.GetAppliedIndex()
 		hasReleased = leadership.releaseBarriers(nil, func(waiting *barrier) bool {
-			return waiting.round <= confirmedRound && waiting.index <= appliedIndex
+			if waiting.round > confirmedRound {
+				return false
+			}
+			leadership.confirmedAt = max(leadership.confirmedAt, waiting.requestedAt)
+			return waiting.index <= appliedIndex
 		})
 	}
 }
 
 func (leadership *Leadership) expireBarriers(now time.Duration) {
-	isExpired := func(waiting *barrier) bool { return now >= waiting.deadline }
+	isExpired := func(waiting *barrier) bool { return now >= waiting.requestedAt+commitTimeout }
 	if leadership.readBarriers.hasDue(isExpired) || leadership.proposalBarriers.hasDue(isExpired) {
 		failure := fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE,
 			"group %d could not confirm its state within %v", leadership.groupID, commitTimeout)

@@ -93,8 +93,9 @@ func (leadership *Leadership) ProposeEntry() bool {
 		return false
 	}
 	next.buffer = bufferpool.AllocateUnfilled(next.draft.GetSizeBytes(), next.draft)
+	next.proposedAt = leadership.set.loop.Now()
 	leadership.log.Propose(next.buffer.Data, next.buffer, &next.draft.Scan)
-	next.index, next.proposedAt = leadership.log.GetLastIndex(), leadership.set.loop.Now()
+	next.index = leadership.log.GetLastIndex()
 	leadership.credits.RecordProposal(next.proposedAt, next.index)
 	leadership.proposals = append(leadership.proposals, next.proposal)
 	next.proposal = leadership.set.allocateProposal()
@@ -114,7 +115,7 @@ func (leadership *Leadership) HandleApplied(index uint64) {
 	}
 	applied := fifo.PopFirst(&leadership.proposals)
 	applied.buffer.Fill()
-	leadership.unconfirmedTailDeadline = applied.proposedAt + maxUnconfirmedTailTime
+	leadership.confirmedAt = max(leadership.confirmedAt, applied.proposedAt)
 	leadership.set.rounds.recordCommit(applied.proposedAt)
 	for batch := range slices.Chunk(applied.operations, cpucache.BatchSize) {
 		prefetchOperations(batch)

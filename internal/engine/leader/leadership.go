@@ -64,7 +64,9 @@ type Leadership struct {
 	// Both are in the order of their rounds, indexes and deadlines.
 	readBarriers, proposalBarriers barrierQueue
 
-	startedAt, unconfirmedTailDeadline time.Duration // See maxUnconfirmedTailTime.
+	startedAt time.Duration
+	// confirmedAt is the start of the last proposal or read round that a quorum has answered, or neverConfirmed.
+	confirmedAt time.Duration
 
 	consumerMemory consumerMemory
 
@@ -81,7 +83,7 @@ type Leadership struct {
 func (s *Set) StartLeadership(groupID uint32, log Log, group Group, state *groupstate.State) *Leadership {
 	leadership := &Leadership{
 		set: s, groupID: groupID, log: log, group: group, state: state,
-		tenantsByLog: map[uint64]*tenant{}, inactiveTargets: map[uint64]uint64{}, locks: newLockTable(), startedAt: s.loop.Now(),
+		tenantsByLog: map[uint64]*tenant{}, inactiveTargets: map[uint64]uint64{}, locks: newLockTable(), startedAt: s.loop.Now(), confirmedAt: neverConfirmed,
 	}
 	leadership.startClock()
 	leadership.startCoverage()

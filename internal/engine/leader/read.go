@@ -77,15 +77,16 @@ func (t *tenant) refuseOffset(offset uint64, log *groupstate.Log) *fairlogv1.Fai
 	return failure
 }
 
-// maxUnconfirmedTailTime is how long after the proposal of a committed entry a tail needs no read barrier. A new leader
+// maxUnconfirmedTailTime is how long after Leadership.confirmedAt a tail needs no read barrier. A new leader
 // waits as long before it confirms a deletion.
 const maxUnconfirmedTailTime = 100 * time.Millisecond
 
 // Read implements nodeapi.Shard.
 func (s *Set) Read(request nodeapi.ReadRequest, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
 	runQuery(s, request.TenantID, done, func(t *tenant, done func(nodeapi.ReadResult, *fairlogv1.Failure)) {
-		hasLedRecently := s.loop.Now() < t.leadership.unconfirmedTailDeadline
-		if request.Tailing && hasLedRecently && request.Offset < t.getApplied().EndOffset {
+		confirmationAge := s.loop.Now() - t.leadership.confirmedAt
+		hasLedRecently := confirmationAge < maxUnconfirmedTailTime
+		if confirmationAge < request.QueueTime || request.Tailing && hasLedRecently && request.Offset < t.getApplied().EndOffset {
 			t.readApplied(request, done)
 			return
 		}

@@ -42,7 +42,7 @@ func (s *Set) Subscribe(request nodeapi.SubscribeRequest, subscriber nodeapi.Sub
 
 // mayDeliver reports whether a tailing Read would be routed to t, and would need no read barrier.
 func (t *tenant) mayDeliver(now time.Duration) bool {
-	return now < t.leadership.unconfirmedTailDeadline && t.set.findRoutedTenant(t.record.Id) == t
+	return t.leadership.confirmedAt > now-maxUnconfirmedTailTime && t.set.findRoutedTenant(t.record.Id) == t
 }
 
 // deliverBacklog reports whether subscriber has accepted the appends from request.Offset to the end of the log.

@@ -207,6 +207,9 @@ type ReadRequest struct {
 	MaxBytes  int   // Of stored appends. Only the first append can exceed it.
 	// Tailing may skip the read barrier where the result has records. They are committed, but may not be the newest.
 	Tailing bool
+	// QueueTime is how long the read has waited at this node before the call. A proposal or a barrier that has started and
+	// been confirmed since then replaces its own barrier. It requires a read by Offset.
+	QueueTime time.Duration
 	// SkipsArchive makes a read that needs the archive fail at once with ArchiveSkipped.
 	SkipsArchive bool
 	ReadAccount  ReadAccount // May be nil.

@@ -210,6 +210,9 @@ func (r *readScheduler) planRead(request *readRequest) {
 		s.ioScheduler.Charge(r.getPriority(request), files.indexCost)
 		request.chargeFlow(files.indexCost)
 		request.batches = batches
+		if r == &s.reads && !request.isScrub && len(batches) > 0 && !isCompacted(batches[0].fragments[0].position) {
+			s.recordLaggingReader()
+		}
 		if !r.awaitSort(request) && !s.joinScan(request, func() { r.planRead(request) }) {
 			s.recordUnsortedRead(batches)
 			r.startPlannedRead(request)

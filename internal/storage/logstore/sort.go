@@ -13,6 +13,8 @@ const (
 	maxSortCount = 2
 	// maxHeldRunCount bounds the WAL's memory that the sorts of all Siblings hold. Their runs start at different positions.
 	maxHeldRunCount = maxSortCount + 1
+	// readerCacheTime is how long a tenant's read of the WAL's files extends the cache.
+	readerCacheTime = 10 * time.Second
 )
 
 // sortState tracks the open run: the newest appends, which are still in the WAL's cache. A full run is sorted,
@@ -29,6 +31,9 @@ type sortState struct {
 	runningCount int
 	// isAllExpiring is set while retention is about to trim every new append, so that the cache is not needed.
 	isAllExpiring bool
+	// hasLaggingReaders is set until readerDeadline.
+	hasLaggingReaders bool
+	readerDeadline    time.Duration
 	// behindUntil is the end of a period, after a skipped run, in which older runs are not compacted either.
 	behindUntil time.Duration
 }
@@ -72,7 +77,26 @@ func (s *Store) addToRun(sealed *table, hasLastingAppends bool) {
 func (s *Store) updateCacheRetention() {
 	runBytes := int(s.sorting.runBytes)
 	s.options.WAL.SetCacheLimit(s.sorting.runningCount*runBytes + runBytes*3/2)
-	s.options.WAL.KeepCache(s.sorting.runningCount > 0 || s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
+	s.options.WAL.KeepCache(s.sorting.runningCount > 0 || s.sorting.hasLaggingReaders || s.sorting.duePosition != 0 && !s.sorting.isAllExpiring)
+}
+
+// recordLaggingReader keeps even expiring appends in the cache for readerCacheTime. A reader that has fallen behind the
+// cache then takes a disk operation for each of the appends that it has missed, but not for later ones.
+func (s *Store) recordLaggingReader() {
+	if s.sorting.readerDeadline = s.loop.Now() + readerCacheTime; !s.sorting.hasLaggingReaders {
+		s.checkLaggingReaders()
+	}
+}
+
+func (s *Store) checkLaggingReaders() {
+	if s.isClosed {
+		return
+	}
+	remainingTime := s.sorting.readerDeadline - s.loop.Now()
+	if s.sorting.hasLaggingReaders = remainingTime > 0; s.sorting.hasLaggingReaders {
+		s.loop.After(remainingTime, s.checkLaggingReaders)
+	}
+	s.updateCacheRetention()
 }
 
 // startNextRun ends the open run, if there is one, and opens one at position.

@@ -263,6 +263,23 @@ func TestNewLogsKeepTheCacheOnlyIfTheirAppendsLast(t *testing.T) {
 	}
 }
 
+func TestExpiringAppendsStayCachedWhileAReaderLags(t *testing.T) {
+	const roundCount = 20
+	h := newHarness(t, 1, 1<<20, 50, 0)
+	h.store.SetRetentionSource(func(uint64) (time.Duration, uint64) { return 10 * time.Second, 0 })
+	for index, step := range []struct {
+		delay    time.Duration
+		expected bool
+	}{{0, false}, {0, true}, {readerCacheTime, false}} {
+		h.loop.Advance(step.delay)
+		offset := h.logs[0].end.Offset
+		h.writeSteadily(roundCount, 1000)
+		if actual := h.countReads(".wal", func() { _, _ = h.readLog(0, offset, 1) }) == 0; actual != step.expected {
+			t.Errorf("step %d: the append of %d rounds ago is cached = %v, expected %v", index, roundCount, actual, step.expected)
+		}
+	}
+}
+
 func TestSmallReadPassesALargeOneThatWaitsForItsReservation(t *testing.T) {
 	h := newHarness(t, 1, 1<<20, 50, 0)
 	h.writeSteadily(50, 1000)

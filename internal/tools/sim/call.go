@@ -98,13 +98,20 @@ func (s *simulation) sendRead(r route, t *tenant, request nodeapi.ReadRequest, d
 	s.callEngine(r, call{name: "read"}, func(p *process, finish func(*fairlogv1.Failure)) {
 		floor, isGone := t.getBounds(), t.isGone
 		request.LogEpoch = cmp.Or(request.LogEpoch, p.getLogEpoch(t))
-		p.getShard().Read(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
-			if answer = result; isGone && failure == nil {
-				s.fail(checkRead, "node %d served the log of the deleted tenant %d", p.machine.id, t.id)
-			}
-			s.checkReadResult(t, request, floor, result, failure)
-			finish(failure)
-		})
+		startRead := func() {
+			p.getShard().Read(request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
+				if answer = result; isGone && failure == nil {
+					s.fail(checkRead, "node %d served the log of the deleted tenant %d", p.machine.id, t.id)
+				}
+				s.checkReadResult(t, request, floor, result, failure)
+				finish(failure)
+			})
+		}
+		if request.QueueTime == 0 {
+			startRead()
+		} else {
+			p.After(request.QueueTime, startRead)
+		}
 	}, func(failure *fairlogv1.Failure) { done(answer, failure) })
 }
 

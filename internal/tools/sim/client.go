@@ -119,6 +119,9 @@ func (s *simulation) followLog(t *tenant, offset uint64, stepCount int, done fun
 	}
 	r := s.drawRoute(t)
 	request := nodeapi.ReadRequest{Offset: offset, MaxBytes: drawElement(s.random, 1, 2000, 1<<20), Tailing: true}
+	if stepCount%4 == 0 {
+		request.QueueTime = r.timeout / 4
+	}
 	s.sendRead(r, t, request, func(result nodeapi.ReadResult, failure *fairlogv1.Failure) {
 		s.updateRoute(t, r, failure)
 		isResumed, live := false, (*subscription)(nil)

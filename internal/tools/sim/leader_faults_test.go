@@ -47,7 +47,8 @@ func TestReplacedLeaderGivesNoStaleAnswer(t *testing.T) {
 				conditional.hasExpectedOffset, conditional.expectedOffset = true, s.tenant.endOffset+1
 				lookup := &answer{script: s}
 				s.sendKeyQuery(routeTo(s.a), s.tenant, newer.key, false, func(_ *fairlogv1.KeyResponse, failure *fairlogv1.Failure) { lookup.setResult(failure) })
-				answers := []*answer{lookup, s.readFrom(s.a, nodeapi.ReadRequest{MaxBytes: 1 << 20}), s.submitTo(s.a, conditional)}
+				queuedRead := s.readFrom(s.a, nodeapi.ReadRequest{MaxBytes: 1 << 20, QueueTime: 50 * time.Millisecond})
+				answers := []*answer{lookup, s.readFrom(s.a, nodeapi.ReadRequest{MaxBytes: 1 << 20}), queuedRead, s.submitTo(s.a, conditional)}
 				s.advance(5 * time.Millisecond)
 				s.a.process.resumeLoop()
 				s.advance(100 * time.Millisecond)
