@@ -893,3 +893,9 @@ Each failed once in 8 minutes, and neither showed a defect of the product. The v
 | `TestClientThatReadsNoAcknowledgementIsNotRead` | By reading: if a flush task blocks on the socket instead of the library's writer, the 48 KiB of the output buffer fill too. That gave 6,594 frames against a bound of 2,000 | Each frame is handled before the next, so the writer blocks. The bound is the same. As strict for its bug, by a mutation: without the pacing, all 8,000 frames are sent in 10 of 10 runs. **Weaker** for a burst: nothing in it bounds the frames when a flush task blocks |
 
 `knownissue.ExpectFailure` and Python's `xfail` no longer fail a test whose bug does not show. That is **weaker:** only a log line reports a mark that a fix has outdated.
+
+## One scan for all shards
+
+| Test | Why it was wrong | Replacement |
+|---|---|---|
+| `TestUrgentCopyHasExpiringAppendsCompacted` | It expected a whole log in one `ReadInterleaved`, which returns a prefix. A page now ends with the windows of [the shared scan](shared-scan.md) | `TestUrgentCopiesOfExpiringAppendsShareTheirDiskReads` reads each log to its end. It has the same appends, the same comparison with the model, and the same limit of disk reads |

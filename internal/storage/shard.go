@@ -146,7 +146,7 @@ func (s *Shard) openIndexes(manifests shardManifests, siblings *logstore.Sibling
 	logs.OnFatal, keys.OnFatal = s.stopWithError, s.stopWithError
 	keys.MemoryBudgetBytes = store.getKeyMemoryBytes() / uint64(len(store.options.ShardLoops))
 	keys.MemtableKeys = cmp.Or(keys.MemtableKeys, keyindex.ComputeMemtableKeys(int(store.getKeyMemoryBytes()), len(store.options.ShardLoops)))
-	keys.IsSpaceReserved, keys.ShardCount = s.isSpaceReserved, len(store.options.ShardLoops)
+	keys.IsSpaceReserved, keys.ShardCount, keys.LoadCount = s.isSpaceReserved, len(store.options.ShardLoops), &store.keyLoadCount
 	if s.Logs, err = logstore.Open(s.loop, s.ioScheduler, &store.indexReads, s.getIndexPath(logsName), manifests.logs, logs); err != nil {
 		return err
 	}

@@ -108,8 +108,9 @@ type Store struct {
 	space       spaceState
 	erasure     erasureState
 
-	indexReads indexReadMonitor
-	readTimer  *readTimer
+	keyLoadCount atomic.Int64 // See keyindex.Options.LoadCount.
+	indexReads   indexReadMonitor
+	readTimer    *readTimer
 
 	calibrationFile vfs.File // Nil without Options.IsCalibrated.
 }

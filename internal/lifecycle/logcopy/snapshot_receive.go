@@ -14,8 +14,8 @@ import (
 
 const (
 	// A shard copies maxSnapshotCopies snapshots at a time, and maxLogCopies logs of each. One source,
-	// whose disk limits the rate, serves at most half of them.
-	maxSnapshotCopies = 8
+	// whose disk limits the rate, serves at most half of them. Copies that run together share a pass over its unsorted appends.
+	maxSnapshotCopies = 32
 	maxLogCopies      = 4
 	// A snapshot within repeatWindow of its group's previous one may use as many further slots. Were it to
 	// queue behind the other groups, a rebuild would have to outrun the writes of all groups together.
@@ -36,6 +36,7 @@ type incomingSnapshot struct {
 	bootID   uint64 // Of the source.
 	// missingBytes is the size of the records and chunks that this replica lacked when the snapshot was offered.
 	missingBytes    uint64
+	memoryBytes     uint64 // The most that the copy's two pages can take.
 	hasFreedDropped bool
 
 	isStarted     bool
@@ -55,7 +56,7 @@ func (g *Group) OfferSnapshot(snapshot *replica.Snapshot, state *groupstate.Stat
 	g.incoming = &incomingSnapshot{group: g, snapshot: snapshot, state: state, sourceID: sourceID, bootID: bootID}
 	g.offeredIndex = max(g.offeredIndex, snapshot.Index)
 	g.incoming.freeTrimmed()
-	g.incoming.missingBytes = g.incoming.countMissingBytes()
+	g.incoming.countMissingBytes()
 	g.service.startSnapshotCopies()
 	return true
 }
@@ -158,19 +159,17 @@ func (s *incomingSnapshot) freeDropped() {
 	}
 }
 
-func (s *incomingSnapshot) countMissingBytes() (missingBytes uint64) {
+// countMissingBytes sets missingBytes and memoryBytes. A page exceeds fetchRecordBytes only with one append, of one log.
+func (s *incomingSnapshot) countMissingBytes() {
+	var maxLogBytes uint64
 	for logID, log := range s.state.Logs {
-		missingBytes += log.EndByte - min(log.EndByte, max(log.GetLocalStart().Byte, s.group.Store.Logs.GetEndByte(logID)))
+		logBytes := log.EndByte - min(log.EndByte, max(log.GetLocalStart().Byte, s.group.Store.Logs.GetEndByte(logID)))
+		s.missingBytes, maxLogBytes = s.missingBytes+logBytes, max(maxLogBytes, logBytes)
 	}
 	for _, chunk := range s.state.ListStagedChunks() {
-		missingBytes += uint64(chunk.Length)
+		s.missingBytes += uint64(chunk.Length)
 	}
-	return missingBytes
-}
-
-// getMemoryBytes returns the most that the copy's two pages can take.
-func (s *incomingSnapshot) getMemoryBytes() uint64 {
-	return min(s.missingBytes, maxCopyMemoryBytes)
+	s.memoryBytes = min(s.missingBytes, 2*max(maxLogBytes, fetchRecordBytes), maxCopyMemoryBytes)
 }
 
 // startSnapshotCopies starts the waiting snapshots that the node has room for.
@@ -181,7 +180,7 @@ func (s *Service) startSnapshotCopies() {
 			g.incoming.freeDropped()
 		}
 		if g.incoming != nil && g.incoming.isStarted {
-			runningCount, memoryBytes = runningCount+1, memoryBytes+g.incoming.getMemoryBytes()
+			runningCount, memoryBytes = runningCount+1, memoryBytes+g.incoming.memoryBytes
 			countsBySource[metadata.GetNodeID(g.incoming.sourceID)]++
 		}
 	}
@@ -192,7 +191,7 @@ func (s *Service) startSnapshotCopies() {
 			continue
 		}
 		sourceNodeID := metadata.GetNodeID(next.sourceID)
-		if countsBySource[sourceNodeID] >= limit/2 || !s.snapshotMemory.reserveBytes(next.getMemoryBytes()) {
+		if countsBySource[sourceNodeID] >= limit/2 || !s.snapshotMemory.reserveBytes(next.memoryBytes) {
 			continue
 		}
 		runningCount++

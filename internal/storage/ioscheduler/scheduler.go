@@ -13,6 +13,7 @@ package ioscheduler
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,6 +87,8 @@ func (c Cost) getQueuedBytes() int { return max(c.Bytes/max(c.OperationCount, 1)
 // Job is the argument of Submit.
 type Job struct {
 	Cost Cost
+	// IsUrgent says that commits wait for the job. It passes the others of its priority, and neither the window nor the budget delays it.
+	IsUrgent bool
 	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
 	Prepare    func()
 	Work, Done func()
@@ -152,7 +155,12 @@ func (s *Scheduler) Submit(priority Priority, job Job) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	job.submitter = s
-	s.classes[priority].queue = append(s.classes[priority].queue, job)
+	queue := &s.classes[priority].queue
+	index := len(*queue)
+	for job.IsUrgent && index > 0 && !(*queue)[index-1].IsUrgent {
+		index--
+	}
+	*queue = slices.Insert(*queue, index, job)
 	s.startJobs()
 }
 
@@ -237,7 +245,13 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 	for priority := range priorityCount {
 		class, account := &s.classes[priority], &s.budget.accounts[priority]
 		account.isWaiting, account.isSlowed = false, priority == Sort && len(class.queue) > 0 && s.isCongested()
-		if len(class.queue) == 0 || class.runningCount >= maxJobCount || s.isBlockedByWindow(class) {
+		if len(class.queue) == 0 || class.runningCount >= maxJobCount {
+			continue
+		}
+		if class.queue[0].IsUrgent {
+			return priority, now, true
+		}
+		if s.isBlockedByWindow(class) {
 			continue
 		}
 		classStart := max(now, min(class.nextStart, s.busyUntil))

@@ -20,6 +20,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/platform/idmap"
@@ -45,6 +46,8 @@ type Options struct {
 	MemtableKeys int
 	// ShardCount is the number of indexes that share the disk. Default 1.
 	ShardCount int
+	// LoadCount counts the running lookups of all those indexes. By default the index has its own.
+	LoadCount *atomic.Int64
 	// MergeFanout is the minimum ratio of a merge's output to its largest input. Default 8, at least 2.
 	MergeFanout int
 	// MaxRunKeys limits a merge's output, and so its temporary memory and disk space. Default and maximum 2^30.
@@ -58,6 +61,7 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
+	o.LoadCount = cmp.Or(o.LoadCount, new(atomic.Int64))
 	o.MemoryBudgetBytes = cmp.Or(o.MemoryBudgetBytes, 16<<30)
 	fittingKeyCount := 1 << bits.Len64(o.MemoryBudgetBytes/4/memtableBytesPerKey)
 	o.MemtableKeys = max(1, cmp.Or(o.MemtableKeys, min(1<<19, fittingKeyCount)))

@@ -226,9 +226,15 @@ func (q *loadQueue) takeLoad(log *logLoads) loadRequest {
 	return request
 }
 
+// canStartLoad reports whether the shard is within its share of maxConcurrentLoads. While the node has room, a small
+// share is raised, so that one log does not have all of it.
+func (x *Index) canStartLoad(queue *loadQueue) bool {
+	return queue.loadCount < max(maxConcurrentLoads/max(x.options.ShardCount, 1), 1) ||
+		queue.loadCount <= maxLogConcurrentLoads && x.options.LoadCount.Load() < maxConcurrentLoads
+}
+
 func (x *Index) startLoads(queue *loadQueue) {
-	maxLoadCount := max(maxConcurrentLoads/max(x.options.ShardCount, 1), maxLogConcurrentLoads+1) // One log never has all.
-	for queue.loadCount < maxLoadCount && len(queue.waitingLogs) > 0 {
+	for len(queue.waitingLogs) > 0 && x.canStartLoad(queue) {
 		log := queue.waitingLogs[0]
 		log.isWaiting, queue.waitingLogs = false, queue.waitingLogs[1:]
 		if x.failLateLoads(queue, log); len(log.requests) == 0 {
@@ -246,6 +252,7 @@ func (x *Index) startLoad(owner *logLoads, request loadRequest) {
 	candidates := x.acquireCandidates(x.matchedProbes)
 	horizon, reader := log.horizon, x.takeReader()
 	var err error
+	x.options.LoadCount.Add(1)
 	queue.loadCount++
 	owner.loadCount++
 	job := ioscheduler.Job{Cost: ioscheduler.Cost{Bytes: len(candidates) * searchBlocks * blockBytes, OperationCount: len(candidates)}}
@@ -261,6 +268,7 @@ func (x *Index) startLoad(owner *logLoads, request loadRequest) {
 		}
 	}
 	job.Done = func() {
+		x.options.LoadCount.Add(-1)
 		queue.loadCount--
 		owner.loadCount--
 		queue.scheduleLog(owner)

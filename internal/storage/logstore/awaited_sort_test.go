@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"math"
 	"testing"
 	"time"
@@ -57,19 +56,12 @@ func TestUploadOfExpiringAppendsCausesNoCompaction(t *testing.T) {
 	}
 }
 
-func TestUrgentCopyHasExpiringAppendsCompacted(t *testing.T) {
+func TestUrgentCopiesOfExpiringAppendsShareTheirDiskReads(t *testing.T) {
 	h := newScatteredHarness(t, time.Second)
 	h.store.SetCopiesUrgent(true)
 	readCount := h.countReads(".wal", func() {
-		for logID, log := range h.logs {
-			var data []byte
-			h.store.ReadInterleaved([]Range{{LogID: uint64(logID), EndOffset: math.MaxUint64}}, 1<<20, func(result []byte, _ []int, err error) {
-				h.requireNoError(err)
-				data = result
-			})
-			if h.waitUntil(func() bool { return data != nil }); !bytes.Equal(data, log.readAppends(0, math.MaxUint64, 1<<20)) {
-				t.Fatalf("log %d: the read returned other appends than were stored", logID)
-			}
+		for _, whole := range listWholeRanges(scatteredLogCount) {
+			h.verifyInterleaved([]Range{whole}, 1<<20)
 		}
 	})
 	if limit := scatteredLogCount * scatteredRoundCount / 20; readCount > limit {

@@ -75,6 +75,9 @@ type compaction struct {
 	overdueTime int64
 
 	view          wal.CacheView
+	scanReader    scanReader
+	scanPosition  uint64      // Of its last read from the WAL, or noPosition.
+	scan          scanView    // Of the current step.
 	walReader     *wal.Reader // Of the current step.
 	jobBytes      int         // What the current step may still write.
 	files         fileCache
@@ -112,14 +115,19 @@ type windowEntry struct {
 
 func (s *Store) newCompaction(sources []*table, inputs []tableInput) *compaction {
 	return &compaction{
-		dataWriter: s.newDataWriter(), sources: sources, inputs: inputs, files: fileCache{directory: s.directory},
+		dataWriter: s.newDataWriter(), sources: sources, inputs: inputs, files: fileCache{directory: s.directory}, scanPosition: noPosition,
 		windowBytes: min(maxWindowBytes, int(s.options.WAL.GetSegmentBytes()), s.options.CacheBytes/8),
 	}
 }
 
 // runCompaction runs task, installs its output and releases its sources.
 func (s *Store) runCompaction(priority ioscheduler.Priority, task *compaction, done func(error)) {
+	if task.scanReader.priority = priority; !task.isRun && !s.maintenance.isSpaceLow {
+		task.scanReader.member = &s.maintenance.member
+	}
+	s.addMemberTasks(task.scanReader.member, 1)
 	s.runSteps(priority, task, func(err error) {
+		s.addMemberTasks(task.scanReader.member, -1)
 		task.releaseWALReader()
 		s.options.WAL.ReleaseView(&task.view)
 		s.recordDamages(task.damages, task.window.hasUnreadable)
@@ -133,6 +141,27 @@ func (s *Store) runCompaction(priority ioscheduler.Priority, task *compaction, d
 	})
 }
 
+// awaitStep implements waitingTask. It sets scan if the next step reads from that.
+func (c *compaction) awaitStep(s *Store, resume func()) bool {
+	batches, previousPosition := c.window.batches, c.scanPosition
+	if len(batches) > 0 {
+		c.scanPosition = batches[0].fragments[0].position
+		s.moveMember(c.scanReader, c.scanPosition)
+	}
+	if s.releaseScanView(&c.scan, c.scanReader); len(batches) == 0 {
+		return c.awaitMemory(s, resume)
+	}
+	if view := s.makeScanView(); view.findPosition(c.scanPosition) >= 0 {
+		c.scan = view
+		return false
+	}
+	var overheads []windowOverhead
+	if s.getWindowStart(previousPosition) != s.getWindowStart(c.scanPosition) || previousPosition == c.scanPosition { // It has waited.
+		overheads = s.listOverheads(batches, 1)
+	}
+	return c.scanReader.member != nil && s.joinScan(c.scanReader, c.scanPosition, overheads, resume)
+}
+
 func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 	s.recordDamages(c.damages, c.window.hasUnreadable)
 	c.damages = nil
@@ -142,7 +171,7 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 	}
 	c.releaseWALReader()
 	switch {
-	case len(c.window.readLengths) > 0:
+	case len(c.window.readLengths) > 0 || len(c.scan.loaded) > 0:
 		return ioscheduler.Cost{}
 	case len(c.window.batches) > 0:
 		c.walReader = s.options.WAL.NewReader()
@@ -164,7 +193,7 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 // getStepDelay implements delayedTask.
 func (c *compaction) getStepDelay(s *Store) time.Duration {
 	const yieldTime = 50 * time.Millisecond // Sorts that never end still leave it about 5 MB/s.
-	if c.yieldsToSorts && !s.maintenance.hasUrgentCopies && s.options.Siblings.hasSorts() && s.ioScheduler.IsCongested() {
+	if c.yieldsToSorts && s.loop.Now() >= s.maintenance.copyDemand.expiresAt && s.options.Siblings.hasSorts() && s.ioScheduler.IsCongested() {
 		return yieldTime
 	}
 	return 0
@@ -183,6 +212,9 @@ func (c *compaction) runStep() (bool, error) {
 		return false, c.openCursors()
 	case len(c.window.readLengths) > 0:
 		c.window.planReads()
+		return false, nil
+	case len(c.scan.loaded) > 0:
+		c.window.batches = c.scan.takeBatches(c.window.batches, c.window.buffer)
 		return false, nil
 	case len(c.window.batches) > 0:
 		return false, c.readBatch()

@@ -87,9 +87,13 @@ func takeSpan(fragments []fragment) (count, sizeBytes int) {
 	return count, int(end - first.position)
 }
 
+func sortFragments(fragments []fragment) {
+	slices.SortFunc(fragments, func(a, b fragment) int { return cmp.Compare(a.position, b.position) })
+}
+
 // makeBatches sorts fragments and divides them into batches that cost about stepBytes at most.
 func makeBatches(fragments []fragment) []batch {
-	slices.SortFunc(fragments, func(a, b fragment) int { return cmp.Compare(a.position, b.position) })
+	sortFragments(fragments)
 	var batches []batch
 	for len(fragments) > 0 {
 		count, cost := 0, ioscheduler.Cost{}

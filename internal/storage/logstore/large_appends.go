@@ -39,7 +39,7 @@ func (c *compaction) getBudget(s *Store) *memorybudget.Budget {
 	return s.options.Siblings.budgets.compactions
 }
 
-// awaitMemory implements reservingTask.
+// awaitMemory reports whether the next step must wait for the memory of large appends, and then calls resume later.
 func (c *compaction) awaitMemory(s *Store, resume func()) bool {
 	sizeBytes := c.window.excessBytes
 	if sizeBytes == c.reservedBytes {

@@ -20,9 +20,11 @@ type maintenanceState struct {
 	writtenBytes        uint64
 	unsortedBytes       uint64 // As of the last plan.
 	// unsortedReadCount counts the disk operations of reads in the WAL since the last plan. The last one began at readPosition.
-	unsortedReadCount int
-	readPosition      uint64
-	demand            sortDemand
+	unsortedReadCount        int
+	readPosition             uint64
+	uploadDemand, copyDemand sortDemand
+	refusedUntil             time.Duration // No read waits for a compaction until then.
+	member                   scanMember    // Of the compactions.
 	// hasOtherTask is set from a plan that does not serve readers until the next plan or timer. Such a task can be slow.
 	hasOtherTask bool
 	// sortsOverdueUntil is a minute, by default, after the last plan of a compaction that reads have waited for.
@@ -84,6 +86,7 @@ func (s *Store) scheduleMaintenance() {
 	state.timerCount++
 	number := state.timerCount
 	state.timerNumber, state.hasOtherTask = number, false
+	s.moveMember(scanReader{member: &state.member}, noPosition)
 	s.loop.After(max(time.Millisecond, time.Duration(interval*(0.5+s.options.Random.Float64()))), func() {
 		if state.timerNumber == number {
 			s.planMaintenance()
@@ -117,8 +120,10 @@ func (s *Store) planMaintenance() {
 	if state.unsortedReadCount >= roundOperationCount {
 		rules.readPosition = state.readPosition
 	}
-	if rules.loopTime < state.demand.expiresAt {
-		rules.awaitedPosition, rules.isAwaitedUrgently = state.demand.position, state.hasUrgentCopies
+	if rules.loopTime < state.copyDemand.expiresAt {
+		rules.awaitedPosition, rules.isAwaitedByCopy = state.copyDemand.position, true
+	} else if rules.loopTime < state.uploadDemand.expiresAt {
+		rules.awaitedPosition = state.uploadDemand.position
 	}
 	if s.erasure != nil && s.erasure.isOverdue {
 		rules.retiredPosition = s.erasure.walPosition
@@ -129,7 +134,7 @@ func (s *Store) planMaintenance() {
 	tables := s.tables.current
 	if len(tables) == 0 {
 		state.unsortedBytes, state.backlogAt = 0, 0
-		state.demand.refuseDemand(rules.loopTime)
+		s.refuseDemands()
 		s.options.Siblings.publishDensities(s, nil)
 		s.eraseOrWait()
 		return
@@ -165,7 +170,7 @@ func (s *Store) planMaintenance() {
 		if rules.awaitedPosition != 0 && plan.isForReaders {
 			state.sortsOverdueUntil = s.loop.Now() + rules.getMergeAge()
 		} else if rules.awaitedPosition != 0 {
-			state.demand.refuseDemand(s.loop.Now())
+			s.refuseDemands()
 		}
 		state.isPunchingRequested = state.isPunchingRequested && (!mayPunch || punching != nil)
 		switch {
@@ -235,7 +240,7 @@ func (s *Store) postponeTables(sources []*table, err error) {
 
 func (s *Store) continueMaintenance(lastError error) {
 	if lastError != nil {
-		s.maintenance.demand.refuseDemand(s.loop.Now())
+		s.refuseDemands()
 		s.scheduleMaintenance()
 	} else {
 		s.loop.Post(s.planMaintenance)

@@ -39,11 +39,11 @@ type policy struct {
 	walEnd        uint64
 	readPosition  uint64 // If not 0, where readers are in unsorted appends.
 	// awaitedPosition, if not 0, is where reads wait for a compaction. See sortDemand.
-	awaitedPosition   uint64
-	isAwaitedUrgently bool
-	retiredPosition   uint64 // All appends must leave the WAL below it.
-	isDiskBusy        bool
-	isSpaceLow        bool
+	awaitedPosition uint64
+	isAwaitedByCopy bool
+	retiredPosition uint64 // All appends must leave the WAL below it.
+	isDiskBusy      bool
+	isSpaceLow      bool
 	// isAwaitingFlush says that the disk is nearly full, and that the last task frees its space only after a checkpoint.
 	isAwaitingFlush  bool
 	siblingDensities [][]walDensity
@@ -315,15 +315,15 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 }
 
 // chooseCompactionForReaders sorts the first table that readers have not passed, unless it is about to expire and
-// none of them is urgent.
+// no copy waits for it.
 func (p *planner) chooseCompactionForReaders() (maintenancePlan, bool) {
 	position := cmp.Or(p.awaitedPosition, p.readPosition)
 	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
 		isAhead := usage.isInWAL() && usage.walRanges[len(usage.walRanges)-1].end > position
-		return isAhead && !isExcluded(usage) && usage.liveBytes > 0 && (p.isAwaitedUrgently || !p.isWorthWaiting(&usage))
+		return isAhead && !isExcluded(usage) && usage.liveBytes > 0 && (p.isAwaitedByCopy || !p.isWorthWaiting(&usage))
 	})
 	found := position != 0 && !p.isSpaceLow && index >= 0
-	yieldsToSorts := p.readPosition == 0 && !p.isAwaitedUrgently
+	yieldsToSorts := p.readPosition == 0 && !p.isAwaitedByCopy
 	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true, yieldsToSorts: yieldsToSorts}, found
 }
 

@@ -49,8 +49,10 @@ type readRequest struct {
 	operationLimit int           // The plan ends once it has this many disk operations.
 	pinnedPosition uint64        // The first unflushed position when the read became active.
 	scan           scanView      // Likewise.
+	member         *scanMember   // Of a ReadInterleaved.
 	hasJoinedScan  bool
-	sortDeadline   time.Duration // 0 until it has waited for a compaction.
+	waitDeadline   time.Duration // For a compaction or the shared scan. 0 until it has been planned.
+	nextPosition   uint64        // Of the first piece after the plan of a ReadInterleaved, or noPosition.
 	batches        []batch
 	jobCount       int
 	plan           readPlan
@@ -218,7 +220,7 @@ func (r *readRequest) makeLimitedPlan(files *fileCache) (readPlan, error) {
 // prepareData plans the read, copies what is cached, and leaves the rest in batches. It leaves data nil
 // if the plan exceeds reservedBytes. It runs in a job.
 func (r *readRequest) prepareData(files *fileCache) (batches []batch) {
-	if r.ranges != nil {
+	if r.nextPosition = noPosition; r.ranges != nil {
 		r.plan, r.err = r.makeInterleavedPlan(files)
 	} else {
 		r.plan, r.err = r.makeLimitedPlan(files)
@@ -227,6 +229,7 @@ func (r *readRequest) prepareData(files *fileCache) (batches []batch) {
 		return nil
 	}
 	r.data = r.allocateData(r.plan.getSizeBytes())
+	sortFragments(r.plan.fragments)
 	return makeBatches(slices.DeleteFunc(r.plan.fragments, func(copied fragment) bool {
 		cached, isCached := findCached(r.view, copied.getLocation())
 		if !isCached {

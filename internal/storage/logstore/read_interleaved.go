@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 const (
@@ -27,8 +28,9 @@ type Range struct {
 // rangeRead is one Range of a ReadInterleaved.
 type rangeRead struct {
 	Range
-	log  logView  // The snapshot from when the read became active.
-	plan readPlan // Its fragments are relative to the range's own bytes.
+	isRetained bool     // Offset was not trimmed at the call.
+	log        logView  // The snapshot from when the read became active.
+	plan       readPlan // Its fragments are relative to the range's own bytes.
 }
 
 // SortByFileOrder sorts logs of one group so that consecutive ones are close in index files and in data files.
@@ -46,7 +48,8 @@ func (s *Store) SortByFileOrder(logIDs []uint64) {
 
 // ReadInterleaved reads a prefix of each range, and passes done their concatenation and the size of each.
 // It takes appends in the order of their positions, so that logs which were written together share disk
-// reads. The prefix of an unknown log or a trimmed offset is empty. Otherwise it is like ReadForCopy.
+// reads. The prefix of an unknown log or a trimmed offset is empty. A range that is trimmed while the read waits
+// starts later. Otherwise it is like ReadForCopy.
 func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, done func(data []byte, sizes []int, err error)) {
 	if len(ranges) == 0 || len(ranges) > MaxRangeCount {
 		panic(fmt.Sprintf("ReadInterleaved has %d ranges, expected 1 to %d", len(ranges), MaxRangeCount))
@@ -56,9 +59,12 @@ func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, done func(data []b
 		log: &openLog{}, flow: &logReads{}, ranges: make([]rangeRead, len(ranges)), maxBytes: min(max(maxBytes, 1), maxReadBytes),
 	}
 	for index, requested := range ranges {
-		request.ranges[index].Range = requested
+		request.ranges[index] = rangeRead{Range: requested, isRetained: requested.Offset >= s.GetStartOffset(requested.LogID)}
 	}
+	request.member = s.getCopyMember(ranges[0].LogID)
+	s.addMemberTasks(request.member, 1)
 	request.done = func(data []byte, err error) {
+		s.addMemberTasks(request.member, -1)
 		var sizes []int
 		for index := 0; err == nil && index < len(ranges); index++ {
 			sizes = append(sizes, request.ranges[index].plan.getSizeBytes())
@@ -78,6 +84,9 @@ func (s *Store) snapshotRanges(ranges []rangeRead) {
 		r.log, r.plan = logView{}, readPlan{}
 		if log := s.logsByID.Get(r.LogID); log != nil {
 			r.log = s.viewLog(log)
+			if r.isRetained {
+				r.Offset = max(r.Offset, log.startOffset)
+			}
 		}
 	}
 }
@@ -112,17 +121,46 @@ func (r *readRequest) openRangeCursors(files *fileCache) ([]*rangeCursor, error)
 	return cursors, nil
 }
 
+// scanProgress ends a plan where the shared scan can serve the next one.
+type scanProgress struct {
+	hasHit       bool
+	missCount    int
+	missedWindow uint64 // The number of the window of the last miss.
+}
+
+// addPiece reports whether the plan of r continues with piece. It ends with the loaded windows, or else with the
+// window in which it has had enough scattered pieces to be worth a request.
+func (p *scanProgress) addPiece(r *readRequest, piece wal.Location) bool {
+	const minMissCount = 32
+	if _, isCached := findCached(r.view, piece); isCached || isCompacted(piece.Position) {
+		return true
+	}
+	if r.scan.findPosition(piece.Position) >= 0 {
+		p.hasHit = true
+		return true
+	}
+	window := piece.Position / r.scan.windowBytes
+	if p.hasHit || p.missCount >= minMissCount && window != p.missedWindow {
+		return false
+	}
+	p.missCount, p.missedWindow = p.missCount+1, window
+	return true
+}
+
 // makeInterleavedPlan plans each range, and returns the plan of their concatenation, which has no offsets.
 func (r *readRequest) makeInterleavedPlan(files *fileCache) (plan readPlan, err error) {
 	cursors, err := r.openRangeCursors(files)
-	for sizeBytes, pieceCount := 0, 0; err == nil && len(cursors) > 0 && pieceCount < maxInterleavedFragmentCount; {
+	var progress scanProgress
+	for sizeBytes, pieceCount := 0, 0; err == nil && len(cursors) > 0; {
 		for index, candidate := range cursors {
 			if candidate.getOrder() < cursors[0].getOrder() {
 				cursors[0], cursors[index] = candidate, cursors[0]
 			}
 		}
 		next := cursors[0]
-		if sizeBytes > 0 && sizeBytes+next.entry.getSizeBytes() > r.maxBytes {
+		isFull := sizeBytes > 0 && sizeBytes+next.entry.getSizeBytes() > r.maxBytes || pieceCount >= maxInterleavedFragmentCount
+		if isFull || !progress.addPiece(r, next.entry.pieces[0]) {
+			r.nextPosition = next.entry.pieces[0].Position
 			break
 		}
 		sizeBytes, pieceCount = sizeBytes+next.entry.getSizeBytes(), pieceCount-len(next.plan.fragments)

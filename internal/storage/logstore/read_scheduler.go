@@ -189,12 +189,16 @@ func (r *readScheduler) getPriority(request *readRequest) ioscheduler.Priority {
 	return r.priority
 }
 
+func (r *readScheduler) isUrgent(request *readRequest) bool {
+	return request.ranges != nil && r.store.maintenance.hasUrgentCopies
+}
+
 // planRead pays for its reads of the index afterwards, because most of them are cached.
 func (r *readScheduler) planRead(request *readRequest) {
 	s := r.store
 	files := fileCache{directory: s.directory}
 	var batches []batch
-	s.ioScheduler.Submit(r.getPriority(request), ioscheduler.Job{Prepare: func() {
+	s.ioScheduler.Submit(r.getPriority(request), ioscheduler.Job{IsUrgent: r.isUrgent(request), Prepare: func() {
 		if request.isScrub {
 			files.directory.pages = nil
 		} else {
@@ -213,7 +217,7 @@ func (r *readScheduler) planRead(request *readRequest) {
 		if r == &s.reads && !request.isScrub && len(batches) > 0 && !isCompacted(batches[0].fragments[0].position) {
 			s.recordLaggingReader()
 		}
-		if !r.awaitSort(request) && !s.joinScan(request, func() { r.planRead(request) }) {
+		if !r.awaitSharedRead(request) {
 			s.recordUnsortedRead(batches)
 			r.startPlannedRead(request)
 			r.activateReads()
@@ -271,7 +275,7 @@ func (r *readScheduler) readNextBatch(request *readRequest) {
 	walReader := s.options.WAL.NewReader()
 	var hasUnreadable bool
 	var err error
-	s.ioScheduler.Submit(r.getPriority(request), ioscheduler.Job{Cost: next.cost, Work: func() {
+	s.ioScheduler.Submit(r.getPriority(request), ioscheduler.Job{Cost: next.cost, IsUrgent: r.isUrgent(request), Work: func() {
 		files := fileCache{directory: s.directory}
 		defer files.closeFiles()
 		hasUnreadable, err = readAroundBadSectors(walReader, &files, next.fragments, request.data)

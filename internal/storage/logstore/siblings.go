@@ -10,6 +10,8 @@ import (
 type Siblings struct {
 	count   int
 	budgets appendBudgets // Set by the first Open.
+	stores  []*Store      // Complete before any loop runs.
+	scan    sharedScan
 
 	mutex     sync.Mutex
 	densities map[*Store][]walDensity // Each list is immutable.
@@ -30,7 +32,7 @@ type walDensity struct {
 
 // NewSiblings returns the Options.Siblings of count stores.
 func NewSiblings(count int) *Siblings {
-	return &Siblings{count: count, densities: map[*Store][]walDensity{}}
+	return &Siblings{count: count, scan: sharedScan{copyCosts: map[uint64]int{}}, densities: map[*Store][]walDensity{}}
 }
 
 // addSort reports whether sort may start, and if so lists it until removeSort. Beside the sorts of other stores, it may

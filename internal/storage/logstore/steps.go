@@ -19,16 +19,16 @@ type delayedTask interface {
 	getStepDelay(s *Store) time.Duration
 }
 
-// reservingTask is a steppedTask whose next step can need memory.
-type reservingTask interface {
-	// awaitMemory reports whether the step must wait, in which case it calls resume later.
-	awaitMemory(s *Store, resume func()) bool
+// waitingTask is a steppedTask whose next step can need memory, or the shared scan.
+type waitingTask interface {
+	// awaitStep reports whether the step must wait, in which case it calls resume later.
+	awaitStep(s *Store, resume func()) bool
 }
 
 // runSteps runs the steps of task through the I/O scheduler, one at a time, until it is done or fails.
 // It then makes the names of the new files durable.
 func (s *Store) runSteps(priority ioscheduler.Priority, task steppedTask, done func(error)) {
-	if reserving, ok := task.(reservingTask); ok && reserving.awaitMemory(s, func() { s.runSteps(priority, task, done) }) {
+	if waiting, ok := task.(waitingTask); ok && waiting.awaitStep(s, func() { s.runSteps(priority, task, done) }) {
 		return
 	}
 	var isDone bool

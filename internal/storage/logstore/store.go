@@ -106,9 +106,10 @@ type Store struct {
 	freeingChangeCount uint64
 
 	sorting     sortState
-	reads       readScheduler // Of tenants.
-	copies      readScheduler // Of other replicas.
-	scan        sharedScan
+	reads       readScheduler          // Of tenants.
+	copies      readScheduler          // Of other replicas.
+	scan        *sharedScan            // Of all Siblings.
+	copyMembers map[uint32]*scanMember // By group ID.
 	streams     []*readStream
 	boundaries  boundaryQueue
 	maintenance maintenanceState
@@ -139,6 +140,7 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 		tables:    tableSet{dataFileReferences: map[dataFile]int{}},
 		logs:      snapshotlist.New(func(log *openLog) logState { return log.logState }),
 		memtable:  newMemtable(),
+		scan:      &options.Siblings.scan, copyMembers: map[uint32]*scanMember{},
 	}
 	s.reads = readScheduler{store: s, priority: ioscheduler.Read, maxReservedBytes: options.CacheBytes / 16, budget: options.Siblings.budgets.reads}
 	s.copies = readScheduler{store: s, priority: ioscheduler.CatchUp, maxReservedBytes: options.CacheBytes / 16, budget: options.Siblings.budgets.copies}
@@ -158,6 +160,7 @@ func Open(loop eventloop.Loop, ioScheduler *ioscheduler.Scheduler, fs vfs.FS, di
 	if err := s.rewriteOversizedFiles(); err != nil {
 		return nil, err
 	}
+	options.Siblings.stores = append(options.Siblings.stores, s)
 	return s, nil
 }
 
