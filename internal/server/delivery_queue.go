@@ -22,6 +22,10 @@ const (
 	// maxSubscribedDelay is a debt that the waits of the tenant's appends have not prevented, as when another node takes them.
 	// A read costs many times as much as a delivery, so ending a subscription at any debt would keep its tenant in debt.
 	maxSubscribedDelay = 250 * time.Millisecond
+	// A write costs the node and its client as much as 30 deliveries, and each shard's commit would cause one. So after a batch of
+	// minBusyDeliveryCount, the next one waits until busyBatchInterval has passed or a chunk is full. See journal/append-cost.md.
+	minBusyDeliveryCount = 4
+	busyBatchInterval    = 2 * time.Millisecond
 )
 
 // deliveryQueue passes committed appends from the event loops to the sender of one stream. It has copies, so it pins no buffer
@@ -32,10 +36,13 @@ type deliveryQueue struct {
 	account    *tenantlimit.Account
 	wakeup     chan struct{}
 	stallTimer *time.Timer
+	// intervalTimer expires busyBatchInterval after the takeBatch that has set isBusy.
+	intervalTimer *time.Timer
 
 	mutex      sync.Mutex
 	chunks     []*deliveryChunk
 	batch      []*deliveryChunk
+	isBusy     bool // Only the sender writes it.
 	isSending  bool // Between awaitBatch and finishBatch.
 	isRefusing bool // The batch has stalled, or isClosed is set.
 	isClosed   bool
@@ -69,7 +76,7 @@ type subscription struct {
 }
 
 func newDeliveryQueue(account *tenantlimit.Account) *deliveryQueue {
-	q := &deliveryQueue{account: account, wakeup: make(chan struct{}, 1)}
+	q := &deliveryQueue{account: account, wakeup: make(chan struct{}, 1), intervalTimer: time.NewTimer(0)}
 	q.stallTimer = time.AfterFunc(stallTimeout, q.discardIfStalled)
 	return q
 }
@@ -139,16 +146,20 @@ func (q *deliveryQueue) findSpace(sizeBytes int) *deliveryChunk {
 		chunk = &deliveryChunk{data: make([]byte, 0, sizeBytes)}
 	}
 	chunk.reservedBytes, q.chunks = reservedBytes, append(q.chunks, chunk)
-	signalWakeup(q.wakeup)
+	if !q.isBusy || reservedBytes > 0 {
+		signalWakeup(q.wakeup)
+	}
 	return chunk
 }
 
 // awaitBatch returns false if canceled is closed first. Otherwise the sender calls takeBatch, releaseBatch and finishBatch in turn.
 func (q *deliveryQueue) awaitBatch(canceled <-chan struct{}) bool {
-	select {
-	case <-q.wakeup:
-	case <-canceled:
-		return false
+	if !q.isBusy || !q.awaitInterval() {
+		select {
+		case <-q.wakeup:
+		case <-canceled:
+			return false
+		}
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -157,13 +168,29 @@ func (q *deliveryQueue) awaitBatch(canceled <-chan struct{}) bool {
 	return true
 }
 
+// awaitInterval reports whether a batch is due. Otherwise the next delivery signals wakeup.
+func (q *deliveryQueue) awaitInterval() bool {
+	select {
+	case <-q.wakeup:
+		return true
+	case <-q.intervalTimer.C:
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isBusy = len(q.chunks) > 0
+	return q.isBusy
+}
+
 // takeBatch removes the first chunks. The result is valid until releaseBatch.
 func (q *deliveryQueue) takeBatch() []*deliveryChunk {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := 0
+	count, deliveryCount := 0, 0
 	for sizeBytes := 0; count < len(q.chunks) && sizeBytes < maxBatchBytes; count++ {
-		sizeBytes += cap(q.chunks[count].data)
+		sizeBytes, deliveryCount = sizeBytes+cap(q.chunks[count].data), deliveryCount+len(q.chunks[count].deliveries)
+	}
+	if q.isBusy = deliveryCount >= minBusyDeliveryCount; q.isBusy {
+		q.intervalTimer.Reset(busyBatchInterval)
 	}
 	q.batch = append(q.batch[:0], q.chunks[:count]...)
 	if q.chunks = slices.Delete(q.chunks, 0, count); len(q.chunks) > 0 {

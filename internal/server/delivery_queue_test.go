@@ -46,3 +46,44 @@ func TestOnlyALargeDebtEndsASubscription(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyDeliveryQueueDelaysItsNextBatch(t *testing.T) {
+	account := tenantlimit.New(tenantlimit.Options{CoreCount: 4, RequestBytes: 1 << 30}).GetAnonymousAccount()
+	synctest.Test(t, func(t *testing.T) {
+		queue := newDeliveryQueue(account)
+		defer queue.close()
+		subscribed := &subscription{queue: queue, onEnd: func() {}}
+		for index, step := range []struct {
+			arrivalTime   time.Duration // After the previous batch, as is expectedTime.
+			deliveryCount int
+			sizeBytes     int
+			expectedTime  time.Duration
+		}{
+			{0, minBusyDeliveryCount - 1, 100, 0},
+			{0, minBusyDeliveryCount, 100, 0},
+			{busyBatchInterval / 2, minBusyDeliveryCount, 100, busyBatchInterval},
+			{busyBatchInterval / 2, minBusyDeliveryCount, chunkBytes / 3, busyBatchInterval / 2}, // A chunk is full.
+			{3 * busyBatchInterval, minBusyDeliveryCount, 100, 3 * busyBatchInterval},
+			{0, 1, 100, busyBatchInterval},
+			{0, 1, 100, 0},
+		} {
+			startTime, accepted := time.Now(), make(chan struct{})
+			time.AfterFunc(step.arrivalTime, func() {
+				defer close(accepted)
+				for range step.deliveryCount {
+					subscribed.AcceptAppends(make([]byte, step.sizeBytes), nil)
+				}
+			})
+			queue.awaitBatch(nil)
+			if actual := time.Since(startTime); actual != step.expectedTime {
+				t.Errorf("batch %d is due after %v, expected %v", index, actual, step.expectedTime)
+			}
+			<-accepted
+			queue.takeBatch()
+			queue.releaseBatch()
+			if queue.finishBatch(); subscribed.unsentCount != 0 {
+				t.Fatalf("unsentCount = %d after batch %d, expected 0", subscribed.unsentCount, index)
+			}
+		}
+	})
+}
