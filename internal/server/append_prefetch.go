@@ -10,7 +10,7 @@ func (s *appendSubmitter) prefetchTenants(appends []encodedAppend) {
 	var prefetcher cpucache.Prefetcher
 	tenants := buffer[:0]
 	for index := range appends {
-		if tenant := s.tenants[string(appends[index].tenantName)]; tenant != nil {
+		if tenant := s.findCachedTenant(appends[index].tenantName); tenant != nil {
 			tenants = append(tenants, tenant)
 			cpucache.AddValue(&prefetcher, tenant)
 		}
@@ -18,10 +18,6 @@ func (s *appendSubmitter) prefetchTenants(appends []encodedAppend) {
 	prefetcher.Run()
 	for _, tenant := range tenants {
 		tenant.account.PrefetchAccount(&prefetcher)
-	}
-	prefetcher.Run()
-	for _, tenant := range tenants {
-		tenant.account.PrefetchRoute(&prefetcher)
 	}
 	prefetcher.Run()
 }

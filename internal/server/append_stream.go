@@ -64,18 +64,20 @@ type streamRefusal struct {
 // streamAppend is an append of an appendStream, and its own sink.
 type streamAppend struct {
 	tenantlimit.Append
-	firstRecord    [1][]byte // Backs Records of an append with one record.
-	keyBuffer      [40]byte  // Backs a Key as long as a UUID.
-	stream         *appendStream
-	result         nodeapi.AppendResult
-	afterKeyBuffer [40]byte
+	// The event loop prefetches these three together with the request.
+	stream   *appendStream
+	result   nodeapi.AppendResult
+	isByName bool
 
+	costBytes   int32
+	streamBytes int32 // tenant.unansweredBytes on arrival.
 	tenant      *streamTenant
 	message     *pinnedMessage // Nil if the append aliases none.
 	ownCopy     *[]byte        // From grpccodec.Pool, if it has no message.
-	costBytes   int32
-	streamBytes int32 // tenant.unansweredBytes on arrival.
-	isByName    bool
+
+	firstRecord    [1][]byte // Backs Records of an append with one record.
+	keyBuffer      [40]byte  // Backs a Key as long as a UUID.
+	afterKeyBuffer [40]byte
 }
 
 // GrantBytes implements nodeapi.AppendSink. A point append needs no grant.

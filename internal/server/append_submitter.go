@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +35,9 @@ type appendSubmitter struct {
 	// mutex orders the submissions of submitAppends and retryParked.
 	mutex         sync.Mutex
 	tenants       map[string]*streamTenant
-	evictionTime  time.Duration   // Of the next evictIdleTenants.
-	parked        []encodedAppend // Appends of unknown tenants, in arrival order.
+	soleTenant    atomic.Pointer[streamTenant] // Nil unless it is the only one of tenants. A prefetch reads it without the mutex.
+	evictionTime  time.Duration                // Of the next evictIdleTenants.
+	parked        []encodedAppend              // Appends of unknown tenants, in arrival order.
 	parkedNames   map[string]bool
 	isSyncing     atomic.Bool // retryParked is running.
 	lastRefusedID uint64      // The highest request ID that the server refused, of any tenant.
@@ -49,6 +51,7 @@ type appendSubmitter struct {
 
 // streamTenant is a tenant that the stream's token covers. The sender of results reads its account, which never changes.
 type streamTenant struct {
+	name            string
 	id              uint64
 	metadataVersion uint64 // At which id was looked up.
 	ambiguousEpoch  uint64
@@ -283,7 +286,7 @@ func (s *appendSubmitter) recordRefusal(encoded *encodedAppend) {
 
 // findTenant is lookUpTenant with a cache that each metadata change invalidates.
 func (s *appendSubmitter) findTenant(encoded *encodedAppend, metadataVersion uint64) (*streamTenant, *fairlogv1.Failure) {
-	cached := s.tenants[string(encoded.tenantName)]
+	cached := s.findCachedTenant(encoded.tenantName)
 	if cached != nil && cached.metadataVersion == metadataVersion && (encoded.tenantID == 0 || encoded.tenantID == cached.id) {
 		cached.isUsed = true
 		return cached, nil
@@ -296,13 +299,25 @@ func (s *appendSubmitter) findTenant(encoded *encodedAppend, metadataVersion uin
 		if len(s.tenants) >= maxCachedTenantCount {
 			clear(s.tenants)
 		}
-		cached = &streamTenant{id: tenant.Id, account: account, lastRefusedID: s.lastRefusedID}
+		// The copies of the names share cache lines.
+		cached = &streamTenant{name: strings.Clone(tenant.Name), id: tenant.Id, account: account, lastRefusedID: s.lastRefusedID}
 		cached.pipeline.HasOneClient = s.stream.caller.NodeID == 0
-		s.tenants[tenant.Name] = cached
+		s.tenants[cached.name] = cached
+		if s.soleTenant.Store(nil); len(s.tenants) == 1 {
+			s.soleTenant.Store(cached)
+		}
 	}
 	cached.metadataVersion, cached.ambiguousEpoch = metadataVersion, metadata.GetAmbiguousLogEpoch(tenant)
 	cached.isUsed = true
 	return cached, nil
+}
+
+// findCachedTenant avoids the map's three dependent cache misses on the stream of one tenant.
+func (s *appendSubmitter) findCachedTenant(name []byte) *streamTenant {
+	if sole := s.soleTenant.Load(); sole != nil && sole.name == string(name) {
+		return sole
+	}
+	return s.tenants[string(name)]
 }
 
 func (s *appendSubmitter) evictIdleTenants(now time.Duration) {
@@ -313,6 +328,7 @@ func (s *appendSubmitter) evictIdleTenants(now time.Duration) {
 	for name, tenant := range s.tenants {
 		if !tenant.isUsed && tenant.unansweredBytes.Load() == 0 {
 			delete(s.tenants, name)
+			s.soleTenant.Store(nil)
 		}
 		tenant.isUsed = false
 	}

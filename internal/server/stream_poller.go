@@ -157,6 +157,25 @@ func prefetchStreams(streams []*polledStream, isReading bool) {
 			cpucache.AddValue(&prefetcher, p.reader.submitter)
 		}
 	}
+	if prefetcher.Run(); isReading {
+		prefetchAuthorizations(streams)
+	}
+}
+
+// prefetchAuthorizations follows prefetchStreams, and covers the checks of the token and of the tenant's name.
+func prefetchAuthorizations(streams []*polledStream) {
+	var prefetcher cpucache.Prefetcher
+	for _, p := range streams {
+		cpucache.AddValue(&prefetcher, p.stream.caller.Claims)
+		cpucache.AddValue(&prefetcher, p.reader.submitter.soleTenant.Load())
+	}
+	prefetcher.Run()
+	for _, p := range streams {
+		cpucache.AddString(&prefetcher, p.stream.caller.TokenID)
+		if tenant := p.reader.submitter.soleTenant.Load(); tenant != nil {
+			cpucache.AddString(&prefetcher, tenant.name)
+		}
+	}
 	prefetcher.Run()
 }
 

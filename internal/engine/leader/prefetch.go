@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"slices"
+	"unsafe"
+
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
@@ -8,13 +11,20 @@ import (
 
 // The functions of this file prefetch what the later stages of a batch of appends will access. They change no result.
 
+const (
+	// A stream's append is its own sink, whose result lies within sinkBytes after the request.
+	sinkBytes = 128
+	// maxPrefetchedAdmissions of a round fit in a core's cache.
+	maxPrefetchedAdmissions = 512
+)
+
 func prefetchOperations(operations []*operation) {
 	for _, op := range operations {
 		cpucache.PrefetchValue(op)
 	}
 	for _, op := range operations {
 		cpucache.PrefetchValue(op.tenant)
-		cpucache.PrefetchValue(op.request)
+		cpucache.PrefetchPrefix(op.request, unsafe.Sizeof(*op.request)+sinkBytes)
 		op.prefetchPins()
 	}
 }
@@ -38,6 +48,9 @@ func prefetchUnpins(operations []*operation) {
 func (s *Set) prefetchSubmissions(requests []*nodeapi.Append) {
 	for _, request := range requests {
 		cpucache.PrefetchValue(request)
+	}
+	for _, request := range requests {
+		cpucache.PrefetchValue(s.routes.tenants.GetHomeSlot(request.TenantID))
 	}
 	for _, op := range s.idleOperations[max(len(s.idleOperations)-len(requests), 0):] {
 		cpucache.PrefetchValue(op)
@@ -92,10 +105,12 @@ func (s *Set) prefetchStreams(requests []*nodeapi.Append, tenants []*tenant) {
 
 // prefetchAdmissions prefetches the newest pending appends, which a round usually admits.
 func (leadership *Leadership) prefetchAdmissions() {
-	operations := leadership.pending.recent[max(len(leadership.pending.recent)-cpucache.BatchSize, 0):]
-	prefetchOperations(operations)
-	for _, op := range operations {
-		cpucache.PrefetchValue(op.tenant.share)
-		cpucache.PrefetchValue(op.tenant.applied)
+	recent, maxCount := leadership.pending.recent, max(maxPrefetchedAdmissions/len(leadership.set.leaderships), cpucache.BatchSize)
+	for operations := range slices.Chunk(recent[max(len(recent)-maxCount, 0):], cpucache.BatchSize) {
+		prefetchOperations(operations)
+		for _, op := range operations {
+			cpucache.PrefetchValue(op.tenant.share)
+			cpucache.PrefetchValue(op.tenant.applied)
+		}
 	}
 }

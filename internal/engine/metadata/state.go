@@ -41,6 +41,8 @@ type State struct {
 	tokenSuspension   atomic.Pointer[metadatapb.TokenSuspension]
 	keyStates         atomic.Pointer[metadatapb.KeyStates]
 	checksum          atomic.Pointer[Checksum] // Cache of ComputeChecksum.
+	// publishedRevocations is an immutable copy of revokedTokenIDs, so that the check of each request takes no lock.
+	publishedRevocations atomic.Pointer[btree.BTreeG[string]]
 
 	mutex               sync.RWMutex
 	nextID              uint64
@@ -109,6 +111,7 @@ func (s *State) Restore(cluster *metadatapb.Cluster) {
 	for _, tokenID := range cluster.RevokedTokenIds {
 		s.revokedTokenIDs.ReplaceOrInsert(tokenID)
 	}
+	s.publishedRevocations.Store(s.revokedTokenIDs.Clone())
 	s.issuedTokens = decodeIssuedTokens(cluster)
 	s.restoreKeyStates(cluster)
 	s.version.Store(cluster.Version)
@@ -250,6 +253,7 @@ func (s *State) revokeToken(tokenID string, version uint64) *fairlogv1.Failure {
 	}
 	if _, wasRevoked := s.revokedTokenIDs.ReplaceOrInsert(tokenID); !wasRevoked {
 		s.revocationVersion.Store(version)
+		s.publishedRevocations.Store(s.revokedTokenIDs.Clone())
 	}
 	return nil
 }
@@ -363,7 +367,5 @@ func (s *State) GetMovingTenants() []*metadatapb.Tenant {
 
 // IsTokenRevoked reports whether a RevokeToken command has named id.
 func (s *State) IsTokenRevoked(id string) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.revokedTokenIDs.Has(id)
+	return s.publishedRevocations.Load().Has(id)
 }

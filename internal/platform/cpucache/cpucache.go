@@ -17,6 +17,11 @@ func PrefetchValue[Value any](value *Value) {
 	prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
+// PrefetchPrefix prefetches sizeBytes from the start of *value. Unlike the address of a field, it does not load *value to check for nil.
+func PrefetchPrefix[Value any](value *Value, sizeBytes uintptr) {
+	prefetchRange(unsafe.Pointer(value), sizeBytes)
+}
+
 // PrefetchSlice prefetches the elements of values.
 func PrefetchSlice[Value any](values []Value) {
 	var element Value

@@ -16,6 +16,16 @@ func AddValue[Value any](p *Prefetcher, value *Value) {
 	p.addRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
+// AddPrefix adds the first sizeBytes of *value. Unlike the address of a field, it does not load *value to check for nil.
+func AddPrefix[Value any](p *Prefetcher, value *Value, sizeBytes uintptr) {
+	p.addRange(uintptr(unsafe.Pointer(value)), sizeBytes)
+}
+
+// AddString adds the bytes of text to the next Run of p.
+func AddString(p *Prefetcher, text string) {
+	p.addRange(uintptr(unsafe.Pointer(unsafe.StringData(text))), uintptr(len(text)))
+}
+
 // AddSlice adds the elements of values to the next Run of p.
 func AddSlice[Value any](p *Prefetcher, values []Value) {
 	p.addRange(uintptr(unsafe.Pointer(unsafe.SliceData(values))), uintptr(len(values))*unsafe.Sizeof(values[0]))

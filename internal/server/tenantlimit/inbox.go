@@ -46,6 +46,7 @@ type Inbox struct {
 	nextWork     int
 	backlogged   queueHeap
 	virtualTime  float64
+	pausedCount  int     // Of the queues with isPaused. At 0, an append reads no queue.
 	keyChecks    []entry // Bounded by the pool KeyChecks.
 	isPosted     bool
 	isYielding   bool // A goroutine in unlockAndPostCall will post.
@@ -169,12 +170,12 @@ func (b *Inbox) Post(account *Account, event func()) {
 }
 
 func (b *Inbox) addEntry(account *Account, added entry) {
-	queue := &account.queues[b.index]
-	if len(b.backlogged) == 0 && b.nextWork < roundWork && !queue.isPaused {
+	if len(b.backlogged) == 0 && b.nextWork < roundWork && (b.pausedCount == 0 || !account.queues[b.index].isPaused) {
 		b.next = append(b.next, added)
 		b.nextWork += added.work
 		return
 	}
+	queue := &account.queues[b.index]
 	queue.entries = append(queue.entries, added)
 	b.scheduleQueue(queue)
 }
@@ -199,11 +200,11 @@ func (a *Account) ChargeSharedStreamWork(work time.Duration) {
 	if queue.isPaused {
 		return
 	}
-	queue.isPaused = true
+	queue.isPaused, b.pausedCount = true, b.pausedCount+1
 	go func() {
 		a.AwaitWork(nil, 0) // In turn with the tenant's other calls, which would otherwise never see it without debt.
 		b.mutex.Lock()
-		queue.isPaused = false
+		queue.isPaused, b.pausedCount = false, b.pausedCount-1
 		b.scheduleQueue(queue)
 		b.unlockAndPost()
 	}()

@@ -70,27 +70,28 @@ type Limiter struct {
 
 // Account is what one tenant holds of a node.
 type Account struct {
-	// HasEvictedUpload is set when a slow bulk append is refused after it has yielded its memory.
-	HasEvictedUpload atomic.Bool
-
-	limiter  *Limiter
-	tenantID uint64 // 0 for the shared account.
-	throttle atomic.Pointer[throttle]
-	holders  [resourceCount]fairpool.Holder
-	// tailCalls is a second part of Calls, for calls that stay open until their client ends them.
-	tailCalls fairpool.Holder
-
-	metadataVersion   atomic.Uint64 // At which weight was computed.
+	// A point append accesses only the fields up to holders[AppendBytes]. See PrefetchAccount.
+	limiter           *Limiter
+	tenantID          uint64 // 0 for the shared account.
+	throttle          atomic.Pointer[throttle]
+	route             atomic.Uint64 // See FindInbox.
 	weight            atomic.Uint64 // The guaranteed rate.
 	limitRate         atomic.Uint64
 	shareRate         atomic.Uint64 // From the engine's last result.
-	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by such a result.
 	halfSharePaidTime atomic.Int64  // When half of its share covers its finished appends.
+	meter             workMeter
+	holders           [resourceCount]fairpool.Holder
+
+	// tailCalls is a second part of Calls, for calls that stay open until their client ends them.
+	tailCalls fairpool.Holder
+	// HasEvictedUpload is set when a slow bulk append is refused after it has yielded its memory.
+	HasEvictedUpload atomic.Bool
+
+	metadataVersion   atomic.Uint64 // At which weight was computed.
+	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by a result of the engine.
 	backlogDeadline   atomic.Int64  // Until when a low limit_rate bounds its windows, by a result that had queued.
 	uncountedRefusals atomic.Uint64
-	largePageDeadline atomic.Int64 // Until when HasReadLargePage is true.
-	meter             workMeter
-	route             atomic.Pointer[route]
+	largePageDeadline atomic.Int64   // Until when HasReadLargePage is true.
 	queues            []accountQueue // By shard index. The mutex of that inbox protects each.
 }
 

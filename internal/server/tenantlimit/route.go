@@ -20,11 +20,11 @@ func (l *Limiter) FindTenantInbox(tenantID uint64) *Inbox {
 	return l.FindGroupInbox(metadata.GetServingGroupID(l.options.Metadata.GetTenant(tenantID)))
 }
 
-// route is a tenant's group in metadata of at least metadataVersion.
-type route struct {
-	metadataVersion uint64
-	groupID         uint32
-}
+// routeGroupBits of Account.route are the tenant's group, in metadata of at least the version in the other bits.
+// No group is known at version 0.
+const routeGroupBits = 16
+
+const _ = uint16(metadata.MaxGroupCount) // It fits in routeGroupBits.
 
 // FindInbox is FindTenantInbox for the account's tenant. It takes no lock while the metadata is unchanged.
 func (a *Account) FindInbox() *Inbox {
@@ -33,11 +33,11 @@ func (a *Account) FindInbox() *Inbox {
 		return l.inboxes[0]
 	}
 	cached, version := a.route.Load(), l.options.Metadata.GetVersion()
-	if cached == nil || cached.metadataVersion != version {
-		cached = &route{metadataVersion: version, groupID: metadata.GetServingGroupID(l.options.Metadata.GetTenant(a.tenantID))}
+	if cached>>routeGroupBits != version {
+		cached = version<<routeGroupBits | uint64(metadata.GetServingGroupID(l.options.Metadata.GetTenant(a.tenantID)))
 		a.route.Store(cached)
 	}
-	return l.FindGroupInbox(cached.groupID)
+	return l.FindGroupInbox(uint32(uint16(cached)))
 }
 
 // StreamPipeline holds the nodeapi.Pipeline of one tenant on one stream.

@@ -183,7 +183,7 @@ func (x *Index) putEntry(logID uint64, hash Hash, value Value, prefixes prefixRa
 	if log.memtablePrefixes != previous {
 		table.logs[log.memtableLogIndex].prefixes = log.memtablePrefixes
 	}
-	table.putEntry(log.memtableLogIndex, hash, value)
+	table.putEntry(logID, log.memtableLogIndex, hash, value)
 	x.putCount++
 }
 

@@ -104,8 +104,9 @@ func (m *memtable) findEntry(logID uint64, hash Hash) (*memtableEntry, *uint32) 
 }
 
 // putEntry stores value unless the key has one that is at least as new. The memtable must not be full.
-func (m *memtable) putEntry(logIndex uint32, hash Hash, value Value) {
-	destination, bucket := m.findEntry(m.logs[logIndex].logID, hash)
+// logID is that of logs[logIndex], which is seldom in the CPU cache.
+func (m *memtable) putEntry(logID uint64, logIndex uint32, hash Hash, value Value) {
+	destination, bucket := m.findEntry(logID, hash)
 	if destination == nil {
 		if m.entryCount == len(m.chunks)*chunkEntries {
 			m.chunks = append(m.chunks, make([]memtableEntry, min(chunkEntries, len(m.buckets)/2)))

@@ -3,6 +3,8 @@ package keyindex
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
 
 // groupKeysPerWord gives a bloomFilter 16 bits for each key, and so about 0.5% of false positives.
@@ -59,6 +61,9 @@ func (e *groupExtension) addKeys(memtables []*memtable) {
 	copy(filter, e.result.filter)
 	for _, table := range memtables {
 		for index := range uint32(table.entryCount) {
+			if later := index + cpucache.BatchSize; later < uint32(table.entryCount) {
+				cpucache.PrefetchValue(filter.getWord(table.getEntry(later).hash))
+			}
 			hash := table.getEntry(index).hash
 			*filter.getWord(hash) |= makeBloomMask(hash)
 		}
