@@ -36,6 +36,8 @@ Retention is suspended until 'fairlog token accept-earlier'. So are earlier toke
 		"restore the tenants as they were before 'node recover' last discarded archived records; =2 selects the recovery before that")
 	acceptsUnverifiedCopy := command.Flags().Bool("accept-unverified-copy", false,
 		"also restore the tenants whose newest objects are missing, or that were not verified after a change of --archive-url; they get an earlier state")
+	skipsGaps := command.Flags().Bool("skip-gaps", false,
+		"also restore the tenants that lack an object below their newest; each starts above its last missing record, and lacks the keys of those objects")
 	_ = command.MarkFlagRequired("archive-url")
 	command.RunE = runWithClient(func(connection *client.Client, names []string) error {
 		gctuner.Start(readGarbageBytes, readGarbageBytes)
@@ -47,7 +49,7 @@ Retention is suspended until 'fairlog token accept-earlier'. So are earlier toke
 			return newUsageError("--archive-url: %w", err)
 		}
 		source, err := restore.OpenSource(bucket, restore.Selection{
-			ArchiveID: *archiveID, Names: names, RecoveryCount: *recoveryCount, AcceptsUnverifiedCopy: *acceptsUnverifiedCopy,
+			ArchiveID: *archiveID, Names: names, RecoveryCount: *recoveryCount, AcceptsUnverifiedCopy: *acceptsUnverifiedCopy, SkipsGaps: *skipsGaps,
 		})
 		if err != nil {
 			return err
@@ -122,6 +124,9 @@ func printRestoreResults(command *cobra.Command, archiveID string, results []res
 				outcome = escapeText(result.Error)
 			} else if result.TenantID != result.ArchivedTenantID {
 				outcome = fmt.Sprintf("restored; positions with its earlier ID %d are refused", result.ArchivedTenantID)
+			}
+			if result.Loss != "" {
+				outcome += "; " + escapeText(result.Loss)
 			}
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", escapeText(result.Name), result.TenantID, result.EndOffset, outcome)
 		}

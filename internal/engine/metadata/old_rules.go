@@ -34,6 +34,8 @@ const (
 	ruleRetentionVersions = rule(FormatVersion3) // An update records no retention_version.
 	ruleSurvivingTargets  = rule(FormatVersion3) // The recovery of a move's source restarts the move at its start, not at its end.
 	ruleUpdateChecksID    = rule(FormatVersion3) // An update ignores tenant_id.
+
+	ruleRestoredStart = rule(FormatVersion5) // The repetition of a restore succeeds although the tenant starts above the archive's log.
 )
 
 func (s *State) hasRule(r rule) bool { return s.HasFormatVersion(uint32(r)) }

@@ -129,6 +129,8 @@ func (s *State) repeatRestore(tenant, archived *metadatapb.Tenant) *fairlogv1.Fa
 		return refuse("was restored up to offset %d, and the archive ends at offset %d", log.GetEndOffset(), archivedLog.EndOffset)
 	case tenant.Origin.Log != nil && (log.GetStartOffset() < archivedLog.GetStartOffset() || log.GetLastTime() < archivedLog.GetLastTime()):
 		return refuse("was restored without the archive's last trim or fences")
+	case s.hasRule(ruleRestoredStart) && archivedLog != nil && log.GetStartOffset() > archivedLog.StartOffset:
+		return refuse("was restored from offset %d, and the archive starts at offset %d", log.StartOffset, archivedLog.StartOffset)
 	case !proto.Equal(settings, selectSettings(archived)):
 		return refuse("was restored with other settings or another hold than the archive has")
 	}

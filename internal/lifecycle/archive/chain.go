@@ -55,12 +55,37 @@ type segment struct {
 	// As in archivepb.Manifest.
 	firstSequence uint64
 	gap           *archivepb.SequenceRange
+	bypasses      []*archivepb.Bypass
 }
 
 func (s segment) getLink() *archivepb.Link { return s.links[len(s.links)-1] }
 
 func newSegment(name string, manifest *archivepb.Manifest) segment {
-	return segment{Part: Part{manifest.Parts[0], name}, links: manifest.Links, firstSequence: manifest.FirstSequence, gap: manifest.Gap}
+	return segment{
+		Part: Part{manifest.Parts[0], name}, links: manifest.Links,
+		firstSequence: manifest.FirstSequence, gap: manifest.Gap, bypasses: manifest.Bypasses,
+	}
+}
+
+// applyBypasses removes the bypassed segments from the links of s. It returns the bypasses for the earlier segments:
+// headBypasses, or its own if that is nil.
+func (s *segment) applyBypasses(headBypasses []*archivepb.Bypass) []*archivepb.Bypass {
+	if headBypasses == nil {
+		headBypasses = s.bypasses
+	}
+	if len(headBypasses) == 0 || len(s.links) == 0 {
+		return headBypasses
+	}
+	links := slices.Clone(s.links) // The manifest is shared through the cache.
+	for index := range len(links) - 1 {
+		for _, bypass := range headBypasses {
+			if sequence := links[index].Sequence; sequence >= bypass.Previous.GetSequence() && sequence <= bypass.LastSequence {
+				links[index] = cmp.Or(bypass.Previous, links[index])
+			}
+		}
+	}
+	s.links = slices.Compact(links)
+	return headBypasses
 }
 
 func (a *Archive) readSegmentManifest(name string) (*archivepb.Manifest, error) {
@@ -100,6 +125,7 @@ type search struct {
 	link          *archivepb.Link // Of the segment that is read next, or was read last.
 	isReached     func(*archivepb.Link) bool
 	firstSequence uint64
+	bypasses      []*archivepb.Bypass
 }
 
 func (s *search) selectsLink(link *archivepb.Link) bool {
@@ -110,7 +136,7 @@ func (c Chain) followLinks(s *search) (segment, error) {
 	var laterLinks []*archivepb.Link
 	for {
 		found, err := c.Archive.loadSegment(c.getName(getSegmentID(s.link)))
-		s.firstSequence = max(s.firstSequence, found.firstSequence)
+		s.firstSequence, s.bypasses = max(s.firstSequence, found.firstSequence), found.applyBypasses(s.bypasses)
 		index := slices.IndexFunc(found.links, s.selectsLink)
 		if index < 0 || found.links[index].Sequence >= s.link.Sequence {
 			found.laterLinks = laterLinks
@@ -186,6 +212,7 @@ func (c Chain) PutSegment(
 	manifest := &archivepb.Manifest{
 		Name: c.getName(id), Parts: []*archivepb.Part{part},
 		FirstSequence: max(previous.firstSequence, c.Continuation.FirstSequence), Gap: cmp.Or(c.Continuation.Gap, previous.gap),
+		Bypasses: slices.Concat(previous.bypasses, c.Continuation.Bypasses),
 	}
 	added := newLink(id, end, max(end.PreviousCommitTime, part.LastKeyTime))
 	for _, link := range previous.links {
@@ -225,11 +252,13 @@ func (c Chain) CheckComplete(log *groupstate.Log) error {
 // checkListed returns objectstore.ErrNotFound if names lacks a segment from firstSequence on. If isTruncated is set, it
 // ignores the segments that sort after all names.
 func (c Chain) checkListed(names []string, firstSequence uint64, isTruncated bool) error {
+	var bypasses []*archivepb.Bypass
 	for next := c.Head; ; { // A manifest names at least the segment before it.
 		current, err := c.Archive.loadSegment(c.getName(next))
 		if err != nil {
 			return err
 		}
+		bypasses = current.applyBypasses(bypasses)
 		sequence := next.Sequence
 		for linkIndex, link := range slices.Backward(current.links) {
 			if link.Sequence < firstSequence || link.Sequence+linkFanout < sequence && linkIndex < len(current.links)-2 {

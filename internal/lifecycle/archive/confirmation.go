@@ -69,6 +69,14 @@ func (c LogChain) ConfirmChain(ranges ...*archivepb.SequenceRange) (result Confi
 // extendGap adds the missing segments that directly follow those of err, so that a trim to its end offset succeeds.
 func (c LogChain) extendGap(err error) error {
 	gap, isGap := errors.AsType[*GapError](err)
+	for isGap && gap.PlanBypass() != nil { // One export of the keys then replaces all consecutive ones without appends.
+		_, nextErr := c.findSegment(func(link *archivepb.Link) bool { return link.Sequence > gap.last.Sequence })
+		next, _ := errors.AsType[*GapError](nextErr)
+		if next == nil || next.EndOffset != gap.EndOffset || next.last.Sequence <= gap.last.Sequence {
+			return err
+		}
+		gap.last = next.last
+	}
 	for isGap {
 		_, nextErr := c.findSegment(func(link *archivepb.Link) bool { return link.End.GetOffset() > gap.EndOffset })
 		next, _ := errors.AsType[*GapError](nextErr)

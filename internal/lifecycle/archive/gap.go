@@ -29,7 +29,15 @@ func (c LogChain) getChain() Chain {
 	return Chain{Archive: c.Archive, TenantID: c.Log.TenantID, Head: c.Log.GetArchive().Head}
 }
 
-// GapError reports consecutive segments of a chain that the bucket lacks. It wraps objectstore.ErrNotFound.
+// ErrGap reports a missing object that a later one of its tenant continues. FindHistoryAboveGaps skips those.
+var ErrGap = errors.New("the archive has a gap")
+
+// gapCause is an error that also matches ErrGap.
+type gapCause struct{ error }
+
+func (e gapCause) Unwrap() []error { return []error{e.error, ErrGap} }
+
+// GapError reports consecutive segments of a chain that the bucket lacks. It wraps objectstore.ErrNotFound and ErrGap.
 type GapError struct {
 	// The offsets of their retained records. The range is empty if they have only keys. Another gap can follow directly.
 	StartOffset, EndOffset uint64
@@ -48,7 +56,7 @@ func (e *GapError) Error() string {
 	return fmt.Sprintf("the bucket lacks %s of tenant %q: %v", content, e.tenantName, e.cause)
 }
 
-func (e *GapError) Unwrap() error { return e.cause }
+func (e *GapError) Unwrap() error { return gapCause{e.cause} }
 
 // GetRange returns the sequence numbers of the missing segments.
 func (e *GapError) GetRange() *archivepb.SequenceRange {
@@ -57,6 +65,15 @@ func (e *GapError) GetRange() *archivepb.SequenceRange {
 		first = min(e.previous.getLink().Sequence+1, e.last.Sequence)
 	}
 	return &archivepb.SequenceRange{First: first, Last: e.last.Sequence}
+}
+
+// PlanBypass returns what removes the missing segments from their chain after an export of all keys, or nil if they
+// have ever had an append.
+func (e *GapError) PlanBypass() *archivepb.Bypass {
+	if e.previous.Part.Part == nil || e.previous.EndOffset != e.EndOffset || e.previous.getLink().Sequence >= e.last.Sequence {
+		return nil
+	}
+	return &archivepb.Bypass{Previous: e.previous.getLink(), LastSequence: e.last.Sequence}
 }
 
 // IsNeededBy reports whether the segments can have a record or a key that log retains.
@@ -114,6 +131,7 @@ type Continuation struct {
 	// As in archivepb.Manifest. The zero values keep those of the previous segment.
 	FirstSequence uint64
 	Gap           *archivepb.SequenceRange
+	Bypasses      []*archivepb.Bypass // They follow those of the previous segment.
 }
 
 // Repair makes the next segment continue its chain below the head, so that the uploads repeat what the replicas store.
@@ -123,7 +141,7 @@ type Repair struct {
 	// Remainder is the part of the gap that the replicas have evicted, or nil.
 	Remainder *GapError
 
-	previous segment // Only its links, firstSequence and gap are set.
+	previous segment // Its Part is not set.
 }
 
 // PlanRepair returns nil if the missing segments have neither the head of log nor an append that its replicas store.
@@ -132,8 +150,8 @@ func (e *GapError) PlanRepair(tenant *metadatapb.Tenant, log *groupstate.Log) *R
 	if getSegmentID(e.last) != state.Head && e.EndOffset <= log.GetLocalStart().Offset {
 		return nil
 	}
-	repair := &Repair{previous: segment{links: e.previous.links, firstSequence: e.previous.firstSequence, gap: e.previous.gap}}
-	if e.previous.Part.Part != nil {
+	repair := &Repair{previous: e.previous}
+	if repair.previous.Part = (Part{}); e.previous.Part.Part != nil {
 		if e.previous.LogEpoch == metadata.GetLogEpoch(tenant) { // A recovery can have lost the keys and trims of an earlier one.
 			repair.From = e.previous.GetProgress()
 			repair.From.KeyTime = max(repair.From.KeyTime, e.previous.GetPreviousKeyTime())

@@ -18,6 +18,8 @@ import (
 type History struct {
 	// Log is the detached log that the blocks make. It has EndOffset, and the fields that a restore keeps.
 	Log groupstate.Log
+	// Loss describes the missing objects that FindHistoryAboveGaps has skipped, or is nil.
+	Loss error
 
 	tenant *metadatapb.Tenant
 	chain  Chain
@@ -27,6 +29,7 @@ type History struct {
 	headNonces []uint64
 	// extendsReplica is set if the blocks are added to a replica's log, which can have appends beyond Log.
 	extendsReplica bool
+	skipsGaps      bool
 
 	// Set by IncludeEarlierFences.
 	keptFenceTimes  map[keyindex.Hash]int64
@@ -34,9 +37,9 @@ type History struct {
 }
 
 // FindHistory returns the history of tenant. packed has its parts in packs, which must have been read before this call:
-// a pack that has been deleted since is then covered by the chain. It returns ErrCorrupt if a part continues a missing one.
+// a pack that has been deleted since is then covered by the chain. It returns ErrGap if a part continues a missing one.
 func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*History, error) {
-	h, err := a.findHistory(tenant, packed, 0)
+	h, err := a.findHistory(tenant, packed, 0, false)
 	if err == nil {
 		err = h.checkKeyGaps(groupstate.Progress{})
 	}
@@ -47,12 +50,12 @@ func (a *Archive) FindHistory(tenant *metadatapb.Tenant, packed []Part) (*Histor
 }
 
 // findHistory needs no part for the appends below knownOffset.
-func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOffset uint64) (*History, error) {
+func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOffset uint64, skipsGaps bool) (*History, error) {
 	heads, err := a.findHeads(tenant)
 	if err != nil {
 		return nil, err
 	}
-	h := &History{tenant: tenant, chain: Chain{Archive: a, TenantID: tenant.Id}, packed: slices.Clone(packed)}
+	h := &History{tenant: tenant, chain: Chain{Archive: a, TenantID: tenant.Id}, packed: slices.Clone(packed), skipsGaps: skipsGaps}
 	var head segment
 	var lastKeyTime int64
 	for _, candidate := range heads { // One can have more appends, and another more keys.
@@ -70,7 +73,7 @@ func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOff
 		lastEpoch = max(lastEpoch, part.LogEpoch)
 	}
 	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
-	var included []Part
+	var included, keyParts []Part // The latter follow a gap, and have no append at which the log could start.
 	for _, part := range h.packed {
 		if part.hasUnfinishedTrim() {
 			continue
@@ -80,8 +83,15 @@ func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOff
 			continue
 		}
 		if hasGap {
-			return nil, newCorruptError(part.ObjectName, "continues tenant %q at offset %d, but the earlier objects end at offset %d",
-				tenant.Name, part.PreviousOffset, h.Log.EndOffset)
+			h.Loss = gapCause{newCorruptError(part.ObjectName, "continues tenant %q at offset %d, but the earlier objects end at offset %d",
+				tenant.Name, part.PreviousOffset, h.Log.EndOffset)}
+			if !skipsGaps {
+				return nil, h.Loss
+			}
+			if len(part.AppendBlocks) == 0 {
+				keyParts = append(keyParts, part)
+				continue
+			}
 		}
 		// A recovery can undo a trim, and a part of a later epoch has each trim that is left.
 		skipsAppends := part.EndOffset > h.Log.EndOffset && part.DecodeLog().Start.Offset > h.Log.EndOffset
@@ -90,6 +100,11 @@ func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOff
 	}
 	for _, part := range h.packed { // The later part that finishes a trim has only the rest of its keys.
 		if part.hasUnfinishedTrim() && part.DecodeLog().Start.Offset <= h.Log.EndOffset {
+			included, lastKeyTime = append(included, part), max(lastKeyTime, part.LastKeyTime)
+		}
+	}
+	for _, part := range keyParts {
+		if part.EndOffset <= h.Log.EndOffset {
 			included, lastKeyTime = append(included, part), max(lastKeyTime, part.LastKeyTime)
 		}
 	}
@@ -162,22 +177,42 @@ func (h *History) HasRestoredLog() (bool, error) {
 
 // iterateParts yields the parts in order. It ends after an error.
 func (h *History) iterateParts(yield func(Part, error) bool) {
-	if h.chain.Head.Sequence != 0 {
-		current, err := h.chain.findFirstNeeded(&h.Log)
-		for {
-			if !yield(current.Part, err) || err != nil {
-				return
-			}
-			sequence := current.getLink().Sequence
-			if sequence >= h.chain.Head.Sequence {
-				break
-			}
-			current, err = h.chain.findSegment(func(link *archivepb.Link) bool { return link.Sequence > sequence })
+	for part, err := range h.iterateSegments {
+		if _, isGap := errors.AsType[*GapError](err); isGap && h.skipsGaps {
+			continue
+		}
+		if !yield(part, err) || err != nil {
+			return
 		}
 	}
 	for _, part := range h.packed {
 		if !yield(part, nil) {
 			return
+		}
+	}
+}
+
+// iterateSegments yields the needed segments of the chain in order, and a *GapError for the missing ones. It ends after another error.
+func (h *History) iterateSegments(yield func(Part, error) bool) {
+	if h.chain.Head.Sequence == 0 {
+		return
+	}
+	log := h.Log
+	log.TenantID = h.tenant.Id
+	log.Archive = &groupstate.Archive{Head: h.chain.Head, Chained: groupstate.Progress{End: DecodeBoundary(h.head.getLink().End)}}
+	chain := LogChain{Archive: h.chain.Archive, Tenant: h.tenant, Log: &log}
+	for sequence := uint64(0); sequence < h.chain.Head.Sequence; {
+		found, err := chain.findSegment(func(link *archivepb.Link) bool {
+			return link.Sequence > sequence && (sequence > 0 || isNeeded(link, &log))
+		})
+		gap, isGap := errors.AsType[*GapError](err)
+		switch {
+		case !yield(found.Part, err) || err != nil && !isGap:
+			return
+		case isGap:
+			sequence = gap.last.Sequence
+		default:
+			sequence = found.getLink().Sequence
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (c *keyCoverage) hasKeysBefore(part Part) bool {
 	return log.LastTime <= c.keyTime && log.Start.Offset <= c.endOffset
 }
 
-// checkKeyGaps returns ErrCorrupt if a pack follows a missing object with only keys, which leaves no gap in the offsets.
+// checkKeyGaps returns ErrGap if a pack follows a missing object with only keys, which leaves no gap in the offsets.
 // It needs no object for the keys of known.
 func (h *History) checkKeyGaps(known groupstate.Progress) error {
 	coverage := keyCoverage{
@@ -64,9 +64,9 @@ func (h *History) checkKeyGaps(known groupstate.Progress) error {
 	for len(unverified) > 0 {
 		index := slices.IndexFunc(unverified, coverage.hasKeysBefore)
 		if index < 0 {
-			return newCorruptError(unverified[0].ObjectName,
+			return gapCause{newCorruptError(unverified[0].ObjectName,
 				"continues keys of tenant %q that are in a missing object: the earlier objects end at offset %d and commit time %d",
-				h.tenant.Name, coverage.endOffset, coverage.keyTime)
+				h.tenant.Name, coverage.endOffset, coverage.keyTime)}
 		}
 		coverage.addPart(unverified[index])
 		unverified = slices.Delete(unverified, index, index+1)

@@ -25,7 +25,7 @@ func (a *Archive) FindPackedLog(tenant *metadatapb.Tenant, parts []Part, known g
 	if len(parts) == 0 {
 		return nil, nil
 	}
-	h, err := a.findHistory(tenant, parts, known.End.Offset)
+	h, err := a.findHistory(tenant, parts, known.End.Offset, false)
 	if err != nil || len(h.packed) == 0 {
 		return nil, err
 	}

@@ -11,8 +11,9 @@ import (
 type Verification struct {
 	hasHead bool
 	next    *archivepb.Link // The newest unread segment before the head, or nil.
-	// firstSequence is that of the head's manifest.
+	// As in the head's manifest.
 	firstSequence uint64
+	bypasses      []*archivepb.Bypass
 }
 
 // GetNextRange returns the sequence number of the segment before the head that v reads next, or nil.
@@ -47,11 +48,11 @@ func (c Chain) VerifyNextSegment(v Verification) (Verification, error) {
 	if err := c.Archive.verifyBlocks(s); err != nil {
 		return v, err
 	}
-	firstSequence := max(v.firstSequence, s.firstSequence)
+	firstSequence, bypasses := max(v.firstSequence, s.firstSequence), s.applyBypasses(v.bypasses)
 	if len(s.links) == 1 || s.links[len(s.links)-2].Sequence < firstSequence {
 		return Verification{hasHead: true}, nil
 	}
-	return Verification{hasHead: true, next: s.links[len(s.links)-2], firstSequence: firstSequence}, nil
+	return Verification{hasHead: true, next: s.links[len(s.links)-2], firstSequence: firstSequence, bypasses: bypasses}, nil
 }
 
 // EndVerification completes v without its unread segments, if the bucket has the newest ones that log needs.

@@ -57,8 +57,13 @@ func (t *tracker) getRepair() *archive.Repair {
 
 // needsKeyExport reports whether the chain of an active log can lack keys, which the key index has.
 func (s *Service) needsKeyExport(t *tracker) bool {
-	hasTrimmedGap := t.chain.gap != nil && t.chain.gap.EndOffset <= t.log.Start.Offset
-	return (hasTrimmedGap || t.chain.mayLackKeys) && t.log.Phase == groupstate.Active && s.mayRepairChains()
+	return (t.hasKeyGap() || t.chain.mayLackKeys) && t.log.Phase == groupstate.Active && s.mayRepairChains()
+}
+
+// hasKeyGap reports whether the chain has a gap without a retained append.
+func (t *tracker) hasKeyGap() bool {
+	gap := t.chain.gap
+	return gap != nil && (gap.EndOffset <= t.log.Start.Offset || gap.PlanBypass() != nil)
 }
 
 // mayRepairChains reports whether every replica lowers Archive.Uploaded with a repair, and every reader knows first_sequence.
@@ -81,7 +86,8 @@ func (s *Service) planSegment(t *tracker) (from groupstate.Progress, continuatio
 	return from, continuation
 }
 
-// markKeyExport records that p ends an export of all keys. The chain then starts after a gap whose trim has preceded it.
+// markKeyExport records that p ends an export of all keys. The chain then starts after a gap whose trim has preceded
+// it, or bypasses a gap without appends.
 func (p *part) markKeyExport() {
 	if !p.upload.needsKeyExport(p.tracker) || p.from.KeyTime != 0 || p.manifest.LacksKeys || p.log.Phase != groupstate.Active {
 		return
@@ -89,6 +95,8 @@ func (p *part) markKeyExport() {
 	p.continuation.FirstSequence = 1
 	if gap := p.tracker.chain.gap; gap != nil && gap.EndOffset <= p.log.Start.Offset {
 		p.continuation.FirstSequence = gap.GetRange().Last + 1
+	} else if gap != nil && gap.PlanBypass() != nil {
+		p.continuation.Bypasses = []*archivepb.Bypass{gap.PlanBypass()}
 	}
 }
 
@@ -102,7 +110,7 @@ func (p *part) recordSegment() {
 		t.coveredAt, t.locationCheck = [kindCount]int64{}, nil
 	}
 	t.chain.mayLackKeys = t.chain.mayLackKeys && p.continuation.FirstSequence == 0
-	if p.continuation.FirstSequence > 1 {
+	if p.continuation.FirstSequence > 1 || p.continuation.Bypasses != nil {
 		t.chain.gap, t.locationCheck = nil, nil
 		t.chain.suspectSegments(nil)
 	}
@@ -290,6 +298,9 @@ func (g *Group) describeGaps() error {
 	if first == nil {
 		return nil
 	}
-	return fmt.Errorf("restores fail for %d of the tenants in group %d. For the first, copy the missing objects, or save its earlier records and trim it to offset %d: %w",
-		gapCount, g.id, first.chain.gap.EndOffset, first.chain.gap)
+	advice := fmt.Sprintf("copy the missing objects, or save its earlier records and trim it to offset %d", first.chain.gap.EndOffset)
+	if first.hasKeyGap() {
+		advice = fmt.Sprintf("its leader uploads the keys again, from format version %d", metadata.FormatVersion5)
+	}
+	return fmt.Errorf("restores fail for %d of the tenants in group %d. For the first, %s: %w", gapCount, g.id, advice, first.chain.gap)
 }

@@ -55,6 +55,8 @@ type Result struct {
 	ArchivedTenantID uint64 `json:"archivedTenantId,string"`
 	EndOffset        uint64 `json:"endOffset,string"`
 	Error            string `json:"error,omitempty"`
+	// Loss names the start of the log and what Selection.SkipsGaps has skipped, or is empty.
+	Loss string `json:"loss,omitempty"`
 	// ChangeTime is that of the newest append, fence or catalog of the selected state, or zero.
 	ChangeTime time.Time `json:"-"`
 }
@@ -66,9 +68,13 @@ func (r *Restore) Run(ctx context.Context) ([]Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if status.FormatVersion < metadata.MinFormatVersion {
+	minVersion := uint32(metadata.MinFormatVersion)
+	if r.Source.skipsGaps { // Below it, a repetition without the option would report the shortened log as complete.
+		minVersion = metadata.FormatVersion5
+	}
+	if status.FormatVersion < minVersion {
 		return nil, fmt.Errorf("a restore needs format version %d, and the cluster has version %d: upgrade every node first",
-			metadata.MinFormatVersion, status.FormatVersion)
+			minVersion, status.FormatVersion)
 	}
 	if err := r.Source.loadPacks(ctx); err != nil {
 		return nil, err
@@ -81,8 +87,12 @@ func (r *Restore) Run(ctx context.Context) ([]Result, error) {
 	err = runConcurrently(ctx, tenantsPerNode*len(status.Nodes), r.Source.tenants, func(tenant *archivedTenant) error {
 		t := &tenantRestore{Restore: r, archived: tenant, firstCatalog: firstCatalog}
 		t.result = Result{Name: tenant.name, ArchivedTenantID: tenant.current.GetId()}
-		if err := t.runAttempts(ctx); err != nil {
+		if err := t.runAttempts(ctx); errors.Is(err, archive.ErrGap) {
+			t.result.Error = err.Error() + "; copy the missing objects, or add --skip-gaps for the records above them"
+		} else if err != nil {
 			t.result.Error = err.Error()
+		} else if history := t.state.history; history.Loss != nil {
+			t.result.Loss = fmt.Sprintf("it starts at offset %d, and lacks the keys of missing objects: %v", history.Log.Start.Offset, history.Loss)
 		}
 		r.FinishedCount.Add(1)
 		mutex.Lock()

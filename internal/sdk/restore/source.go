@@ -32,6 +32,8 @@ type Selection struct {
 	// AcceptsUnverifiedCopy also selects the tenants of which the bucket of an earlier URL can have more, and those whose
 	// newest objects are missing.
 	AcceptsUnverifiedCopy bool
+	// SkipsGaps also selects the tenants with missing objects below their newest. Each starts above its last missing record.
+	SkipsGaps bool
 }
 
 // Source is an archive with the selected tenants. Its cluster can still be running.
@@ -42,6 +44,7 @@ type Source struct {
 	tenants               []*archivedTenant
 	recoveryCount         int
 	acceptsUnverifiedCopy bool
+	skipsGaps             bool
 	hasOutdatedSelection  bool // tenants is from a catalog that precedes a change of the URL.
 
 	catalogMutex sync.Mutex
@@ -99,7 +102,7 @@ func OpenSource(bucket objectstore.Bucket, selection Selection) (*Source, error)
 	for _, id := range ids {
 		source := &Source{
 			ID: id, archive: archive.Open(bucket, id, cachedManifestCount),
-			recoveryCount: selection.RecoveryCount, acceptsUnverifiedCopy: selection.AcceptsUnverifiedCopy,
+			recoveryCount: selection.RecoveryCount, acceptsUnverifiedCopy: selection.AcceptsUnverifiedCopy, skipsGaps: selection.SkipsGaps,
 		}
 		if err := source.selectTenants(selection.Names); err != nil && len(ids) > 1 {
 			return nil, fmt.Errorf("archive %s, one of %v that --archive-id can select: %w", id, ids, err)

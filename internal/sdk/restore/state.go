@@ -34,7 +34,12 @@ func (s *Source) findHistory(entry *metadatapb.Tenant) (*archive.History, error)
 	if err != nil {
 		return nil, err
 	}
-	history, err := s.archive.WithRetries(archive.ScanAttemptCount).FindHistory(entry, parts)
+	retrying := s.archive.WithRetries(archive.ScanAttemptCount)
+	find := retrying.FindHistory
+	if s.skipsGaps {
+		find = retrying.FindHistoryAboveGaps
+	}
+	history, err := find(entry, parts)
 	if err != nil {
 		return nil, err
 	}

@@ -10,47 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-func TestRestoreReadsTheIntactSegmentsAboveAGap(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.archiveSegments(4)
-		s.waitForArchive()
-		repair := s.damageObject(s.getSegmentName(1), true)
-		v := s.openBucketView()
-		history, err := v.archive.FindHistory(s.metadata.GetTenant(s.tenant.id), v.packed[s.tenant.id])
-		mustSucceed(err)
-		var actual uint64
-		for block, err := range history.IterateBlocks(0) {
-			if err == nil {
-				actual = max(actual, block.End.GetOffset())
-			}
-		}
-		s.assertTrue(actual > 0 && s.findRestoreError() != nil, "a restore reads up to offset %d with error %v, expected a prefix and an error", actual, s.findRestoreError())
-		repair()
-		knownissue.ExpectFailure(t, "restore-ends-at-a-gap", actual < s.tenant.endOffset, "a restore reads up to offset %d, expected %d", actual, s.tenant.endOffset)
-	})
-}
-
-func TestLeaderReplacesALostSegmentThatHasOnlyKeys(t *testing.T) {
-	runArchiveScript(t, func(s *script) {
-		s.archiveSegments(1)
-		segmentCount := len(s.listSegments(s.tenant))
-		s.resolveKey(s.newPayment())
-		s.advance(260 * archiveInterval) // Each change gets a segment, and each log an audit, within 240 intervals.
-		s.assertTrue(len(s.listSegments(s.tenant)) == segmentCount+1, "segments = %v, expected %d", s.listSegments(s.tenant), segmentCount+1)
-		name := s.getSegmentName(0)
-		s.archiveSegments(1)
-		repair := s.damageObject(name, true)
-		s.advance(260 * archiveInterval)
-		s.expectReadable(0, s.tenant.endOffset)
-		err := s.findRestoreError()
-		if err != nil {
-			s.expectProblem(s.getTenantLeader(), "archive_failing", "save its earlier records")
-		}
-		repair()
-		knownissue.ExpectFailure(t, "lost-key-segment-needs-a-trim", err != nil, "a restore has the error %v, expected none", err)
-	})
-}
-
 // eraseUnusedTenants creates and deletes count tenants that the model does not know, and waits for all erasures.
 func (s *script) eraseUnusedTenants(count int) {
 	creation, resultCount := new(fairlogv1.CreateTenantsRequest), 0

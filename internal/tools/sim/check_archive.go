@@ -86,7 +86,10 @@ func (v *bucketView) findHistory(t *tenant) *archive.History {
 
 // restoreTenant reads what a restore would, compares the appends with the model, and returns the log and its keys.
 func (v *bucketView) restoreTenant(t *tenant) (groupstate.Log, map[keyindex.Hash]keyindex.Value) {
-	history := v.findHistory(t)
+	return v.restoreHistory(t, v.findHistory(t))
+}
+
+func (v *bucketView) restoreHistory(t *tenant, history *archive.History) (groupstate.Log, map[keyindex.Hash]keyindex.Value) {
 	keys, endOffset := map[keyindex.Hash]keyindex.Value{}, history.Log.Start.Offset
 	addKey := func(hash keyindex.Hash, value keyindex.Value) bool {
 		if value.CommitTime > history.Log.LastTime || value.FirstOffset+uint64(value.RecordCount) > history.Log.EndOffset {

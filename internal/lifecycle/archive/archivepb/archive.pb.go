@@ -36,8 +36,10 @@ type Manifest struct {
 	// segments have their keys. It is 0 until a leader has exported all keys again.
 	FirstSequence uint64 `protobuf:"varint,5,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// Of a segment: the last segments of its chain that a leader has found missing. They can have returned since.
-	Gap           *SequenceRange `protobuf:"bytes,6,opt,name=gap,proto3" json:"gap,omitempty"`
-	LogEnds       []*LogEnd      `protobuf:"bytes,7,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
+	Gap     *SequenceRange `protobuf:"bytes,6,opt,name=gap,proto3" json:"gap,omitempty"`
+	LogEnds []*LogEnd      `protobuf:"bytes,7,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
+	// Of a segment: they apply in this order to the links of all earlier segments of its chain.
+	Bypasses      []*Bypass `protobuf:"bytes,8,rep,name=bypasses,proto3" json:"bypasses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,67 @@ func (x *Manifest) GetLogEnds() []*LogEnd {
 	return nil
 }
 
+func (x *Manifest) GetBypasses() []*Bypass {
+	if x != nil {
+		return x.Bypasses
+	}
+	return nil
+}
+
+// Bypass removes missing segments without appends from a chain. Later segments have their keys.
+type Bypass struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It replaces each link from its own sequence number to last_sequence. All of those end at the same offset.
+	Previous      *Link  `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	LastSequence  uint64 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bypass) Reset() {
+	*x = Bypass{}
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bypass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bypass) ProtoMessage() {}
+
+func (x *Bypass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
+func (*Bypass) Descriptor() ([]byte, []int) {
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Bypass) GetPrevious() *Link {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Bypass) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 // LogEnd is what the uploads of a tenant had reached in one epoch.
 type LogEnd struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -135,7 +198,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +210,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[1]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +223,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{1}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogEnd) GetTenantId() uint64 {
@@ -202,7 +265,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +277,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[2]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +290,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{2}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SequenceRange) GetFirst() uint64 {
@@ -275,7 +338,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +350,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +363,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{3}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Part) GetTenantId() uint64 {
@@ -408,7 +471,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +483,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +496,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{4}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Block) GetPosition() uint64 {
@@ -476,7 +539,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +551,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[5]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +564,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{5}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Boundary) GetOffset() uint64 {
@@ -541,7 +604,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[6]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +616,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[6]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +629,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{6}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Link) GetLogEpoch() uint64 {
@@ -634,7 +697,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[7]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +709,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[7]
+	mi := &file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +722,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{7}
+	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Catalog) GetMetadataVersion() uint64 {
@@ -736,7 +799,7 @@ var File_internal_lifecycle_archive_archivepb_archive_proto protoreflect.FileDes
 
 const file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"2internal/lifecycle/archive/archivepb/archive.proto\x12\x0ffairlog.archive\x1a2internal/engine/metadata/metadatapb/metadata.proto\"\xb9\x02\n" +
+	"2internal/lifecycle/archive/archivepb/archive.proto\x12\x0ffairlog.archive\x1a2internal/engine/metadata/metadatapb/metadata.proto\"\xee\x02\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05parts\x18\x02 \x03(\v2\x15.fairlog.archive.PartR\x05parts\x12+\n" +
@@ -744,7 +807,11 @@ const file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc = "" +
 	"\acatalog\x18\x04 \x01(\v2\x18.fairlog.archive.CatalogR\acatalog\x12%\n" +
 	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x120\n" +
 	"\x03gap\x18\x06 \x01(\v2\x1e.fairlog.archive.SequenceRangeR\x03gap\x122\n" +
-	"\blog_ends\x18\a \x03(\v2\x17.fairlog.archive.LogEndR\alogEnds\"u\n" +
+	"\blog_ends\x18\a \x03(\v2\x17.fairlog.archive.LogEndR\alogEnds\x123\n" +
+	"\bbypasses\x18\b \x03(\v2\x17.fairlog.archive.BypassR\bbypasses\"`\n" +
+	"\x06Bypass\x121\n" +
+	"\bprevious\x18\x01 \x01(\v2\x15.fairlog.archive.LinkR\bprevious\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"u\n" +
 	"\x06LogEnd\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tlog_epoch\x18\x02 \x01(\x04R\blogEpoch\x12\x16\n" +
@@ -814,39 +881,42 @@ func file_internal_lifecycle_archive_archivepb_archive_proto_rawDescGZIP() []byt
 	return file_internal_lifecycle_archive_archivepb_archive_proto_rawDescData
 }
 
-var file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_lifecycle_archive_archivepb_archive_proto_goTypes = []any{
 	(*Manifest)(nil),                   // 0: fairlog.archive.Manifest
-	(*LogEnd)(nil),                     // 1: fairlog.archive.LogEnd
-	(*SequenceRange)(nil),              // 2: fairlog.archive.SequenceRange
-	(*Part)(nil),                       // 3: fairlog.archive.Part
-	(*Block)(nil),                      // 4: fairlog.archive.Block
-	(*Boundary)(nil),                   // 5: fairlog.archive.Boundary
-	(*Link)(nil),                       // 6: fairlog.archive.Link
-	(*Catalog)(nil),                    // 7: fairlog.archive.Catalog
-	(*metadatapb.Tenant)(nil),          // 8: fairlog.metadata.Tenant
-	(*metadatapb.DeletedName)(nil),     // 9: fairlog.metadata.DeletedName
-	(*metadatapb.ArchiveLocation)(nil), // 10: fairlog.metadata.ArchiveLocation
+	(*Bypass)(nil),                     // 1: fairlog.archive.Bypass
+	(*LogEnd)(nil),                     // 2: fairlog.archive.LogEnd
+	(*SequenceRange)(nil),              // 3: fairlog.archive.SequenceRange
+	(*Part)(nil),                       // 4: fairlog.archive.Part
+	(*Block)(nil),                      // 5: fairlog.archive.Block
+	(*Boundary)(nil),                   // 6: fairlog.archive.Boundary
+	(*Link)(nil),                       // 7: fairlog.archive.Link
+	(*Catalog)(nil),                    // 8: fairlog.archive.Catalog
+	(*metadatapb.Tenant)(nil),          // 9: fairlog.metadata.Tenant
+	(*metadatapb.DeletedName)(nil),     // 10: fairlog.metadata.DeletedName
+	(*metadatapb.ArchiveLocation)(nil), // 11: fairlog.metadata.ArchiveLocation
 }
 var file_internal_lifecycle_archive_archivepb_archive_proto_depIdxs = []int32{
-	3,  // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
-	6,  // 1: fairlog.archive.Manifest.links:type_name -> fairlog.archive.Link
-	7,  // 2: fairlog.archive.Manifest.catalog:type_name -> fairlog.archive.Catalog
-	2,  // 3: fairlog.archive.Manifest.gap:type_name -> fairlog.archive.SequenceRange
-	1,  // 4: fairlog.archive.Manifest.log_ends:type_name -> fairlog.archive.LogEnd
-	4,  // 5: fairlog.archive.Part.append_blocks:type_name -> fairlog.archive.Block
-	4,  // 6: fairlog.archive.Part.key_blocks:type_name -> fairlog.archive.Block
-	5,  // 7: fairlog.archive.Block.start:type_name -> fairlog.archive.Boundary
-	5,  // 8: fairlog.archive.Block.end:type_name -> fairlog.archive.Boundary
-	5,  // 9: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
-	8,  // 10: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
-	9,  // 11: fairlog.archive.Catalog.deleted_names:type_name -> fairlog.metadata.DeletedName
-	10, // 12: fairlog.archive.Catalog.location:type_name -> fairlog.metadata.ArchiveLocation
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 0: fairlog.archive.Manifest.parts:type_name -> fairlog.archive.Part
+	7,  // 1: fairlog.archive.Manifest.links:type_name -> fairlog.archive.Link
+	8,  // 2: fairlog.archive.Manifest.catalog:type_name -> fairlog.archive.Catalog
+	3,  // 3: fairlog.archive.Manifest.gap:type_name -> fairlog.archive.SequenceRange
+	2,  // 4: fairlog.archive.Manifest.log_ends:type_name -> fairlog.archive.LogEnd
+	1,  // 5: fairlog.archive.Manifest.bypasses:type_name -> fairlog.archive.Bypass
+	7,  // 6: fairlog.archive.Bypass.previous:type_name -> fairlog.archive.Link
+	5,  // 7: fairlog.archive.Part.append_blocks:type_name -> fairlog.archive.Block
+	5,  // 8: fairlog.archive.Part.key_blocks:type_name -> fairlog.archive.Block
+	6,  // 9: fairlog.archive.Block.start:type_name -> fairlog.archive.Boundary
+	6,  // 10: fairlog.archive.Block.end:type_name -> fairlog.archive.Boundary
+	6,  // 11: fairlog.archive.Link.end:type_name -> fairlog.archive.Boundary
+	9,  // 12: fairlog.archive.Catalog.tenants:type_name -> fairlog.metadata.Tenant
+	10, // 13: fairlog.archive.Catalog.deleted_names:type_name -> fairlog.metadata.DeletedName
+	11, // 14: fairlog.archive.Catalog.location:type_name -> fairlog.metadata.ArchiveLocation
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_lifecycle_archive_archivepb_archive_proto_init() }
@@ -854,14 +924,14 @@ func file_internal_lifecycle_archive_archivepb_archive_proto_init() {
 	if File_internal_lifecycle_archive_archivepb_archive_proto != nil {
 		return
 	}
-	file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_lifecycle_archive_archivepb_archive_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc), len(file_internal_lifecycle_archive_archivepb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
