@@ -98,21 +98,7 @@ func (s *script) replaceBucket(objects map[string][]byte) (lost map[string][]byt
 }
 
 // findRestoreError returns the error with which a restore refuses the tenant.
-func (s *script) findRestoreError() error {
-	v := s.openBucketView()
-	ends, err := v.archive.ReadLogEnds()
-	mustSucceed(err)
-	history, err := v.archive.FindHistory(s.metadata.GetTenant(s.tenant.id), v.packed[s.tenant.id])
-	if err != nil {
-		return err
-	}
-	for _, err := range history.IterateBlocks(0) {
-		if err != nil {
-			return err
-		}
-	}
-	return history.CheckEnds(ends[s.tenant.id])
-}
+func (s *script) findRestoreError() error { return s.openBucketView().findRestoreError(s.tenant) }
 
 func TestRestoreFromABucketThatLacksObjectsIsCompleteOrFails(t *testing.T) {
 	runLossSeeds(t, func(s *script) {

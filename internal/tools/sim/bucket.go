@@ -15,6 +15,8 @@ import (
 const (
 	// The clusters of the seeds that are multiples of archiveSeedPeriod have an archive.
 	archiveSeedPeriod = 3
+	// The buckets of the multiples of lossSeedPeriod can lose objects.
+	lossSeedPeriod = 2 * archiveSeedPeriod
 	// maxLateUploadDelay exceeds the time for which an erasure waits for uploads, at any drawn interval.
 	maxLateUploadDelay = 5 * time.Second
 	// originalURL is the nodes' URL while that of the settings is empty.
@@ -40,6 +42,7 @@ type bucket struct {
 	hasUnsyncedCopy        bool // The operator has copied objects into it since the last Sync.
 	// downloadBytes is the size of the running calls of Get.
 	downloadBytes, peakDownloadBytes int
+	loss                             bucketLoss
 }
 
 type bucketFaults struct {
@@ -145,7 +148,10 @@ func (b *bucket) Put(name string, data []byte) error {
 func (b *bucket) CancelPuts() { b.cancelCount++ }
 
 // Sync implements objectstore.Bucket.
-func (b *bucket) Sync(string) error {
+func (b *bucket) Sync(name string) error {
+	if b.loss.isConfirmed != nil {
+		b.loss.isConfirmed[name] = true
+	}
 	b.hasUnsyncedCopy = false
 	return nil
 }
@@ -168,7 +174,7 @@ func (s *simulation) listBucketFaults() []fault {
 		return nil
 	}
 	b := &s.bucket
-	return []fault{
+	faults := []fault{
 		{"bucket outage", 2, alwaysPossible(func(*machine) {
 			b.isDown = true
 			s.scheduleRepair(func() { b.isDown = false })
@@ -188,4 +194,9 @@ func (s *simulation) listBucketFaults() []fault {
 				func(m *machine) { s.transferRandomLeader(m) }, func(m *machine) { s.moveRandomTenant(m) })
 		})},
 	}
+	if s.settings.losesObjects {
+		b.loss.isConfirmed = map[string]bool{}
+		faults = append(faults, fault{"lost objects", 12, s.loseObjects})
+	}
+	return faults
 }

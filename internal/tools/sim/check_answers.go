@@ -98,6 +98,9 @@ func (s *simulation) checkReadResult(t *tenant, request nodeapi.ReadRequest, flo
 	case fairlogv1.Reason_OFFSET_OUT_OF_RANGE:
 		bounds, isConsistent = logBounds{failure.StartOffset, failure.EndOffset}, request.Offset > failure.EndOffset
 	default:
+		if failure.GetReason() == fairlogv1.Reason_FAILED_PRECONDITION && s.settings.losesObjects {
+			s.checkGapFailure(t, failure)
+		}
 		if failure != nil {
 			return
 		}

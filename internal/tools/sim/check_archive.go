@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -153,6 +154,10 @@ func (s *simulation) auditArchive() {
 		if len(logs) == 0 || isRecovering || t.hasDamagedArchive {
 			continue
 		}
+		if t.hasLostObjects {
+			v.auditIncompleteArchive(t)
+			continue
+		}
 		restored, _ := v.restoreTenant(t)
 		v.requireReadable(v.findHistory(t).CheckEnds(ends[t.id]))
 		v.compareArchivedStreams(t)
@@ -201,16 +206,7 @@ func (s *simulation) compareArchive() {
 		s.checkStartOffset(t, log.Start.Offset)
 		s.checkRestoredConsumers(t, log.Consumers)
 		v.compareArchivedStreams(t)
-		for _, k := range t.keys {
-			actual := keys[t.hashKey(k)]
-			isRestored := actual.RecordCount == 0 && uint64(actual.CommitTime) >= k.fenceToken
-			if k.stored != nil {
-				isRestored = actual == k.stored.getKeyValue()
-			}
-			if !isRestored && !s.mayBeExpired(t, k) {
-				s.fail(checkArchive, "a restore of tenant %d gives %+v for the key %+v", t.id, actual, k)
-			}
-		}
+		s.checkRestoredKeys(t, keys, math.MaxInt64)
 	}
 }
 

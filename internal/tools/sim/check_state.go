@@ -93,6 +93,7 @@ func (s *simulation) finishRun() {
 		s.storeWrite(s.newWrite(t, 1, 10), func() { s.workload.activeCount-- })
 	}
 	s.waitUntil(checkProgress, progressTimeout, s.findUnfinishedWork)
+	s.closeGaps()
 	s.waitForArchive() // A backlog of uploads keeps the leaders proposing.
 	s.waitForRest()
 	if s.drawChance(0.3) {

@@ -52,6 +52,7 @@ type tenant struct {
 	isGone               bool   // Its deletion has been acknowledged, or its name is in use again.
 	hasCancelRequest     bool   // A CancelMove has been sent.
 	hasLostAppends       bool   // In a recovery.
+	hasLostObjects       bool   // A random fault has removed some of its objects.
 	hasDamagedArchive    bool   // A script has removed or damaged its objects.
 	expectsChain         bool   // The last recovery is expected to keep archived or moved appends that its survivor lacks.
 	expectsFences        bool   // The last recovery is expected to keep archived fences.

@@ -18,6 +18,7 @@ type settings struct {
 	nodeCount, groupCount, tenantCount int
 	storage                            storage.Options  // Only its sizes, intervals and limits are set.
 	archive                            archiver.Options // Without the bucket. The zero value is no archive.
+	losesObjects                       bool             // The bucket can lose segments and packs.
 	hasStreams                         bool             // Most writes have streams.
 	hasConsumers                       bool             // The workload changes and reads consumers.
 	shardCounts                        []int            // See drawShardCounts. Nil is one shard.

@@ -74,6 +74,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	s.settings.shardCounts = drawShardCounts(seed)
 	if seed%archiveSeedPeriod == 0 {
 		s.settings.archive = drawArchiveOptions(random)
+		s.settings.losesObjects = seed%lossSeedPeriod == 0
 	}
 	s.settings.hasStreams = seed%5 < 2
 	s.settings.hasConsumers = seed%7 < 3

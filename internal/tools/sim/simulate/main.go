@@ -21,7 +21,8 @@ const heapBytesPerWorker = 384 << 20
 
 func main() {
 	firstSeed := flag.Uint64("first-seed", 1, "the first seed")
-	seedCount := flag.Uint64("seed-count", 1000, "the number of consecutive seeds")
+	seedCount := flag.Uint64("seed-count", 1000, "the number of seeds")
+	seedStep := flag.Uint64("seed-step", 1, "the difference between consecutive seeds")
 	isTracing := flag.Bool("trace", false, "run only the first seed, and print its faults, answers and node logs")
 	showsCounts := flag.Bool("counts", false, "print how often each fault and outcome occurred")
 	showsFingerprints := flag.Bool("fingerprints", false, "print each seed's hash of its frames and answers, which a refactoring must not change")
@@ -34,7 +35,7 @@ func main() {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) * heapBytesPerWorker)
 	startTime := time.Now()
-	counts, failureCount := runSeeds(*firstSeed, *seedCount, trace, *showsFingerprints)
+	counts, failureCount := runSeeds(*firstSeed, *seedStep, *seedCount, trace, *showsFingerprints)
 	if *showsCounts {
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
 			fmt.Printf("%10d %s\n", counts[name], name)
@@ -47,7 +48,7 @@ func main() {
 }
 
 // runSeeds uses GOMAXPROCS goroutines, and prints each failure.
-func runSeeds(firstSeed, seedCount uint64, trace io.Writer, showsFingerprints bool) (counts map[string]int, failureCount int) {
+func runSeeds(firstSeed, seedStep, seedCount uint64, trace io.Writer, showsFingerprints bool) (counts map[string]int, failureCount int) {
 	counts = map[string]int{}
 	var mutex sync.Mutex // Protects the results and the output.
 	var startedCount atomic.Uint64
@@ -55,7 +56,7 @@ func runSeeds(firstSeed, seedCount uint64, trace io.Writer, showsFingerprints bo
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= seedCount; number = startedCount.Add(1) {
-				seed := firstSeed + number - 1
+				seed := firstSeed + (number-1)*seedStep
 				result, err := sim.Run(seed, trace)
 				mutex.Lock()
 				for name, count := range result.Counts {
