@@ -14,7 +14,8 @@ import (
 // Consumer is a named position in a log.
 type Consumer struct {
 	Name string
-	// LogEpoch is the log's epoch at the last put, without its alias. Offset was then at most the committed end.
+	// LogEpoch is the log's epoch at the last put, without its alias, or the earlier one of a put that has not
+	// confirmed its position. Offset was then at most the committed end.
 	LogEpoch, Offset uint64
 	Generation       uint64
 	PutHash          uint64 // Identifies the last put for its retry. 0 if that had no idempotency key.

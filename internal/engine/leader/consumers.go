@@ -98,6 +98,7 @@ func (c *consumerChange) addToBatch() bool {
 		// A recovery or a restore can have lost later generations. Each of those took a commit, so the time exceeds them.
 		if c.result.LogEpoch != cmp.Or(current.LogEpoch, metadata.FirstLogEpoch) {
 			c.result.Generation = max(c.result.Generation, uint64(time.Duration(commitTime).Microseconds()))
+			c.result.LogEpoch = c.selectStoredEpoch(current)
 		}
 	}
 	t.proposedConsumers = consumers.ApplyChange(c.result, commitTime)
@@ -109,6 +110,20 @@ func (c *consumerChange) addToBatch() bool {
 		t.leadership.pointRate.Add(now, op.item.Cost)
 	}
 	return true
+}
+
+// selectStoredEpoch follows a recovery or a restore. A takeover or a commit with an earlier epoch's position can have been
+// in flight across it, so only a rewind or a position of the current epoch removes the discarded offset of current.
+func (c *consumerChange) selectStoredEpoch(current groupstate.Consumer) uint64 {
+	record := c.op.tenant.record
+	switch {
+	case current.Generation == 0 || c.Offset < current.Offset || c.LogEpoch == 0 || c.LogEpoch == metadata.GetClientLogEpoch(record):
+		return metadata.GetLogEpoch(record)
+	case c.LogEpoch == record.FirstEpochAlias:
+		return metadata.FirstLogEpoch
+	default:
+		return c.LogEpoch
+	}
 }
 
 // computePutHash returns groupstate.Consumer.PutHash.

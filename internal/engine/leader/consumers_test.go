@@ -163,6 +163,30 @@ func TestNewEpochMarksASurvivingPositionUntilTheNextPut(t *testing.T) {
 	}
 }
 
+func TestPutsThatAreInFlightAcrossARecoveryKeepTheDiscardedOffset(t *testing.T) {
+	const newEpoch = 70
+	f := leadertest.New(t, "a")
+	for index := range 3 {
+		submitAppend(f, "a", fmt.Sprint(index))
+	}
+	f.Commit()
+	c := commitChange(f, nodeapi.ConsumerChange{Offset: 1}).consumer
+	cluster := f.Metadata.Snapshot().CloneVT()
+	cluster.Version++
+	cluster.Tenants[0].Epochs = []*metadatapb.LogEpoch{{Id: newEpoch, StartOffset: 2}}
+	f.Metadata.Restore(cluster)
+	for _, offset := range []uint64{1, 2} { // A takeover, and a commit.
+		commitChange(f, nodeapi.ConsumerChange{ExpectedGeneration: c.Generation, Offset: offset, LogEpoch: metadata.FirstLogEpoch})
+		if c = readConsumer(f); c.GetDiscardedOffset() != offset || c.Offset != offset || c.Generation < 1e12 {
+			t.Errorf("consumer = %v, expected offset %d as its discarded offset, and a generation above all lost ones", c, offset)
+		}
+	}
+	commitChange(f, nodeapi.ConsumerChange{ExpectedGeneration: c.Generation, Offset: c.Offset, LogEpoch: c.LogEpoch})
+	if c := readConsumer(f); c.DiscardedOffset != nil {
+		t.Errorf("consumer after a put of the position that was read = %v, expected no discarded offset", c)
+	}
+}
+
 func TestConsumerChangesCountTowardTheLimitRate(t *testing.T) {
 	f := leadertest.New(t, "a")
 	update := &fairlogv1.UpdateTenantRequest{Name: "a", LimitRate: new(uint64(100_000))}
