@@ -103,7 +103,10 @@ func (leadership *Leadership) MaintainLogs(logIDs []uint64, largeLogBytes uint64
 			continue
 		}
 		if t := leadership.getTenant(record, logID); t.closed == nil {
-			t.isLargest = log.GetLocalBytes()+log.EstimateStreamIndexBytes(leadership.set.keys, logID) >= largeLogBytes
+			indexBytes := log.EstimateStreamIndexBytes(leadership.set.keys, logID)
+			if t.isLargest = log.GetLocalBytes()+indexBytes >= largeLogBytes; record.StorageQuota != 0 && indexBytes > record.StorageQuota/2 {
+				leadership.set.keys.SampleStreamEntries(logID) // So that expired entries cause no QUOTA_EXCEEDED.
+			}
 			t.cutFutureTimes(log)
 			// Until a move is complete, a change of the settings waits only for the source's group. While tokens are
 			// suspended, the operator may not have repeated a hold or a higher limit that the metadata has lost.

@@ -75,11 +75,12 @@ type run struct {
 	group       *runGroup // Or nil.
 	// stableVersion is the Index.runsVersion since which the runs up to this one are unchanged.
 	stableVersion  uint64
-	deadSections   []bool   // Sections that are expired or whose log was dropped.
-	deadIndexes    []uint64 // Of those sections, in no order.
-	liveKeyCount   uint64   // Keys in the other sections.
-	referenceCount int      // Index.runs, manifests and readers. At 0 the file is deleted.
-	lastPutCount   uint64   // No key of the run was put after this Index.putCount. 0 for the keys from before Open.
+	deadSections   []bool               // Sections that are expired or whose log was dropped.
+	deadIndexes    []uint64             // Of those sections, in no order.
+	liveKeyCount   uint64               // Keys in the other sections.
+	referenceCount int                  // Index.runs, manifests and readers. At 0 the file is deleted.
+	lastPutCount   uint64               // No key of the run was put after this Index.putCount. 0 for the keys from before Open.
+	streamSamples  map[int]streamSample // By section index. Usually nil.
 	merging        bool
 	isReplaced     bool // It has left Index.runs.
 }

@@ -83,12 +83,12 @@ func (x *Index) hasFlushedStreams(logID uint64) bool {
 }
 
 // EstimateStreamBytes returns the disk space of the log's flushed entries of streams. It omits the expired ones, which only
-// a merge frees, and for that assumes that the commit times of a section are evenly spread.
+// a merge frees, by an estimate that SampleStreamEntries refines.
 func (x *Index) EstimateStreamBytes(logID uint64) uint64 {
 	log, entryCount := x.getLog(logID|streamsBit), 0.0
 	for _, p := range x.getProbes(logID|streamsBit, log) {
-		s := &x.runs[p.runIndex].sections[p.sectionIndex]
-		entryCount += float64(s.keyCount) * float64(max(s.maxTime-max(s.minTime, log.horizon)+1, 0)) / float64(s.maxTime-s.minTime+1)
+		r := x.runs[p.runIndex]
+		entryCount += float64(r.sections[p.sectionIndex].keyCount) * r.estimateLiveFraction(int(p.sectionIndex), log.horizon)
 	}
 	return uint64(entryCount) * streamEntryBytes
 }
