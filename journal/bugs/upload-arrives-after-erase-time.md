@@ -27,12 +27,13 @@ A leader change on a slow link can restart the other uploads of the former leade
 |---|---|
 | A node answered before its group had dropped the log, restarted on older metadata, became the leader and uploaded (`TestErasureWaitsForAnUploaderThatRestartsOnOlderMetadata`) | An answer counts only for the logs that were dropped before the call |
 | A former metadata leader's slow copy to a new URL, without any pause (`TestErasureWaitsForTheCopyOfAFormerMetadataLeader`) | The copy was not among the node's jobs. It now has version 0, because the earlier bucket can have any deleted tenant |
+| The same, if that node had confirmed its disk before its copy began (`TestErasureWaitsForTheCopyOfAFormerMetadataLeaderThatHasErasedItsDisk`) | Once the archive has moved, a confirmation replaces no answer. The bucket's erasure then also waits for a node that went down directly after its confirmation |
 
 An upgraded metadata leader finished an erasure beside two nodes of c141ecf (`TestErasureEndsDuringAnUpgrade`).
 In two runs on SeaweedFS with one node killed, `tenant deletions` showed `waiting for nodes [3]; waiting for the archive`, and the erasure ended after the restart. That test took 62 s and was not kept. No late upload was tried there.
 
-**Open.** S3 cannot revoke one request. A node that is paused during an upload, removed and then resumed can complete it, and so can a server that holds an abandoned request for over four intervals.
-From reading, the same holds for a former metadata leader's copy to a new URL if that node had confirmed its disk before the copy began, because it is not asked again. That case is not inherent. The marker `deleted/TENANT_ID` is permanent, so the hourly sweep deletes such an object.
+**Inherent.** S3 cannot revoke one request. A node that is paused during an upload, removed and then resumed can complete it, and so can a server that holds an abandoned request for over four intervals.
+The marker `deleted/TENANT_ID` is permanent, so the hourly sweep deletes such an object.
 
 **Tests.** `TestErasureWaitsForAnUploaderThatIsPausedAfterLearningOfTheDeletion`, `TestErasureWaitsForAnUploadThatCannotBeCanceled`, `TestUploadOfAnIsolatedAndRemovedNodeDoesNotArriveAfterTheErasure`, `TestPackIsNotCopiedWithATenantWhoseErasureIsPending`. None ran against an S3 server.
 

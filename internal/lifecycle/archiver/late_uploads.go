@@ -60,6 +60,9 @@ func (c *coordinator) findSettledVersion() uint64 {
 	state, version, droppedVersion := c.config.Metadata, c.GetSettledVersion(), c.findDroppedVersion()
 	for _, node := range state.GetNodes() {
 		unerased := state.ListUnerased(node.Id)
+		if state.GetArchiveLocation().GetPrevious() != nil { // It can have begun to copy the earlier bucket after its confirmation.
+			unerased = state.ListUnerased(metadata.ArchiveNodeID)
+		}
 		if len(unerased) == 0 || node.Id == c.config.NodeID || !metadata.IsRegistered(node) {
 			continue
 		}

@@ -117,6 +117,34 @@ func TestUploadOfAPausedAndRemovedNodeDoesNotArriveAfterTheErasure(t *testing.T)
 	})
 }
 
+func TestErasureWaitsForTheCopyOfAFormerMetadataLeaderThatHasErasedItsDisk(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		const copyDuration = time.Minute
+		old := s.separateOldBucket()
+		u := lateUpload{script: s, deleted: s.tenant}
+		s.tenant, old.isDown = s.addTenant(&fairlogv1.CreateTenantRequest{}), true
+		u.deleteUploadedTenant()
+		s.waitFor("the erasure of the disks", func() bool {
+			deletions, _ := s.metadata.ListDeletions("", 0, 1)
+			return len(deletions[0].PendingNodeIds) == 0
+		})
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.settings.archive.URL, old.isDown = "copy", false
+		s.bucket.putDelay, s.bucket.delayedNamePart, s.bucket.ignoresCancellation = copyDuration, "/tenants/", true
+		for _, m := range s.machines {
+			m.restartNode()
+		}
+		s.waitFor("the copy of a segment", func() bool { return s.bucket.delayedPutCount > 0 })
+		u.endAt, s.bucket.putDelay = s.now+copyDuration, 0
+		former := s.findLeader(metadata.GroupID)
+		s.moveMetadataLeader(slices.DeleteFunc(s.listMachines(), func(m *machine) bool { return m == former })[0])
+		u.waitForUploadEnd()
+		u.expectNoCopyAtEraseTime()
+	})
+}
+
 func TestErasureWaitsForTheCopyOfAFormerMetadataLeader(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
 		const copyDuration = time.Minute
