@@ -16,6 +16,8 @@ Three reports had that one cause: [an outdated bucket under the same URL](bugs/o
 | Lost packs are replaced | The collector's listing must have the packs that the term knows of. Otherwise every log of the group gets a segment |
 | A gap can close | The chain keeps a link to the missing segment. Nothing records the loss as final |
 | A gap can be given up | After its trim, the leader exports all keys, and the manifest's `first_sequence` ends the chain above it |
+| A gap without appends needs no trim | After the same export, the manifest [bypasses it](bugs/lost-key-segment-needs-a-trim.md) |
+| The bucket alone yields the records above a gap | [`restore --skip-gaps`](bugs/restore-ends-at-a-gap.md) |
 
 ## Options
 
@@ -47,10 +49,16 @@ Only the chosen one was built. The others were rejected by reasoning.
 - A missing segment with only trimmed records or keys is never read, so it stayed unnoticed. The audit now lists.
 - The status advised a trim to the end of the first missing segment, which failed if the next one was missing too.
 
+## Random seeds
+
+Those scripts change one tenant between faults. Every sixth random seed can now also lose segments and packs, beside all other faults. Its audit requires that each evicted record has a segment that exists or was confirmed before its loss,
+that a read names only lost offsets, that uploads continue, and that a restore is complete or fails. At the end, a copy of the objects or the advised trims must make every tenant restorable.
+
+A reader suspected that evictions, which resume after a repair although no operator has declared a loss, can drop a last copy. These checks found none: only a segment that has just been confirmed is evicted, whatever else is missing.
+
 ## Limits
 
 - A loss between a confirmation and the commit of its eviction, a few milliseconds, still costs the records.
 - A confirmation reads no block, so damage within a segment after its upload goes unnoticed.
 - A new leader looks only for each log's last part in a pack, and not for those of moved tenants. A restore notices any other lost pack, which the next segment replaces within an hour.
-- A missing segment with only keys, between retained records, keeps failing restores until it is copied or the log is trimmed beyond it.
 - A search uses neither a failed upload with the missing segment's sequence number, nor a segment that an earlier repair has superseded.

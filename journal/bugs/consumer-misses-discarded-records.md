@@ -14,4 +14,4 @@ The example saves its own position in each log. If a read from there succeeds, i
 **Test.** `TestNewEpochMarksASurvivingPositionUntilTheNextPut`, `TestConsumersOfAnIdleTenantAreRestoredAndErased`, the row of `TestSDKScenarios`, and `TestProjectorDoesNotResumeInARecreatedTenant`.
 
 **Cost.** After every recovery or restore, a starting worker needs one put for each tenant, even if nothing was lost, because the cluster cannot know that.
-It [cannot mark](lost-consumer-is-not-marked.md) a consumer whose creation was lost, and [a takeover across the recovery](takeover-hides-recovery.md) counts as the put. A handler's own position covers both.
+It [cannot mark](lost-consumer-is-not-marked.md) a consumer whose creation was lost. A handler's own position covers that.

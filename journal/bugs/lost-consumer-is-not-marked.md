@@ -1,11 +1,18 @@
 # A consumer whose creation a recovery has lost is not marked
 
-**Found by** the model that added [the mark](consumer-misses-discarded-records.md).
+**Found by** the model that added [the mark](consumer-misses-discarded-records.md). **No fix is possible.**
 
 **Symptom.** A worker creates its consumer and handles records. A recovery or a restore loses both. The next worker starts at the oldest record without an error, and takes new records with the reused offsets for repeats.
 
-**Cause.** The surviving log equals one in which that consumer never existed. Any put also removes a mark, so after [a takeover across the recovery](takeover-hides-recovery.md) only that worker gets the error.
+**Argument.** Take two runs with the same appends and the same loss. In the first, a worker creates the consumer within the lost seconds. In the second, no worker has ever run.
+The surviving disks and the bucket are equal in both, and so are the requests of the worker that starts next, at any later time. The first needs `POSITION_DISCARDED`. The second is promised a start at the oldest record.
+Only the handler's own state differs, so only a handler that saves its position and reads from there can tell, as the projector example does.
 
-**Rejected.** Marking every missing consumer of a log with a later epoch: each new consumer would need a put for each tenant, forever. Handling no record until the creation is archived delays each new tenant by some 30 s, and needs an archive.
+| Way to make the runs differ, or to refuse both | Why not |
+|---|---|
+| Mark every missing consumer of a log with a later epoch | Each new consumer would need a put for each tenant, forever |
+| Mark them for some time after the recovery | It refuses new consumers in that time, and still misses a worker that returns later |
+| Handle no record until the creation is archived | It delays each new tenant by some 30 s, and needs an archive |
+| Record consumers' names in the metadata | The same loss can take that command, and a put would need the metadata's quorum |
 
-**Open.** `TestConsumerWhoseCreationARecoveryHasLostIsMarked` is the expected failure. A handler that saves its own position and reads from there, as the projector example does, notices both cases.
+**Test.** `TestConsumerWhoseCreationARecoveryHasLostIsMarked` is the expected failure. [A put across the recovery](takeover-hides-recovery.md) no longer removes an existing mark.

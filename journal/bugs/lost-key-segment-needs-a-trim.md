@@ -1,14 +1,20 @@
-# A lost segment with only keys fails restores until a trim
+# A lost segment with only keys failed restores until a trim
 
-**Found by** a model that reviewed [the handling of missing segments](../archive-gaps.md), on real processes. **Open.**
+**Found by** a model that reviewed [the handling of missing segments](../archive-gaps.md), on real processes.
 
-**Trigger.** A tenant has only a fence in one hour, so that hour's segment has no record. Later segments are evicted, and the bucket then loses that one object. A rollback of the bucket loses the head too, which is repaired.
+**Symptom.** A tenant had only a fence in one hour, so that hour's segment had no record. The bucket lost that object. All records were readable and the disks had the fence, but every restore failed, and the status advised a trim of intact records.
 
-**Effect.** All records are readable and the disks have the fence, but every restore of the tenant fails. The status advised a trim to the gap's offset, without saying that this deletes intact records. It now says to save those first.
+**Cause.** Later manifests link to the segment, and a chain could only omit a prefix, by `first_sequence`.
 
-**Cause.** Later manifests link to the segment, and a chain can only omit a prefix, by `first_sequence`.
+**Fix.** The leader exports all keys. The segment that ends the export has a *bypass*: the link of the last segment below the gap, and the gap's last sequence number. Later manifests inherit it, and each search
+replaces the links in that range by that one. A bucket that lacks the export also lacks the bypass, so its restore still fails, and a leader exports again.
 
-**Not built.** After an export of all keys, the leader could store an empty segment under the missing name. A copy of the bucket that has this segment but not the export would then restore without the fences, and report nothing.
-A list of omitted segments in the head would be safe, but every search of a chain would have to pass them by a listing.
+| Rejected | Why |
+|---|---|
+| An empty segment under the missing name | A copy of the bucket with it but without the export restores without the fences, and no listing shows that |
+| The missing segment's own keys under its name | It can have been part of an export of any size |
+| Only the omitted sequence numbers in the head | Every search would pass them by a listing |
 
-**Test.** `TestLeaderReplacesALostSegmentThatHasOnlyKeys`, an expected failure.
+**Cost.** One export of the tenant's fences and trimmed keys, and about 60 bytes in each later manifest. It needs format version 5. Earlier releases ignore the bypass, and fail as before.
+
+**Test.** `TestLeaderReplacesALostSegmentThatHasOnlyKeys`, also with a rollback to before the export, a verification and a recovery.

@@ -10,7 +10,8 @@ the cluster was at format version 4, or the tenant had since moved to a group th
 **Fix.** The survivor keeps the omitted trims in its checkpoint, by tenant ID, and adds them to its own reports. The replicated fields are gone.
 A trim leaves the list once the tenant's log on that node has it.
 
-**Cost.** Only the node that has omitted a trim lists it.
+**Cost.** Only the node that has omitted a trim lists it. If it has no replica of the tenant, each later `node recover` on it lists the trim again, until the tenant is deleted.
+By reading, that misleads nobody: a second trim to the same offset changes nothing, and gets `POSITION_DISCARDED` if a later recovery has cut the log below it. Asking the tenant's leader would let a lost group delay the report.
 
 **Both at once.** Below format version 5, a move's source is retained without its unapplied entries, as in 2c5a5ba7, so its trims were skipped and still not listed.
 They are now listed up to the retained log's end, because later offsets can be given to other records.

@@ -1,13 +1,22 @@
-# No restore returns the records above a gap
+# No restore returned the records above a gap
 
-**Found by** the model that built [the handling of missing segments](../archive-gaps.md). **Open.**
+**Found by** the model that built [the handling of missing segments](../archive-gaps.md).
 
-**Trigger.** The bucket lacks a segment in the middle of a log, and the cluster is lost before an operator has copied that segment or trimmed the tenant beyond it.
+**Symptom.** The bucket lacked a segment or a pack in the middle of a log, and the cluster was lost. The tenant's restore failed, although the bucket had all later records.
 
-**Effect.** The tenant's restore fails and names the object. The records below the gap can be restored from a copy of the bucket without the later objects. Those above it cannot, although the bucket has them.
+**Cause.** A log has consecutive offsets, so it can only start above the gap. A running cluster gives a gap up by exporting the keys of the trimmed records from its disks. The bucket alone lacks those of the missing object.
 
-**Cause.** A log has consecutive offsets, so it could only start above the gap. A running cluster gives a gap up by exporting the keys, fences and stream versions of the trimmed records from its disks. The bucket alone lacks those of the missing segment.
+**Fix.** The error names the offsets and `--skip-gaps`. That option reads all manifests, and raises the log's start to the end of the last gap in the appends. The earlier appends are sent as trimmed ones, so their keys and stream versions stay.
+A gap with only keys raises nothing. The result names the start and the loss.
 
-**Not built.** A restore that starts above the gap would store a retry of a lost append again, forget fences, and could repeat a stream's versions. It would need a new option by which the operator accepts that.
+From format version 5, a repeated restore refuses a tenant that starts above the archive's log. It would otherwise report the shortened log as complete, once the object has returned or without the option.
 
-**Test.** `TestRestoreReadsTheIntactSegmentsAboveAGap`, an expected failure.
+| Rejected | Why |
+|---|---|
+| Skip by default | Exit code 0 with a short log is a wrong answer |
+| Raise the key horizon above the gap | A dated retry of a lost append would get `KEY_EXPIRED`, but the intact keys below the gap would be dropped, and their undated retries stored twice |
+| Keep the records on both sides | The replicas have no form for a hole, and the restored cluster's archive could never close it |
+
+**Cost.** An option. What only the missing objects had is lost as the last seconds of any restore are: a retry is stored anew, and a stream's last versions repeat. A repetition does not notice that an object with only keys has returned.
+
+**Tests.** `TestRestoreReadsTheIntactSegmentsAboveAGap`, `TestRestoreThatSkipsGapsStartsDirectlyAboveTheLastMissingRecord` with random losses, and on real processes `TestRestoreThatSkipsGapsStartsAboveAMissingSegment` and `TestRestoreThatSkipsGapsStartsAboveAMissingPack`.

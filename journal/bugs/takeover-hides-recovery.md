@@ -10,4 +10,7 @@
 
 **Test.** The row of `TestSDKScenarios`. It was not repeated on real nodes.
 
-**Cost.** The put has still removed the mark, so only this worker reports it. See [lost-consumer-is-not-marked.md](lost-consumer-is-not-marked.md).
+**Second fix.** That put had still removed the mark, so only this worker reported it, and so could a commit that was in flight. A put with a position of an earlier epoch now keeps the mark, unless it rewinds.
+A read of a marked consumer returns the current epoch unless its offset is discarded, so each documented confirmation still removes it. `TestPutsThatAreInFlightAcrossARecoveryKeepTheDiscardedOffset` covers both.
+
+**Cost.** A worker that outlasts a recovery and stops before its tenant's next record leaves the mark to its successor.
