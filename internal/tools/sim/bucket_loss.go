@@ -59,7 +59,7 @@ func (s *simulation) loseObjects(*machine) bool {
 		}
 		fullName := s.metadata.GetArchiveID() + "/" + name
 		if strings.HasPrefix(name, "tenants/") {
-			content, err := s.bucket.Memory.GetSuffix(fullName, math.MaxInt32)
+			content, err := s.bucket.GetSuffix(fullName, math.MaxInt32)
 			mustSucceed(err)
 			s.bucket.loss.segments = append(s.bucket.loss.segments, lostSegment{parts[0], fullName, content})
 		}
