@@ -11,8 +11,10 @@ Every other tenant [adopted that epoch](second-recovery-discards-archived-epoch.
 
 **Rejected.** Deleting the mark. A delayed request could remove that of a later deletion, and a recovery needs it to explain the erased segments.
 
-**Left.** `restore --before-recovery` refuses such a tenant, because it cannot tell which earlier states the erasure has damaged.
-No fix has been built. Ignoring the mark would return a partly erased history as a complete one. An exact fix records the erased tenant's last epoch in the mark, and permits only later states.
-`TestStateBeforeALaterRecoveryOfARevivedTenantIsComplete` is expected to fail for that.
+**The restore.** `restore --before-recovery` refused such a tenant, because it could not tell which earlier states the erasure had damaged. Ignoring the mark would return a partly erased history as a complete one.
+The mark now has the metadata's ID counter, which exceeds every epoch of the deleted tenant. The recovery that revives it skips beyond that, so a state whose epoch is not below the counter is restored.
+The counter replaces the tenant's last epoch, which the metadata no longer has when it writes the mark.
 
-**Test.** `TestRecoveryAdoptsTheArchivedEpochOfARevivedTenant`.
+**Limit.** A mark of an operator or of 2c5a5ba7 has no counter, so it still refuses every earlier state. So does one whose history had skipped further than the recovery, as after a lost restore.
+
+**Tests.** `TestRecoveryAdoptsTheArchivedEpochOfARevivedTenant`, `TestStateBeforeALaterRecoveryOfARevivedTenantIsComplete`, `TestDeletionMarkCoversTheEpochsOfItsTenantUntilItsRevival`.

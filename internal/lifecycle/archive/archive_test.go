@@ -148,6 +148,6 @@ func TestOnlyMarkedTenantsAreErased(t *testing.T) {
 		if actual, err := readHistory(bucket); err != nil || len(actual) != expectedCount {
 			t.Errorf("offsets = %v, error = %v, expected %d", actual, err, expectedCount)
 		}
-		requireNoError(t, chain.Archive.MarkDeleted(testTenant.Id))
+		requireNoError(t, chain.Archive.MarkDeleted(testTenant.Id, 0))
 	}
 }

@@ -20,18 +20,18 @@ const deletedDirectory = "deleted/"
 func getDeletionName(tenantID uint64) string { return fmt.Sprintf("%s%d", deletedDirectory, tenantID) }
 
 // MarkDeleted permits the deletion of a tenant's objects, also of those that arrive later. The newest catalog must
-// lack the tenant.
-func (a *Archive) MarkDeleted(tenantID uint64) error {
-	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getDeletionName(tenantID)})
+// lack the tenant. nextID is the metadata's ID counter, which exceeds the tenant's epochs.
+func (a *Archive) MarkDeleted(tenantID, nextID uint64) error {
+	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getDeletionName(tenantID), Catalog: &archivepb.Catalog{NextId: nextID}})
 	return err
 }
 
 // AddMissingMarks calls MarkDeleted for those of tenantIDs that lack its object.
-func (a *Archive) AddMissingMarks(tenantIDs []uint64) error {
+func (a *Archive) AddMissingMarks(tenantIDs []uint64, nextID uint64) error {
 	names, err := a.listDirectory(deletedDirectory)
 	for _, tenantID := range tenantIDs {
 		if _, isMarked := slices.BinarySearch(names, getDeletionName(tenantID)); err == nil && !isMarked {
-			err = a.MarkDeleted(tenantID)
+			err = a.MarkDeleted(tenantID, nextID)
 		}
 	}
 	return err
@@ -44,6 +44,19 @@ func (a *Archive) IsMarkedDeleted(tenantID uint64) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// IsEpochErased reports whether an erasure can have deleted the tenant's objects of logEpoch. That excludes the epochs which
+// follow a recovery that has undone the deletion, unless the mark is an operator's or from format version 4.
+func (a *Archive) IsEpochErased(tenantID, logEpoch uint64) (bool, error) {
+	manifest, err := a.ReadManifest(getDeletionName(tenantID))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	} else if err != nil && !errors.Is(err, ErrCorrupt) {
+		return false, err
+	}
+	nextID := manifest.GetCatalog().GetNextId()
+	return nextID == 0 || logEpoch < nextID, nil
 }
 
 // AbortUploads removes what interrupted uploads have left in the bucket.

@@ -29,7 +29,7 @@ func TestEveryOperationFailsInABucketWithoutTheArchive(t *testing.T) {
 		getError := func(_ any, err error) error { return err }
 		for operation, err := range map[string]error{
 			"PutObject":        getError(a.PutObject(new(Builder), &archivepb.Manifest{Name: GetPackName(1, 1, 1)})),
-			"MarkDeleted":      a.MarkDeleted(testTenant.Id),
+			"MarkDeleted":      a.MarkDeleted(testTenant.Id, 0),
 			"DeleteObjects":    a.DeleteObjects([]string{GetPackName(1, 1, 1)}),
 			"EraseDeleted":     a.EraseDeleted(func(uint64) bool { return false }),
 			"PutCatalog":       getError(a.PutCatalog(new(archivepb.Catalog), 1)),
@@ -55,7 +55,7 @@ func (*ignoringBucket) Delete(...string) error { return nil }
 
 func TestErasureVerifiesItsDeletions(t *testing.T) {
 	chain, _ := putChain(t, new(ignoringBucket), 1)
-	requireNoError(t, chain.Archive.MarkDeleted(testTenant.Id))
+	requireNoError(t, chain.Archive.MarkDeleted(testTenant.Id, 0))
 	if err := chain.Archive.EraseDeleted(func(uint64) bool { return false }); err == nil {
 		t.Error("EraseDeleted succeeded, although the segment exists")
 	}

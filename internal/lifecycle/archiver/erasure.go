@@ -38,10 +38,10 @@ func (c *coordinator) markDeletions(a *archive.Archive) {
 	if c.isMarking = len(unmarked) > 0; !c.isMarking {
 		return
 	}
-	markedVersion := c.markedVersion
+	markedVersion, nextID := c.markedVersion, c.config.Metadata.GetNextID()
 	c.runJob(func() error {
 		for _, deletion := range unmarked {
-			if err := a.MarkDeleted(deletion.TenantId); err != nil {
+			if err := a.MarkDeleted(deletion.TenantId, nextID); err != nil {
 				return err
 			}
 			markedVersion = deletion.Version
@@ -53,7 +53,7 @@ func (c *coordinator) markDeletions(a *archive.Archive) {
 // markEarlierErasures repeats the erasures that the metadata remembers, because the bucket can be a copy from before them,
 // also under the same URL.
 func (c *coordinator) markEarlierErasures(a *archive.Archive) {
-	state, nonce := c.config.Metadata, c.verifiedNonce
+	state, nonce, nextID := c.config.Metadata, c.verifiedNonce, c.config.Metadata.GetNextID()
 	var tenantIDs []uint64
 	for _, deletion := range state.ListErased(metadata.ArchiveNodeID) {
 		if state.GetTenant(deletion.TenantId) == nil {
@@ -64,7 +64,7 @@ func (c *coordinator) markEarlierErasures(a *archive.Archive) {
 		c.markedNonce = nonce
 		return
 	}
-	c.runJob(func() error { return a.AddMissingMarks(tenantIDs) }, func(err error) {
+	c.runJob(func() error { return a.AddMissingMarks(tenantIDs, nextID) }, func(err error) {
 		if c.isMarking = false; err == nil {
 			c.markedNonce, c.nextSweepAt = nonce, 0
 		}

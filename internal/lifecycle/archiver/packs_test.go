@@ -26,7 +26,7 @@ func TestPackIsNotCopiedWithATenantWhoseErasureIsPending(t *testing.T) {
 			archive: a, metadata: state, groupID: 1, termNumber: 2,
 			isDeleted: map[uint64]bool{}, keepers: map[string]archive.Part{}, tenantIDs: map[uint64]bool{},
 		}
-		if err := errors.Join(createErr, putErr, a.MarkDeleted(1), pass.deletePacks()); err != nil {
+		if err := errors.Join(createErr, putErr, a.MarkDeleted(1, 0), pass.deletePacks()); err != nil {
 			t.Fatal(err)
 		}
 		if pass.hasCopied == isPending {

@@ -138,9 +138,13 @@ func (s *Source) checkComplete(state archivedState) error {
 	// A recovery of the metadata can undo a deletion, but not its erasure.
 	isShort := len(entry.Epochs) > 0 && endOffset < entry.Epochs[len(entry.Epochs)-1].StartOffset
 	if isShort || s.recoveryCount > 0 {
-		if isDeleted, err := s.archive.IsMarkedDeleted(entry.Id); err != nil {
+		epoch := metadata.GetLogEpoch(entry)
+		if isShort || !metadata.ListsEpoch(state.catalog.tenantsByID[entry.Id], epoch) { // The epochs of a lost history have no order with the mark.
+			epoch = metadata.FirstLogEpoch
+		}
+		if isErased, err := s.archive.IsEpochErased(entry.Id, epoch); err != nil {
 			return err
-		} else if isDeleted {
+		} else if isErased {
 			return errDeleted
 		}
 	}

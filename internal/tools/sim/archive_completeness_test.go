@@ -202,7 +202,7 @@ func TestRecoveryReplacesTheErasedChainOfARevivedTenant(t *testing.T) {
 				}
 				s.c.setIsolated(true)
 				a := s.openBucketView().archive // As the lost members do after a deletion:
-				mustSucceed(a.MarkDeleted(s.tenant.id))
+				mustSucceed(a.MarkDeleted(s.tenant.id, 0))
 				mustSucceed(a.EraseDeleted(func(uint64) bool { return false }))
 				s.tenant.hasDamagedArchive, s.tenant.requestedStart = true, s.tenant.endOffset-1
 				s.after(time.Second, func() { s.bucket.isDown = false }) // The lost members have stopped by then.

@@ -11,7 +11,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
 	"github.com/hollowmere/fairlog/internal/storage/objectstore"
 	"github.com/hollowmere/fairlog/internal/storage/record"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -38,13 +37,11 @@ func putFirstSegment(t *testing.T, a *archive.Archive, tenantID, logEpoch uint64
 // One recovery has revived the tenant. A later one has discarded the record that was archived in between.
 func TestStateBeforeALaterRecoveryOfARevivedTenantIsComplete(t *testing.T) {
 	const tenantID, revivedEpoch = 10, 100
-	findState := func(wasDeleted bool) (archivedState, error) {
+	findState := func(markedNextID uint64) (archivedState, error) {
 		bucket, id := &objectstore.Memory{}, archive.FormatID(1)
 		a := archive.Open(bucket, id, 1)
 		requireNoError(t, archive.Create(bucket, id))
-		if wasDeleted {
-			requireNoError(t, a.MarkDeleted(tenantID))
-		}
+		requireNoError(t, a.MarkDeleted(tenantID, markedNextID))
 		putFirstSegment(t, a, tenantID, revivedEpoch)
 		entry := &metadatapb.Tenant{Id: tenantID, Name: "payments", Epochs: []*metadatapb.LogEpoch{{Id: revivedEpoch}, {Id: revivedEpoch + 1}}}
 		_, err := a.PutCatalog(&archivepb.Catalog{MetadataVersion: 1, Tenants: []*metadatapb.Tenant{entry}}, 0)
@@ -54,13 +51,13 @@ func TestStateBeforeALaterRecoveryOfARevivedTenantIsComplete(t *testing.T) {
 		requireNoError(t, source.loadPacks(t.Context()))
 		return source.findState(source.tenants[0])
 	}
-	for _, wasDeleted := range []bool{false, true} {
-		state, err := findState(wasDeleted)
-		if wasDeleted {
-			knownissue.ExpectFailure(t, "revived-tenant-loses-archived-epoch", errors.Is(err, errDeleted), "error = %v, expected the state", err)
-		}
-		if requireNoError(t, err); state.history.Log.EndOffset != 1 {
-			t.Fatalf("wasDeleted=%t: end offset = %d, expected 1", wasDeleted, state.history.Log.EndOffset)
+	state, err := findState(revivedEpoch)
+	if requireNoError(t, err); state.history.Log.EndOffset != 1 {
+		t.Errorf("end offset = %d, expected 1", state.history.Log.EndOffset)
+	}
+	for _, markedNextID := range []uint64{0, revivedEpoch + 1} { // Unknown, and from a deletion after the epoch.
+		if _, err := findState(markedNextID); !errors.Is(err, errDeleted) {
+			t.Errorf("markedNextID=%d: error = %v, expected %v", markedNextID, err, errDeleted)
 		}
 	}
 }
