@@ -34,13 +34,10 @@ On three local nodes with 8 groups and no load, alternately with 97e72d84: a res
 `tenant move` of one took 0.29 to 0.30 s against 0.28 to 0.32 s. The effect of those checkpoints on other tenants' latency was not measured.
 
 **Limits.** The majority that has saved the metadata can differ from the one that acknowledges an append. If both of its disks are lost with the metadata group, the third replica's appends are dropped, unless another node has saved it.
-That is not inherent: the group has lost its quorum, but its survivor has the appends. It is [fixed for moves](#a-move-that-only-a-log-shows), and open for restores.
-`TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore` is expected to fail. It keeps no append, and the tenant is restoring again.
-The report lists it from offset 0, because the recovery drops its whole log.
+That is not inherent: the group has lost its quorum, but its survivor has the appends. It is fixed [for moves](#a-move-that-only-a-log-shows) and [for restores](#a-restore-that-only-a-log-shows).
 A review corrected the claim about the third option. In both tests the two lost members acknowledge the appends by themselves, so a survivor that delays its acknowledgment changes nothing.
 It would only ensure that every acknowledging disk has the metadata, and a group without its other follower would then wait for the metadata group. It was not built or measured.
-Only the recovery can keep those appends. For a restore, neither the log nor the surviving metadata has the offset
-at which the restore ended, so the source cluster's positions could not be told from later ones.
+Only the recovery can keep those appends.
 Awaiting all voters would stop moves beside any down node. A node of c141ecf reports no checkpoints and counts as having saved everything, so the hole remains in a group until its nodes are upgraded.
 
 **Tests.** `recovery_unsaved_metadata_test.go`, and `TestCommittedMoveWaitsForSavedMetadataUnlessItsLogExists`. With only the leader's checkpoint awaited, the two tests of moves and both cases of the restore fail.
@@ -66,4 +63,20 @@ An activated target proves that its move was final. If the tenant's listed group
 **Limits.** As before, the target is dropped if an epoch that the metadata lacks can precede it: after a lost or unfinished recovery, or a lost restore. So is one whose activation no running replica has applied.
 The loss is reported in each case.
 
-**The end of a restore** could use the same report, but the log would have to record the offset of its activation. The positions of the lost epoch and the segments that were archived in it would need rules too. It was not built.
+## A restore that only a log shows
+
+An activated log proves that its restore was complete. If the metadata was recovered too, the group's recovery ends that restore by the command that adopts an archive's lost epochs, and then salvages the log like any other.
+
+| The catalog | Result |
+|---|---|
+| Has the end of the restore | The tenant adopts it, now also if the bucket lacks the log. That epoch no longer counts as discarding records, which had dropped a log that was trimmed or evicted beyond the restore's end |
+| Lacks it | Nothing has the offset of that end. The epoch starts at offset 0, so the tenant keeps every record, is listed from offset 0, and accepts no earlier position. It takes the ID of the epoch in the log's chain, if there is one |
+
+In the second case a repeated restore succeeds only if the log equals the archive's. Otherwise its error no longer advises the deletion of the tenant, whose log can have later appends.
+
+Recording the offset of the activation in each log's descriptor would keep the positions too. It was rejected, because every log of a node would pay for a case that takes four lost disks and loses no record.
+The offset in the restore's first command is no bound, because two runs of the command can select different states.
+
+**Cost.** Below format version 5 that recovery waits for the upgrade.
+
+**Tests.** `TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore`, `TestRecoveryKeepsTheUnarchivedAppendsOfARestoredLog`, `TestRepeatedRestoreOfAnInferredEndAdvisesNoDeletion`.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -32,12 +33,31 @@ func AddLostEpochs(tenant, entry *metadatapb.Tenant) *metadatapb.Tenant {
 	if IsRestoring(tenant) {
 		updated.Origin, updated.LimitRate = entry.Origin, entry.LimitRate
 	}
-	endOffset := GetEpochEndOffset(entry, GetLogEpoch(tenant))
+	endOffset := uint64(math.MaxUint64)
+	for _, epoch := range entry.Epochs[len(tenant.Epochs):] {
+		if epoch.Id != entry.Origin.GetLogEpoch() { // The end of a restore discards no record.
+			endOffset = min(endOffset, epoch.StartOffset)
+		}
+	}
 	updated.Epochs, updated.LogSearch = entry.Epochs, cmp.Or(updated.LogSearch, &metadatapb.LogSearch{})
 	if search := updated.LogSearch; search.EpochEndOffset == nil || endOffset < *search.EpochEndOffset {
 		search.EpochEndOffset = &endOffset
 	}
 	return updated
+}
+
+// InferRestoreEnd returns an entry for AdoptEpochs that ends the restore of tenant, whose complete log can have later appends.
+// The offset of that end is lost, so the epoch epochID starts at offset 0, and no position of the archived cluster is valid.
+func InferRestoreEnd(tenant *metadatapb.Tenant, epochID uint64, log *metadatapb.LogState) *metadatapb.Tenant {
+	entry := endRestore(tenant, epochID, 0)
+	entry.Origin.Log = log
+	return entry
+}
+
+// IsRestoreEndInferred reports whether the result of GetRestoredLog is only an upper bound, from InferRestoreEnd.
+func IsRestoreEndInferred(tenant *metadatapb.Tenant) bool {
+	index := findRestoreEpoch(tenant)
+	return index >= 0 && tenant.Epochs[index].StartOffset < GetRestoredLog(tenant).EndOffset
 }
 
 func validateAdoptEpochs(request *metadatapb.AdoptEpochs) (failure *fairlogv1.Failure) {

@@ -125,6 +125,9 @@ func (s *State) repeatRestore(tenant, archived *metadatapb.Tenant) *fairlogv1.Fa
 			GetLogEpoch(settings), GetLogEpoch(archived))
 	case IsRestoring(tenant):
 		return s.updateRestoredSettings(tenant, settings, archived)
+	case archivedLog != nil && IsRestoreEndInferred(tenant) && (log.EndOffset != archivedLog.EndOffset || log.LastTime != archivedLog.LastTime):
+		return fairlogv1.NewRefusal(fairlogv1.Reason_ALREADY_EXISTS, "tenant %q was restored completely, and a recovery has kept it up to offset %d, "+
+			"which can include later appends; the archive ends at offset %d", tenant.Name, log.EndOffset, archivedLog.EndOffset)
 	case archivedLog != nil && log.GetEndOffset() != archivedLog.EndOffset:
 		return refuse("was restored up to offset %d, and the archive ends at offset %d", log.GetEndOffset(), archivedLog.EndOffset)
 	case tenant.Origin.Log != nil && (log.GetStartOffset() < archivedLog.GetStartOffset() || log.GetLastTime() < archivedLog.GetLastTime()):
@@ -204,17 +207,22 @@ func (s *State) finishRestore(request *metadatapb.FinishRestore) *fairlogv1.Fail
 		return fairlogv1.NewRefusal(fairlogv1.Reason_TENANT_NOT_FOUND, "tenant_id %d does not exist", request.TenantId)
 	}
 	if IsRestoring(tenant) {
-		updated := proto.CloneOf(tenant)
-		updated.LimitRate = cmp.Or(tenant.LimitRate, tenant.Origin.LimitRate)
-		updated.Origin.Restoring, updated.Origin.LimitRate, updated.Origin.LogEpoch = false, 0, s.allocateID()
-		updated.Epochs = append(updated.Epochs,
-			&metadatapb.LogEpoch{Id: updated.Origin.LogEpoch, StartOffset: request.EndOffset, LogId: updated.LogId})
+		updated := endRestore(tenant, s.allocateID(), request.EndOffset)
 		if s.hasRule(ruleRestoreOrigins) {
 			updated.Origin.Log = &metadatapb.LogState{StartOffset: request.StartOffset, EndOffset: request.EndOffset, LastTime: request.LastTime}
 		}
 		s.replaceTenant(tenant, updated)
 	}
 	return nil
+}
+
+// endRestore returns a copy of tenant that serves in the epoch epochID, which starts at startOffset.
+func endRestore(tenant *metadatapb.Tenant, epochID, startOffset uint64) *metadatapb.Tenant {
+	updated := proto.CloneOf(tenant)
+	updated.LimitRate = cmp.Or(tenant.LimitRate, tenant.Origin.LimitRate)
+	updated.Origin.Restoring, updated.Origin.LimitRate, updated.Origin.LogEpoch = false, 0, epochID
+	updated.Epochs = append(updated.Epochs, &metadatapb.LogEpoch{Id: epochID, StartOffset: startOffset, LogId: updated.LogId})
+	return updated
 }
 
 func validateRestoreClusterState(request *metadatapb.RestoreClusterState) *fairlogv1.Failure {

@@ -81,11 +81,14 @@ func (p *Plan) FindLastKnownTenant(state *metadata.State) (name string, mayLackT
 	return newest.GetName(), true
 }
 
-// listRecoveryEpochs omits the epoch of a restore, and those that the restore has copied from another cluster.
+// listRecoveryEpochs omits the epoch of a restore, unless a recovery has started it, and those that the restore has copied from another cluster.
 func listRecoveryEpochs(tenant *metadatapb.Tenant) []*metadatapb.LogEpoch {
 	if metadata.IsRestoring(tenant) {
 		return nil
 	}
 	index := slices.IndexFunc(tenant.Epochs, func(epoch *metadatapb.LogEpoch) bool { return epoch.Id == tenant.Origin.GetLogEpoch() })
+	if metadata.IsRestoreEndInferred(tenant) {
+		return tenant.Epochs[index:]
+	}
 	return tenant.Epochs[index+1:]
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 )
@@ -205,7 +206,7 @@ func TestRecoveryAdoptsTheArchivedEpochOfALostRecovery(t *testing.T) {
 // The bucket keeps the mark of a deletion that a recovery has lost or omitted.
 func TestRecoveryAdoptsTheArchivedEpochOfARevivedTenant(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		mustSucceed(s.openBucketView().archive.MarkDeleted(s.tenant.id))
+		mustSucceed(s.openBucketView().archive.MarkDeleted(s.tenant.id, 0))
 		s.advance(3 * time.Second)
 		old := s.c.takeBackup()
 		s.recoverFromC()
@@ -218,25 +219,85 @@ func TestRecoveryAdoptsTheArchivedEpochOfARevivedTenant(t *testing.T) {
 	})
 }
 
+func TestDeletionMarkCoversTheEpochsOfItsTenantUntilItsRevival(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.recoverFromC()
+		s.advance(3 * time.Second)
+		old, a := s.c.takeBackup(), s.openBucketView().archive
+		isErased := func(epoch uint64) bool {
+			isErased, err := a.IsEpochErased(s.tenant.id, epoch)
+			mustSucceed(err)
+			return isErased
+		}
+		epoch := metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id))
+		s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_DeleteTenant{DeleteTenant: &fairlogv1.DeleteTenantRequest{Name: s.tenant.request.Name}}}).expectSuccess()
+		s.waitFor("the mark", func() bool { return isErased(epoch) })
+		s.startRecoveryFromBackup(old)
+		s.appendRecords(1)
+		epoch = metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id))
+		s.assertTrue(!isErased(epoch), "the mark covers epoch %d, which follows the revival", epoch)
+	})
+}
+
+// restoreEmptyTenant replaces s.tenant by one whose restore starts before interrupt, and ends after it.
+func (s *script) restoreEmptyTenant(interrupt func()) {
+	const tenantID = 1 << 40
+	start := &metadatapb.StartRestore{NextId: 1 << 41, Tenant: &metadatapb.Tenant{
+		Name: "restored", Weight: 1, KeyRetentionNs: int64(metadata.MinKeyRetention),
+		Origin: &metadatapb.Origin{ArchiveId: "source", TenantId: tenantID, HashSecret: hashSecret[:], HashTenantId: tenantID},
+	}}
+	s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}}).expectSuccess()
+	interrupt()
+	finish := &metadatapb.FinishRestore{TenantId: tenantID}
+	s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: finish}}).expectSuccess()
+	s.tenant = &tenant{id: tenantID, request: &fairlogv1.CreateTenantRequest{Name: "restored"}}
+	s.model.tenants, s.model.tenantsByID[tenantID] = append(s.model.tenants, s.tenant), s.tenant
+	s.advance(3 * time.Second)
+}
+
 func TestRecoveryAdoptsTheArchivedEndOfARestore(t *testing.T) {
 	runArchiveScript(t, func(s *script) {
-		const tenantID = 1 << 40
-		start := &metadatapb.StartRestore{NextId: 1 << 41, Tenant: &metadatapb.Tenant{
-			Name: "restored", Weight: 1, KeyRetentionNs: int64(metadata.MinKeyRetention),
-			Origin: &metadatapb.Origin{ArchiveId: "source", TenantId: tenantID, HashSecret: hashSecret[:], HashTenantId: tenantID},
-		}}
-		s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_StartRestore{StartRestore: start}}).expectSuccess()
-		s.isolateWithUncommittedAppends(s.c, 0)
-		finish := &metadatapb.FinishRestore{TenantId: tenantID}
-		s.proposeAt(s.a, &metadatapb.Command{Operation: &metadatapb.Command_FinishRestore{FinishRestore: finish}}).expectSuccess()
-		s.tenant = &tenant{id: tenantID, request: &fairlogv1.CreateTenantRequest{Name: "restored"}}
-		s.model.tenants, s.model.tenantsByID[tenantID] = append(s.model.tenants, s.tenant), s.tenant
-		s.advance(3 * time.Second)
+		s.restoreEmptyTenant(func() { s.isolateWithUncommittedAppends(s.c, 0) })
 		s.appendRecords(3)
 		s.advance(time.Second)
 		s.recoverFromC()
 		s.expectReadable(0, 4)
 	})
+}
+
+// c has the restored log with a trim and later appends, but not the end of its restore. The bucket has that end, or nothing.
+func TestRecoveryKeepsTheUnarchivedAppendsOfARestoredLog(t *testing.T) {
+	t.Parallel()
+	for _, isEndArchived := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isEndArchived=%t", isEndArchived), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.restoreEmptyTenant(func() {
+					s.advance(3 * time.Second)
+					s.moveMetadataLeader(s.a)
+					s.moveLeader(s.a)
+					s.dropGroupMessages(s.c, metadata.GroupID)
+					s.dropRequests([]*machine{s.c}, peerpb.Request_GET_METADATA)
+					s.bucket.isDown = !isEndArchived
+				})
+				s.appendRecords(3)
+				s.trimAt(s.getTenantLeader(), 1).expectSuccess()
+				s.advance(3 * time.Second)
+				s.bucket.isDown = true
+				s.appendRecords(2)
+				s.advance(time.Second)
+				s.assertTrue(metadata.IsRestoring(s.c.process.metadata.GetTenant(s.tenant.id)), "node C has the end of the restore")
+				s.a.stopNode(false)
+				s.b.stopNode(false)
+				s.healNetwork()
+				s.bucket.isDown = false
+				s.recoverFromC()
+				s.expectReadable(1, 6)
+				s.repeatAppends(nil)
+				actual := metadata.IsRestoreEndInferred(s.metadata.GetTenant(s.tenant.id))
+				s.assertTrue(actual != isEndArchived, "IsRestoreEndInferred = %t, expected %t", actual, !isEndArchived)
+			})
+		})
+	}
 }
 
 // No catalog names the lost epoch, whose ID exceeds the new one after two recoveries.

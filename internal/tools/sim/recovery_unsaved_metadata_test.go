@@ -10,7 +10,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // withholdMetadata lets receivers, which are outside the metadata group, get Raft entries but no metadata.
@@ -161,15 +160,6 @@ func (s *script) loseMembersThatSaved(change func()) {
 	s.healNetwork()
 }
 
-// expectLossOfSurvivingAppends reads the recovered log itself, because the model discards what it expects a recovery to lose.
-func (s *script) expectLossOfSurvivingAppends(t *testing.T, expected uint64) {
-	record, actual := s.metadata.GetTenant(s.tenant.id), uint64(0)
-	if log := s.findLeader(record.GroupId).findLog(record.GroupId, record.LogId); log != nil {
-		actual = log.EndOffset
-	}
-	knownissue.ExpectFailure(t, "move-saved-only-by-lost-leader", actual < expected, "end offset after the recovery = %d, expected %d", actual, expected)
-}
-
 func TestRecoveryKeepsAMovedLogWhoseSurvivorLacksTheMove(t *testing.T) {
 	runWithZoneDown(t, 6, 2, scriptGroupID, func(s *script) {
 		s.loseMembersThatSaved(func() { s.moveAndAppend(sourceGroupID) })
@@ -202,7 +192,10 @@ func TestRecoveryKeepsARestoredLogWhoseSurvivorLacksTheEndOfTheRestore(t *testin
 		s.assertTrue(slices.ContainsFunc(reported, func(r *fairlogv1.RecoverNodeResponse_Tenant) bool {
 			return r.Name == "restored" && r.EndOffset != nil && *r.EndOffset == 0
 		}), "reported tenants = %v, expected the restored one with offset 0", reported)
-		s.expectLossOfSurvivingAppends(t, expected)
+		s.assertTrue(s.tenant.endOffset == expected, "end offset after the recovery = %d, expected %d", s.tenant.endOffset, expected)
+		s.expectReadable(0, expected)
+		s.repeatAppends(nil)
+		s.appendRecords(2)
 	})
 }
 
