@@ -48,7 +48,7 @@ The limit survives a recovery, where the earlier design reset the index's horizo
 | That append is older than the archive's horizons, so it would be retained without its key and versions | The log is replaced by the chain, if the chain has all appends up to a later commit time | `TestRecoveryDiscardsAnUncommittedAppendThatTheHorizonsHavePassed` |
 
 Rejected: a recovery that raises only the date of the key horizon, which the leader would correct as misdated; and one that writes floors itself, which leaves `max_key_age` broken.
-[A floor of lost records](bugs/recovery-keeps-floor-of-lost-records.md) is fixed unless a copy has skipped appends.
+[A floor of lost records](bugs/recovery-keeps-floor-of-lost-records.md) is fixed.
 
 ## Overload
 

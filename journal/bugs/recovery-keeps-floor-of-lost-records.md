@@ -32,11 +32,11 @@ A reset floor has version 0, from which a repeated recovery sees that the second
 **Cost.** An idle stream has two entries instead of one, in the index and in the bucket. The leader puts the backups into the page of its command, so applying it is an import, as in 2c5a5ba7.
 A recovery that resets a floor takes a checkpoint, and one disk lookup for each backup of that log. That time was not measured.
 
-**Still open.** A copy that has skipped appends can lack their expired entries, and has only its floors for their versions. Those floors are kept, because a skipped version is better than a repeated one.
-They count lost records only if further records were trimmed and had expired before the copy fetched them: in a second snapshot after an unfinished one, or in a later round of a move.
-`TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` is expected to fail.
+**After a skip.** The floors of a copy that had skipped appends were kept at first, because it could [miss both a floor and the entries that it replaces](copy-misses-floor-and-its-entries.md).
+They counted lost records after a second snapshot that followed an unfinished one. The fix of that bug has removed the reason: a copy now skips nothing until it has the entries or the backups of the described state.
+So the exception is deleted, at no cost. The commit time before the skip counts as surviving, which keeps the floors of a restored log.
 
-A copy could also [miss both a floor and the entries that it replaces](copy-misses-floor-and-its-entries.md). That is fixed.
+**Limit.** A floor that 2c5a5ba7 has stored has no backup, nor have its successors. A recovery keeps it, because a skipped version is better than a repeated one.
 
-**Tests.** `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords`, `TestRecoveryRestoresTheFloorThatACopyHasReplaced`, `TestEachRecoveryRestoresTheFloorsOfTheSurvivingLog`.
-Without the reset both scripts fail, and without the second step the latter. The random seeds are too short for any floor.
+**Tests.** `TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords`, `TestRecoveryRestoresTheFloorThatACopyHasReplaced`, `TestEachRecoveryRestoresTheFloorsOfTheSurvivingLog`, `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords`.
+Without the reset the first two scripts fail, and without the second step the second. The random seeds are too short for any floor.

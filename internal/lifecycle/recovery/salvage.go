@@ -148,7 +148,6 @@ type logSalvage struct {
 	localStart     logstore.Boundary // Of the appends that the node stores.
 	lacksChain     bool              // The applied state may not name the segments with the appends below localStart.
 	lacksKeys      bool
-	hasSkipped     bool // As in keyindex.SurvivingLog.
 	hasResetFloors bool
 	// firstCopiedTime is the commit time of the copied append at localStart, or 0. A copy may not know the time before it.
 	firstCopiedTime int64
@@ -164,7 +163,6 @@ func (l *logSalvage) adoptStart() {
 		}
 		isImporting := l.log.Phase == groupstate.Importing
 		l.localStart, l.lacksKeys = start, isImporting || start.Offset > l.log.EndOffset
-		l.hasSkipped = l.lacksKeys && start.Offset > 0
 		l.lacksChain = isImporting || l.log.EndOffset == 0 || start.Offset > l.log.GetLocalStart().Offset
 		if start.Offset > l.log.EndOffset {
 			l.log.EndOffset, l.log.EndByte = start.Offset, start.Byte
@@ -248,7 +246,7 @@ func (l *logSalvage) adoptTrim() {
 		l.log.Archive = new(*l.log.Archive)
 		l.log.Archive.Uploaded = l.log.Archive.Chained
 	}
-	l.discardLaterKeys(keyindex.SurvivingLog{EndOffset: l.log.EndOffset, LastTime: l.log.LastTime, HasSkipped: l.hasSkipped}, nil)
+	l.discardLaterKeys(keyindex.SurvivingLog{EndOffset: l.log.EndOffset, LastTime: max(l.log.LastTime, l.localStart.PreviousCommitTime)}, nil)
 }
 
 // discardLaterKeys keeps the key of a lost append from naming the offset that another append is about to get.

@@ -4,6 +4,7 @@ import "math"
 
 // A copy brings floors before it skips the records that they count, and each replaces the stream's earlier floor. So
 // a floor has a backup under a hash of its commit time, from which a recovery restores the surviving one.
+// A copy skips no append before it has the entries or the backups that cover it.
 // The Digest of both is the log's start offset at the renewal, shifted by floorDigestShift, plus their bits.
 // A floor of format version 4 has the Digest 0 and no backup. So do its successors, which a recovery therefore keeps.
 const (
@@ -39,8 +40,6 @@ func (x *Index) putFloor(namespace uint64, floor StreamFloor, commitTime int64) 
 type SurvivingLog struct {
 	EndOffset uint64
 	LastTime  int64
-	// HasSkipped is set if a copy has skipped appends. Only its floors may then have their versions, so those are kept.
-	HasSkipped bool
 }
 
 // ResetLaterFloors sets to 0 the floors in a page from Export that can count records after log, and discards their backups.
@@ -59,12 +58,8 @@ func (x *Index) ResetLaterFloors(logID uint64, page []byte, log SurvivingLog) (l
 			x.Put(logID|streamsBit, Key{Hash: current.hash}, Value{CommitTime: value.CommitTime + 1, Digest: discardedDigest})
 			lastTime = max(lastTime, value.CommitTime+1)
 		default:
-			floor := StreamFloor{Stream: extractStreamKey(current.hash, 0)}
-			if log.HasSkipped {
-				floor.Version = value.FirstOffset
-			}
-			lastTime, needsRestore = max(lastTime, value.CommitTime+1), needsRestore || floor.Version == 0
-			x.putFloor(logID|streamsBit, floor, value.CommitTime+1)
+			lastTime, needsRestore = max(lastTime, value.CommitTime+1), true
+			x.putFloor(logID|streamsBit, StreamFloor{Stream: extractStreamKey(current.hash, 0)}, value.CommitTime+1)
 		}
 	})
 	return lastTime, needsRestore, err

@@ -2,11 +2,7 @@ package keyindex
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"testing"
-
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // recoverFloors runs the steps of a recovery, and returns the commit time that the log then has.
@@ -59,29 +55,6 @@ func TestEachRecoveryRestoresTheFloorsOfTheSurvivingLog(t *testing.T) {
 	f.copyLaterFloors(30_000)
 	f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: 20_000})
 	f.checkVersions(streamLogID, 3000, 0)
-}
-
-func TestRecoveryKeepsTheCopiedFloorsOfALogThatHasSkippedAppends(t *testing.T) {
-	f := newStreamFixture(t, Options{})
-	f.copyLaterFloors(10_000)
-	f.SetStreamHorizon(streamLogID, 10_000)
-	lastTime := f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: 3000, HasSkipped: true})
-	f.checkVersions(streamLogID, f.endOffset, 0)
-	f.copyLaterFloors(20_000)
-	f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: lastTime})
-	f.checkVersions(streamLogID, f.endOffset, 0)
-}
-
-func TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords(t *testing.T) {
-	f := newStreamFixture(t, Options{})
-	f.copyLaterFloors(10_000)
-	f.recoverFloors(SurvivingLog{EndOffset: 3000, LastTime: 3000, HasSkipped: true})
-	var actual uint64
-	query := StreamQuery{LogID: streamLogID, Stream: makeTestStream(0), EndOffset: 3000, StartDeadline: math.MaxInt64}
-	f.FindStreamVersion(query, func(version uint64, _ int, _ error) { actual = version })
-	f.manual.RunUntilIdle()
-	expected, _ := slices.BinarySearch(f.offsets[0], 3000)
-	knownissue.ExpectFailure(t, "recovery-keeps-floor-of-lost-records", actual > uint64(expected), "version = %d, expected %d", actual, expected)
 }
 
 // The surviving floor has no backup, so a reset of its successor would repeat the stream's versions.

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 )
@@ -260,6 +262,41 @@ func TestRecoveryFromALaggingCopyDiscardsTheFloorsOfLostRecords(t *testing.T) {
 		s.recoverWithLaterFloor(s.tenant.endOffset, 1)
 		s.appendToStreams(streamNameCount, 10)
 	})
+}
+
+// The first snapshot makes c skip the trimmed records, and is never installed. The second one brings later floors.
+func TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords(t *testing.T) {
+	t.Parallel()
+	for name, idleTime := range map[string]time.Duration{"with the entries of the skipped records": 0, "with their floors": 26 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.storeVersions(2)
+				s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+				s.skipIdleTime(idleTime)
+				s.advance(5 * time.Second)
+				endOffset, logID := s.tenant.endOffset, s.metadata.GetTenant(s.tenant.id).LogId
+				s.c.eraseDisk()
+				s.settings.hasStreams = false
+				s.appendRecords(1)
+				s.settings.hasStreams = true
+				s.compactLogs(s.a, s.b)
+				for _, source := range []*machine{s.a, s.b} {
+					s.getLink(s.c.id, source.id).dropsFrame = func(_ transport.Class, frame []byte) bool {
+						return decodeRequest(frame).GetMethod() == peerpb.Request_FETCH_RECORDS
+					}
+				}
+				s.c.restartNode()
+				s.waitFor("the skip of the trimmed appends", func() bool { return s.c.process.isServing() && s.c.process.getStartOffset(logID) > 0 })
+				p := s.c.process
+				p.Post(func() { p.store.RequestCheckpoint(nil) })
+				s.advance(time.Second)
+				s.c.stopNode(false)
+				s.healNetwork()
+				s.recoverWithLaterFloor(endOffset, streamNameCount)
+				s.appendToStreams(streamNameCount, 10)
+			})
+		})
+	}
 }
 
 // The entries of the surviving versions have expired, so only the floor that the copy has replaced has their count.
