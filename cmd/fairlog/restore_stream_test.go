@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -16,13 +17,13 @@ import (
 )
 
 // startRestoreOfOneTenant returns a cluster with an unfinished restore, and a function that makes one RestoreLog call.
-func startRestoreOfOneTenant(t *testing.T) (*processCluster, func(...*fairlogv1.RestoreLogRequest) error) {
+func startRestoreOfOneTenant(t *testing.T, epochs ...*metadatapb.LogEpoch) (*processCluster, func(...*fairlogv1.RestoreLogRequest) error) {
 	type request = fairlogv1.RestoreLogRequest
 	c := startProcessCluster(t, localcluster.Options{NodeCount: 1, GroupCount: 1})
 	service, err := c.GetClusterService(1)
 	c.requireNoError(err)
 	origin := &metadatapb.Origin{ArchiveId: "a", TenantId: 50, HashSecret: make([]byte, 16)}
-	entry, err := (&metadatapb.Tenant{Name: "payments", Origin: origin}).MarshalVT()
+	entry, err := (&metadatapb.Tenant{Name: "payments", Origin: origin, Epochs: epochs}).MarshalVT()
 	c.requireNoError(err)
 	tenant, err := service.RestoreTenant(c.newContext(), &fairlogv1.RestoreTenantRequest{Tenant: entry, NextId: 100})
 	c.requireNoError(err)
@@ -41,10 +42,14 @@ func startRestoreOfOneTenant(t *testing.T) (*processCluster, func(...*fairlogv1.
 
 // encodeRestoredAppend returns an append of one record that claims recordCount. A later offset has a later byte position.
 func encodeRestoredAppend(offset uint64, recordCount uint32) []byte {
+	return encodeRestoredAppendAt(offset, min(offset, 100)*1000, recordCount)
+}
+
+func encodeRestoredAppendAt(offset, firstByte uint64, recordCount uint32) []byte {
 	records := [][]byte{[]byte("payment")}
 	digest, bodyBytes := record.DigestRecords(records)
 	stored := record.Append{
-		CommitTime: 1, Digest: digest, FirstOffset: offset, FirstByte: min(offset, 100) * 1000, RecordCount: recordCount,
+		CommitTime: 1, Digest: digest, FirstOffset: offset, FirstByte: firstByte, RecordCount: recordCount,
 		BodyBytes: uint32(bodyBytes), Key: fmt.Append(nil, "key-", offset),
 	}
 	return record.EncodeBody(stored.EncodeEnvelope(nil), records)
@@ -57,6 +62,40 @@ func TestRestoreLogAcceptsGapsBetweenAppends(t *testing.T) {
 	appends := slices.Concat(encodeRestoredAppend(0, 1), encodeRestoredAppend(5, 1), encodeRestoredAppend(9, 1))
 	c.requireNoError(sendRequests(&fairlogv1.RestoreLogRequest{Appends: appends}, &fairlogv1.RestoreLogRequest{Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion)}))
 	c.checkStdout("read payments", "payment\n")
+}
+
+// A recovery by release 77f9a9b continued a log at byte 0 if its survivor had skipped all records.
+func TestRestoreLogAcceptsARecoveredLogThatContinuesAtByte0(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		earlier                   []byte
+		epochOffset, trimmedCount uint64
+	}{
+		"without earlier appends":  {nil, 5, 0},
+		"after a gap":              {encodeRestoredAppend(3, 1), 5, 1},
+		"after adjacent appends":   {encodeRestoredAppend(3, 1), 4, 0},
+		"with all appends trimmed": {encodeRestoredAppend(3, 1), 4, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, sendRequests := startRestoreOfOneTenant(t, &metadatapb.LogEpoch{Id: 60, StartOffset: test.epochOffset})
+			var appends []byte
+			boundaries := []logstore.Boundary{{Offset: test.epochOffset}}
+			for index := range uint64(3) {
+				appends = append(appends, encodeRestoredAppendAt(test.epochOffset+index, uint64(len(appends)), 1)...)
+				boundaries = append(boundaries, logstore.Boundary{Offset: test.epochOffset + index + 1, Byte: uint64(len(appends))})
+			}
+			log := groupstate.Log{Start: boundaries[test.trimmedCount], EndOffset: test.epochOffset + 3, LastTime: 1}
+			c.requireNoError(sendRequests(&fairlogv1.RestoreLogRequest{Appends: slices.Concat(test.earlier, appends)},
+				&fairlogv1.RestoreLogRequest{Log: log.EncodeWithoutAges(groupstate.DescriptorFormatVersion)}))
+			c.checkStdout("read payments", strings.Repeat("payment\n", 3-int(test.trimmedCount)))
+			recordCount, expected := 3-test.trimmedCount, uint64(len(appends))-log.Start.Byte
+			c.waitUntil(c.newContext(), "the size of the retained appends", func() bool { // A byte position can take one more byte.
+				actual := c.fetchTenant("payments").GetUsage().GetStoredBytes()
+				return actual >= expected && actual <= expected+recordCount
+			})
+		})
+	}
 }
 
 func TestRestoreLogRefusesRequestsThatWouldDamageALog(t *testing.T) {

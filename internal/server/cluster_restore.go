@@ -280,7 +280,7 @@ func (r *restoreStream) addAppends(data []byte) *fairlogv1.Failure {
 		isWellFormed := err == nil && sizeBytes == stored.GetStoredSize() && stored.BodyBytes > 0 && stored.CommitTime > 0
 		isWithinLimits := sizeBytes <= maxStoredAppendBytes && envelopeBytes <= maxEnvelopeBytes &&
 			stored.RecordCount <= fairlogv1.MaxRecordCount
-		if !isWellFormed || !isWithinLimits || len(r.batch) > 0 && !isLater(&stored, &r.batch[len(r.batch)-1]) {
+		if !isWellFormed || !isWithinLimits || len(r.batch) > 0 && stored.FirstOffset < r.batch[len(r.batch)-1].GetEndOffset() {
 			return newInvalidArgument("the append with offset %d is malformed or not consecutive", stored.FirstOffset)
 		}
 		if neededBytes = max(neededBytes, sizeBytes); sizeBytes > len(data) {
@@ -317,7 +317,7 @@ func (r *restoreStream) addAppend(stored *record.Append) *fairlogv1.Failure {
 	if stored.HasDigestedStreams() {
 		failure = cmp.Or(failure, metadata.CheckRestoredLogFormat(r.server.metadata.GetFormatVersion()))
 	}
-	if failure == nil && len(r.batch) > 0 && stored.FirstOffset > r.batch[len(r.batch)-1].GetEndOffset() {
+	if failure == nil && len(r.batch) > 0 && !isConsecutive(stored, &r.batch[len(r.batch)-1]) {
 		failure = r.startBatch()
 	}
 	if failure == nil {
@@ -338,10 +338,9 @@ func checkRestoredStreams(stored *record.Append) *fairlogv1.Failure {
 	return nil
 }
 
-// isLater reports whether stored follows previous, directly or after trimmed appends.
-func isLater(stored, previous *record.Append) bool {
-	endOffset, endByte := previous.GetEndOffset(), previous.FirstByte+uint64(previous.GetStoredSize())
-	return stored.FirstOffset == endOffset && stored.FirstByte == endByte || stored.FirstOffset > endOffset && stored.FirstByte > endByte
+// isConsecutive reports whether stored starts at the end of previous.
+func isConsecutive(stored, previous *record.Append) bool {
+	return stored.FirstOffset == previous.GetEndOffset() && stored.FirstByte == previous.FirstByte+uint64(previous.GetStoredSize())
 }
 
 func (r *restoreStream) finishRestore() *fairlogv1.Failure {

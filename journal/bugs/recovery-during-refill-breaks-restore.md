@@ -8,6 +8,11 @@
 
 **Fix.** `logstore.Store.SkipTo` records the whole boundary.
 
-**Tests.** `TestSkipKeepsItsBoundaryAcrossARestart`.
+**Archives that have such a log.** Its byte positions are consistent from the recovery's offset on, and all earlier appends are trimmed. The restore sends those for their keys, so the positions decrease once.
+For a tenant that has had a recovery, the leader now accepts a lower position, gives each append the next one, and looks up that of the log's start. No client sees byte positions.
 
-**Cost.** None. An archive that already has such a log is not repaired, and no repair was tried: the wrong byte positions are in the stored appends. Its restore fails with an error.
+Letting the trim command lower the position was rejected: the offset index has never held a log whose positions decrease, and replicas that catch up would have to handle it too.
+
+**Cost.** One lookup in the offset index for each restored tenant that has had a recovery and a trim.
+
+**Tests.** `TestSkipKeepsItsBoundaryAcrossARestart`, `TestRestoreLogAcceptsARecoveredLogThatContinuesAtByte0`.

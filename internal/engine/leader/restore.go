@@ -9,9 +9,11 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/storage"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 func (t *tenant) makeKey(raw []byte) keyindex.Key {
@@ -99,21 +101,55 @@ func (i Import) runRestoreStep(step nodeapi.RestoreStep, done func(*fairlogv1.Fa
 	} else if step.Log != nil {
 		start = step.Log.Start
 	}
+	// A recovery by release 77f9a9b can have continued the log at a lower byte position, so later ones are assigned again.
+	wasRecovered := len(t.record.Epochs) > 0
+	if wasRecovered && start.Offset >= end.Offset {
+		start.Byte = max(start.Byte, end.Byte)
+	}
+	activateFrom := func(start logstore.Boundary) {
+		if step.Log.EndOffset != end.Offset || !isBetween(start, t.getApplied().Start, end) {
+			done(i.refuseAsMismatch())
+			return
+		}
+		step.Log.Start.Byte = start.Byte
+		i.Activate(groupstate.Restore, step.Log, succeed)
+	}
 	switch {
 	case i.IsActivated() || len(step.Appends)+len(step.KeyPage) == 0 && step.Log == nil:
 		t.leadership.ConfirmProposals(done)
-	case start.Offset > end.Offset && start.Byte > end.Byte:
+	case start.Offset > end.Offset && (start.Byte > end.Byte || wasRecovered):
 		i.SkipTo(start, continueWith(func() { i.runRestoreStep(step, done) }))
 	case len(step.KeyPage) > 0:
 		i.StoreKeys(step.KeyPage, succeed)
 	case step.Log == nil && start.Offset == end.Offset && start.Byte == end.Byte:
+		assignBytePositions(step.Appends, end.Byte)
 		i.StoreAppends(step.Appends, succeed)
-	case step.Log != nil && step.Log.EndOffset == end.Offset && isBetween(start, t.getApplied().Start, end):
-		i.Activate(groupstate.Restore, step.Log, succeed)
+	case step.Log == nil:
+		done(i.refuseAsMismatch())
+	case wasRecovered && start.Offset > 0:
+		t.findBoundary(logstore.BoundaryLimit{Offset: start.Offset}, func(found logstore.Boundary, _ archive.NextBoundaries, failure *fairlogv1.Failure) {
+			if start.Byte = found.Byte; failure != nil {
+				done(failure)
+			} else {
+				activateFrom(start)
+			}
+		})
 	default:
-		done(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION,
-			"the request does not match tenant %q, which has the offsets %d to %d",
-			t.record.Name, t.getApplied().Start.Offset, end.Offset))
+		activateFrom(start)
+	}
+}
+
+func (i Import) refuseAsMismatch() *fairlogv1.Failure {
+	t := i.target
+	return fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the request does not match tenant %q, which has the offsets %d to %d",
+		t.record.Name, t.getApplied().Start.Offset, t.endOffset)
+}
+
+// assignBytePositions makes appends consecutive from firstByte on.
+func assignBytePositions(appends []record.Append, firstByte uint64) {
+	for index := range appends {
+		appends[index].FirstByte = firstByte
+		firstByte += uint64(appends[index].GetStoredSize())
 	}
 }
 
