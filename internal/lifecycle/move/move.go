@@ -23,7 +23,7 @@ const (
 	// maxGroupMoves does not hold back a committed move, whose tenant may be unavailable until it ends.
 	maxGroupMoves = 2
 	// A move seals its source after a round that took less than shortRoundTime, or less than longRoundTime after
-	// maxMoveRounds. The tenant is unavailable for about as long as that round took.
+	// maxMoveRounds. The tenant is unavailable for about as long as that round and its preparation took.
 	longRoundTime  = 2 * time.Second
 	shortRoundTime = 200 * time.Millisecond
 	maxMoveRounds  = 8
@@ -68,7 +68,7 @@ func (s *Set) Count() int { return len(s.moves) }
 // AwaitsShortRound reports whether the move into targetLogID has run maxMoveRounds, and its latest was too long for a seal.
 func (s *Set) AwaitsShortRound(targetLogID uint64) bool {
 	m := s.moves[targetLogID]
-	return m != nil && m.roundCount >= maxMoveRounds && m.lastRoundTime >= longRoundTime
+	return m != nil && m.roundCount >= maxMoveRounds && m.lastRoundTime >= m.getMaxLastRoundTime()
 }
 
 // move copies a tenant into this group, as bulk work of that tenant. The source keeps serving until
@@ -83,6 +83,8 @@ type move struct {
 	roundBytes    int // The records that this round has copied.
 	lastRoundTime time.Duration
 	seal          bool
+	// minPrepareTime is the shortest time in which the source has answered a PREPARE_MOVE, which takes a checkpoint.
+	minPrepareTime time.Duration
 
 	keyProgress      *metadatapb.KeyProgress // Of the last round that copied several pages of keys, or nil.
 	savedKeyProgress *metadatapb.KeyProgress // The last one that this term has proposed.
@@ -98,7 +100,7 @@ func (s *Set) StartListed() {
 			!isCommitted && (len(s.moves) >= maxGroupMoves || record.Move != nil && !s.host.ReserveMoveMemory()) {
 			continue
 		}
-		m := &move{set: s, target: s.leadership.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress()}
+		m := &move{set: s, target: s.leadership.OpenImport(record), source: record, keyProgress: record.Move.GetKeyProgress(), minPrepareTime: prepareTimeout}
 		s.moves[record.TargetLogId] = m
 		m.runRound()
 	}
@@ -140,7 +142,8 @@ func (m *move) runRound() {
 		Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal,
 		Version: current.SurvivingVersion,
 	}
-	host.CallLeader(request, loop.Now()+prepareTimeout, func(_ uint32, response *peerpb.Response) {
+	requestedAt := loop.Now()
+	host.CallLeader(request, requestedAt+prepareTimeout, func(_ uint32, response *peerpb.Response) {
 		source, err := groupstate.DecodeLog(response.Log, response.Timeline)
 		if response.Failure != nil || err != nil {
 			m.retryRound()
@@ -152,6 +155,7 @@ func (m *move) runRound() {
 			return
 		}
 		startedAt := loop.Now()
+		m.minPrepareTime = min(m.minPrepareTime, startedAt-requestedAt)
 		m.roundBytes, m.target.IsSourceSealed = 0, m.seal
 		round := logcopy.Copy{
 			GroupID: m.source.GroupId, ReplicaID: response.ReplicaId, BootID: response.BootId, LogID: m.source.LogId,
@@ -205,13 +209,22 @@ func (m *move) finishRound(source *groupstate.Log, elapsed time.Duration) {
 	})
 }
 
+// getMaxLastRoundTime returns the bound of a round after which the move seals its source, from maxMoveRounds on. On slow disks
+// no round is short, and a seal interrupts the tenant for minPrepareTime in any case. Balance is not worth that.
+func (m *move) getMaxLastRoundTime() time.Duration {
+	if state := m.set.metadata.GetTenant(m.source.Id).GetMove(); state.GetCause() != "" && state.Cancelable {
+		return longRoundTime
+	}
+	return max(longRoundTime, m.minPrepareTime)
+}
+
 // prepareNextRound follows a round of elapsed duration in which the source was not sealed.
 func (m *move) prepareNextRound(elapsed time.Duration) {
 	isOvertaking := m.roundCount == 0 || elapsed < longRoundTime || elapsed < m.lastRoundTime*3/4 ||
 		m.roundBytes < minLimitedRoundBytes
 	m.roundCount++
 	m.lastRoundTime = elapsed
-	isLastRound := elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < longRoundTime
+	isLastRound := elapsed < shortRoundTime || m.roundCount >= maxMoveRounds && elapsed < m.getMaxLastRoundTime()
 	state := m.set.metadata.GetTenant(m.source.Id).GetMove()
 	update := &metadatapb.UpdateMove{TargetLogId: m.source.TargetLogId}
 	switch {

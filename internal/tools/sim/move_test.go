@@ -150,6 +150,28 @@ func TestMoveOfATenantThatOutrunsTheCopyEnds(t *testing.T) {
 	})
 }
 
+// No round of the move is under 2 s.
+func TestMoveOfAnActiveTenantEndsOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, syncDelay := range []time.Duration{700 * time.Millisecond, 1100 * time.Millisecond} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			runTwoCellScript(t, func(s *script) {
+				for _, m := range s.machines {
+					m.disk.syncDelay = syncDelay
+				}
+				s.startPayments(time.Second)
+				s.startMove(2)
+				startedAt := s.now
+				for !s.isTenantInGroup(2) {
+					s.assertTrue(s.now-startedAt < 3*time.Minute, "the move has not ended after %v", s.now-startedAt)
+					s.advance(time.Second)
+				}
+				t.Logf("the move has taken %v", s.now-startedAt)
+			})
+		})
+	}
+}
+
 func TestCanceledMoveLeavesTheTenantInItsGroup(t *testing.T) {
 	runTwoCellScript(t, func(s *script) {
 		flooder, result := s.startSlowMove(), &answer{script: s}
