@@ -386,20 +386,6 @@ func (g *group) getRecoveryArchive() recovery.Archive {
 	return g.Shard.Archiver
 }
 
-// copyMoveTargets calls done once the group's logs have all that the targets of their moves have.
-func (g *group) copyMoveTargets(done func()) {
-	n := g.node
-	targetCopy := recovery.TargetCopy{
-		Metadata: n.metadata, Indexes: g.Shard.Indexes, GroupID: g.ID, State: g.State, Copies: g.Copies,
-		CommittedOffsets: g.recoveryProgress.CommittedOffsets,
-	}
-	targetCopy.Run(func(err error) {
-		if !g.retryRecoveryStep(err, func() { g.copyMoveTargets(done) }) {
-			done()
-		}
-	})
-}
-
 // retryRecoveryStep records the result of a step, and reports whether it has scheduled retry.
 func (g *group) retryRecoveryStep(err error, retry func()) bool {
 	n := g.node

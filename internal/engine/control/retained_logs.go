@@ -36,10 +36,13 @@ func (n *Node) keepsRetainedLog(indexes *groupstate.Indexes, logID uint64, isMet
 		return level == storage.SpaceAvailable && isMetadataStale && tenantID >= n.metadata.GetNextID()
 	}
 	isRecovering := isRecoveredHere(n.metadata.GetNode(n.id), n.metadata.GetGroup(tenant.GroupId))
-	if level != storage.SpaceAvailable && !isRecovering { // A recovery frees what it has copied, and otherwise waits for space.
+	isTarget := indexes.Retained[logID].Phase == groupstate.Importing
+	// A source can be its zone's only copy, so it yields only to a full disk, which would take no other copy.
+	needsSpace := level == storage.SpaceFull || level == storage.SpaceLow && isTarget
+	if needsSpace && !isRecovering { // A recovery frees what it has copied, and otherwise waits for space.
 		return false
 	}
-	if indexes.Retained[logID].Phase == groupstate.Importing {
+	if isTarget {
 		return recovery.MayNeedTarget(tenant, func(id uint64) uint64 { return n.findLogShard(id).Indexes.Logs.GetEndOffset(id) }, logID)
 	}
 	g := n.groupsByID[tenant.GroupId]
@@ -81,12 +84,28 @@ func (n *Node) rebuildsGroup(groupID uint32) bool {
 // and all that the targets of their unfinished ones have.
 func (g *group) copyMovedLogs(done func()) {
 	n := g.node
-	g.State.CatchUpElapsed(n.loop.Now(), n.clock.UnixNano())
-	sourceCopy := g.newSourceCopy(n.metadata.ListGroupTenants(g.ID), n.rebuildsGroup)
-	sourceCopy.CommittedOffsets = g.recoveryProgress.CommittedOffsets
-	sourceCopy.Run(func(err error) {
-		if !g.retryRecoveryStep(err, func() { g.copyMovedLogs(done) }) {
-			g.copyMoveTargets(done)
+	copySources := func(done func(error)) {
+		g.State.CatchUpElapsed(n.loop.Now(), n.clock.UnixNano())
+		sourceCopy := g.newSourceCopy(n.metadata.ListGroupTenants(g.ID), n.rebuildsGroup)
+		sourceCopy.CommittedOffsets = g.recoveryProgress.CommittedOffsets
+		sourceCopy.Run(done)
+	}
+	targetCopy := &recovery.TargetCopy{
+		Metadata: n.metadata, Indexes: g.Shard.Indexes, GroupID: g.ID, State: g.State, Copies: g.Copies,
+		CommittedOffsets: g.recoveryProgress.CommittedOffsets,
+	}
+	g.runCopySteps(done, targetCopy.FinishTruncations, copySources, targetCopy.Run)
+}
+
+// runCopySteps repeats each of steps until it succeeds, and then calls done.
+func (g *group) runCopySteps(done func(), steps ...func(done func(error))) {
+	if len(steps) == 0 {
+		done()
+		return
+	}
+	steps[0](func(err error) {
+		if !g.retryRecoveryStep(err, func() { g.runCopySteps(done, steps...) }) {
+			g.runCopySteps(done, steps[1:]...)
 		}
 	})
 }

@@ -182,6 +182,9 @@ func (g *Group) IsPreparing() bool { return g.outgoing.isFlushing }
 // ListCopiedLogs returns the sorted IDs of the logs that uninstalled snapshots have added data to.
 func (g *Group) ListCopiedLogs() []uint64 { return slices.Sorted(maps.Keys(g.copiedLogs)) }
 
+// UnlistCopiedLog removes logID from the result of ListCopiedLogs.
+func (g *Group) UnlistCopiedLog(logID uint64) { delete(g.copiedLogs, logID) }
+
 // ListTrimOffsets returns the sorted keys of TrimOffsets, and their values.
 func (g *Group) ListTrimOffsets() (logIDs, offsets []uint64) {
 	logIDs = slices.Sorted(maps.Keys(g.TrimOffsets))

@@ -43,7 +43,13 @@ type TargetCopy struct {
 
 // Run calls done on the event loop.
 func (c *TargetCopy) Run(done func(error)) {
-	c.extendLogs(c.Metadata.GetMovingTenants(), done)
+	c.FinishTruncations(func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			c.extendLogs(c.Metadata.GetMovingTenants(), done)
+		}
+	})
 }
 
 func (c *TargetCopy) extendLogs(tenants []*metadatapb.Tenant, done func(error)) {
@@ -115,16 +121,15 @@ func (c *TargetCopy) extendLog(logID uint64, source logcopy.Copy, done func(erro
 		}
 		done(err)
 	}
-	copyRest := func() {
-		if logs.GetEndOffset(logID) < endOffset {
+	continueCopy := func(err error) {
+		if err == nil && logs.GetEndOffset(logID) < endOffset {
 			c.Copies.ExtendLog(logID, source, finish)
 		} else {
-			finish(nil)
+			finish(err)
 		}
 	}
-	committedOffset := max(c.CommittedOffsets[logID], logs.GetStartOffset(logID)) // A trim passes only committed appends.
-	if log == nil || min(log.EndOffset, endOffset) <= committedOffset || logs.GetEndOffset(logID) > log.EndOffset {
-		copyRest()
+	if log == nil || min(log.EndOffset, endOffset) <= c.getCommittedOffset(logID) || logs.GetEndOffset(logID) > log.EndOffset {
+		continueCopy(nil)
 		return
 	}
 	c.Copies.FetchAppend(source, min(log.EndOffset, endOffset)-1, func(target *groupstate.Log, committed *record.Append, err error) {
@@ -133,14 +138,11 @@ func (c *TargetCopy) extendLog(logID uint64, source logcopy.Copy, done func(erro
 			return
 		}
 		verifyPrefix(logs, logID, committed, target.GetLocalStart(), func(isPrefix bool, err error) {
-			if err != nil {
-				done(err)
-				return
+			if err != nil || isPrefix {
+				continueCopy(err)
+			} else {
+				c.truncateLog(logID, continueCopy)
 			}
-			if !isPrefix {
-				clearLog(c.Indexes, logID, log)
-			}
-			copyRest()
 		})
 	})
 }

@@ -268,7 +268,7 @@ func (c *SourceCopy) copySource(source sourceChoice, done func(error)) {
 		return
 	}
 	shard, _ := c.FindSource(source.logID)
-	c.Copies.ExtendLogLocally(logID, shard, source.logID, func(err error) {
+	c.Copies.ExtendLogLocally(logID, shard, source.logID, source.endOffset, func(err error) {
 		switch {
 		case c.ListSources()[source.logID] == nil:
 			done(fmt.Errorf("log %d of tenant %q was freed during its copy", source.logID, source.tenant.Name))

@@ -11,7 +11,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // runTargetScript passes body a member of the script's group, and the members of the target group, which are other nodes.
@@ -94,12 +93,17 @@ func TestRecoveryPrefersAShorterTargetToUncommittedAppends(t *testing.T) {
 	})
 }
 
-// The target contradicts the survivor's last append, so the survivor frees its log, and copies the target whole.
-// If the target's disks are lost meanwhile, no node has those records.
-func TestRecoveryKeepsItsCommittedRecordsUntilItHasCopiedTheTarget(t *testing.T) {
+// runContradictedSource recovers a source whose last append the target of its move contradicts, and calls interrupt at
+// once. The target then loses every disk as soon as the survivor's log has changed.
+func runContradictedSource(t *testing.T, prepare, interrupt func(s *script, survivor *machine)) {
 	runTargetScript(t, func(s *script, survivor *machine, targets []*machine) {
+		s.recoversBesideDownNodes = true
+		s.storeVersions(2)
+		s.trimAt(s.getTenantLeader(), s.tenant.endOffset).expectSuccess()
+		startOffset := s.tenant.endOffset
+		prepare(s, survivor)
 		committedOffset, logID := s.tenant.endOffset, s.getRecord(s.tenant).LogId
-		s.isolateWithUncommittedAppends(survivor, 1)
+		uncommitted := s.isolateWithUncommittedAppends(survivor, 1)
 		s.loseSourceDuringMove(survivor, targetGroupID)
 		for _, m := range targets {
 			s.getLink(m.id, survivor.id).extraDelay = 50 * time.Millisecond
@@ -107,12 +111,61 @@ func TestRecoveryKeepsItsCommittedRecordsUntilItHasCopiedTheTarget(t *testing.T)
 		command, p := s.planRecovery(survivor), survivor.process
 		s.discardLostHistory(survivor, command)
 		p.Post(func() { p.engine.RecoverGroups(context.Background(), command, func(*fairlogv1.Failure) {}) })
+		s.waitFor("the uncommitted append", func() bool { return p.getEndOffset(logID) > committedOffset })
+		interrupt(s, survivor)
 		s.waitFor("the end of the comparison", func() bool {
-			return p.getEndOffset(logID) < committedOffset || p.getEndOffset(logID) > committedOffset+1
+			p := survivor.process
+			return p.isServing() && p.engine != nil && p.getEndOffset(logID) != committedOffset+1
 		})
-		actual := p.getEndOffset(logID)
-		knownissue.ExpectFailure(t, "recovery-discards-move-target", actual < committedOffset,
-			"end offset on the survivor during the copy = %d, expected at least %d", actual, committedOffset)
+		for _, m := range targets {
+			m.eraseDisk()
+			m.restartNode()
+		}
+		s.advance(30 * time.Second)
+		actual := survivor.process.getEndOffset(logID)
+		s.assertTrue(actual >= committedOffset, "end offset on the survivor = %d, expected at least %d", actual, committedOffset)
+		s.discardAppendsFrom(s.tenant, actual)
+		s.metadata = survivor.process.metadata
+		s.recoverLostGroups()
+		s.advance(15 * time.Second)
+		s.appendRecords(1)
+		s.expectEpochStart(actual)
+		s.expectReadable(startOffset, actual+1)
+		s.repeatAppends(uncommitted)
+		s.appendToStreams(streamNameCount, 10)
+	})
+}
+
+func TestRecoveryKeepsItsCommittedRecordsUntilItHasCopiedTheTarget(t *testing.T) {
+	t.Parallel()
+	storeRecords := func(s *script, _ *machine) { s.store(s.newWrite(s.tenant, 12, 60000)) }
+	t.Run("without a crash", func(t *testing.T) { runContradictedSource(t, storeRecords, func(*script, *machine) {}) })
+	t.Run("with only trimmed records", func(t *testing.T) { runContradictedSource(t, func(*script, *machine) {}, func(*script, *machine) {}) })
+	for delay := 700 * time.Millisecond; delay < 2200*time.Millisecond; delay += 100 * time.Millisecond {
+		t.Run(fmt.Sprintf("crash after %v", delay), func(t *testing.T) {
+			runContradictedSource(t, storeRecords, func(s *script, survivor *machine) {
+				p := survivor.process
+				survivor.disk.syncDelay = 20 * time.Millisecond
+				s.advance(delay)
+				p.Post(func() { p.store.RequestCheckpoint(func() { s.after(0, func() { p.crash(false) }) }) })
+				s.waitFor("the crash", func() bool { return survivor.process != p })
+			})
+		})
+	}
+}
+
+func TestRecoveryTruncatesALogThatExceedsTheFreeSpace(t *testing.T) {
+	runContradictedSource(t, func(s *script, _ *machine) {
+		for range 40 {
+			s.store(s.newWrite(s.tenant, 12, 60000))
+		}
+		s.advance(time.Minute) // The WAL frees its spare segments.
+	}, func(s *script, survivor *machine) {
+		logID, previous := s.getRecord(s.tenant).LogId, s.tenant.requestedStart
+		survivor.disk.setFreeBytes(12 << 20)
+		s.waitFor("the trim of the copied records", func() bool { return survivor.process.getStartOffset(logID) > previous })
+		s.waitFor("the end of the backup", func() bool { return survivor.process.getStartOffset(logID) == previous })
+		s.after(25*time.Second, survivor.disk.repairDisk)
 	})
 }
 
