@@ -6,7 +6,7 @@
 A snapshot whose sender dropped the source during the copy freed it too.
 
 **Fix.** A dropped log leaves the replicated state, but its node retains the records and keys, and lists them in its checkpoint. It frees them once it has the target or is no member of that group,
-the tenant is deleted or has a new epoch, or the disk is low on space. A recovery copies a retained source into the tenant's log.
+the tenant is deleted or has a new epoch, or the disk is [full](#sources-that-are-low-on-space). A recovery copies a retained source into the tenant's log.
 From format version 3, a replica that has a part of a log that is dropped during a copy asks for a newer snapshot. Each of its logs can cause that once.
 
 | Rejected | Why |
@@ -33,13 +33,11 @@ A recovery whose log of a moved tenant is missing or unfinished asks every regis
 | Retaining the source without a limit (the first build) | The old copy of a move must be erased within 24 hours. The limit is 6 hours of the cluster's time, which the checkpoint carries across restarts |
 | Asking the other nodes only before the copy (the first build) | After a crash at 11 of 16 points of the recovery, the records were kept, but the epoch began at offset 0. A resumed recovery then asked again, and now [has the offsets in its checkpoint](restarted-recovery-discards-archived-positions.md) |
 
-**What remains.** The source is unavailable if all its nodes were low on space or have kept it for 6 hours, or below format version 3. The loss is reported in each case.
-
 **Cost.** A source is freed up to a second later, and up to 6 hours later beside a dead member of the target. A recovery that asks takes a second longer if a node is down.
 If it finds no source, it [waits for every node](partition-ends-source-copy.md).
 
 **Tests.** `TestRecoveryKeepsTheRecordsOfAMoveFromOtherNodes` and the others in `recovery_remote_source_test.go`.
-`TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` expected the loss from offset 0, and now expects it from the source's end. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has the former expectation. `TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace` is expected to fail, and shows what remains.
+`TestRecoveryReportsATenantWhoseWholeMoveTheSurvivorMissed` expected the loss from offset 0, and now expects it from the source's end. `TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed` has the former expectation.
 
 ## A source in which a recovery began an epoch
 
@@ -53,3 +51,23 @@ A copy counts if its version is not lower. An epoch from format version 2, or fr
 **Tests.** `TestRecoveryUsesASourceInWhichAnEarlierRecoveryBeganAnEpoch`, `TestCopyFromBeforeAnEpochIsNoEarlierLog`.
 
 **Not reproduced.** The survivor's own copy is used without this check, which would refuse a valid one in an epoch of the second kind. By reading, it can be outdated if the survivor was down from a move that a recovery of the metadata lost until the end of the next move.
+
+## Sources that are low on space
+
+**Symptom.** Every node freed the source as soon as it was low on space, which is the usual reason for a move. The log was then on the target's two current disks alone.
+
+**Fix.** A node that is low on space frees a source only if the target's replica in its own zone has the log. So each zone keeps a copy. The other two nodes free theirs, and a group refuses writes
+by the space of a majority, so the move still ends the source group's `DISK_FULL`. A node that catches up keeps its own source until its disk is full too.
+
+**Cost.** One node stays low on space while that replica lags. If a second node of its groups then fails, they refuse bulk appends and the largest tenants.
+
+**What remains is inherent,** and the loss is reported. `TestRecoveryKeepsAMissedMoveWhoseSourcesWereFull` is expected to fail.
+
+| The zone's copy is freed | Why it cannot stay |
+|---|---|
+| Its disk is full | A full node takes no entry. With the source, every later append of all its groups would be on two disks instead, and the failure of one more node would stop them |
+| After 6 hours | The old copy of a move is erased within 24 hours, and an erasure can wait for 12 |
+
+Only a move that waits for every replica of its target would avoid both. No tenant could then leave a full node during the outage of a zone, and a replica can also fail just after the seal.
+
+**Tests.** `TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace`, `TestRetainedSourceOfAMoveIsFreed`, `TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks`.

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 const (
@@ -54,6 +55,7 @@ func (n *Node) pollTargetGroups(indexes *groupstate.Indexes) {
 }
 
 // pollTargetGroup frees each of sources whose target enough replicas of groupID have, and repeats the trims of the other targets.
+// While space is low, the replica in this node's zone is enough. Each zone thus keeps a copy, and the source's group a quorum with space.
 func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sources []retainedSource) {
 	var targetLogIDs []uint64
 	for _, source := range sources {
@@ -62,7 +64,9 @@ func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sour
 	replicaIDs, copyCounts := n.metadata.GetGroup(groupID).DesiredReplicas, make([]int, len(sources))
 	request := &peerpb.Request{Method: peerpb.Request_LIST_ACTIVATED_LOGS, GroupId: groupID, Data: codec.AppendList(nil, targetLogIDs)}
 	for _, request.ReplicaId = range replicaIDs {
-		n.peers.Call(metadata.GetNodeID(request.ReplicaId), request, targetPollTimeout, func(response *peerpb.Response) {
+		nodeID := metadata.GetNodeID(request.ReplicaId)
+		isInZone := n.metadata.GetNode(nodeID).GetZone() == n.metadata.GetNode(n.id).GetZone()
+		n.peers.Call(nodeID, request, targetPollTimeout, func(response *peerpb.Response) {
 			n.loop.PauseSiblings()
 			targets := groupstate.RetainedLogs{}
 			if targets.DecodeActivated(response.Data) != nil {
@@ -74,7 +78,8 @@ func (n *Node) pollTargetGroup(indexes *groupstate.Indexes, groupID uint32, sour
 					continue
 				}
 				copyCounts[index]++
-				if copyCounts[index] == len(replicaIDs) || source.age >= maxRemoteSourceAge && 2*copyCounts[index] > len(replicaIDs) {
+				isExpired := source.age >= maxRemoteSourceAge && 2*copyCounts[index] > len(replicaIDs)
+				if copyCounts[index] == len(replicaIDs) || isExpired || isInZone && n.store.GetSpace().Level != storage.SpaceAvailable {
 					indexes.DropLog(source.logID)
 				} else {
 					indexes.TrimRetainedLog(source.logID, target.Start)

@@ -138,11 +138,11 @@ func (s *incomingSnapshot) freeTrimmed() {
 	}
 }
 
-// freeDropped frees the logs that the snapshot lacks, once the disk needs their space. Until then the source of a move
+// freeDropped frees the logs that the snapshot lacks, once the disk is full. Until then the source of a move
 // is kept, because a recovery can need it.
 func (s *incomingSnapshot) freeDropped() {
 	g := s.group
-	if s.hasFreedDropped || g.Host.GetNodeSpaceLevel(g.NodeID) == storage.SpaceAvailable {
+	if s.hasFreedDropped || g.Host.GetNodeSpaceLevel(g.NodeID) != storage.SpaceFull {
 		return
 	}
 	s.hasFreedDropped = true

@@ -124,11 +124,10 @@ func TestRetainedSourceOfAMoveIsFreed(t *testing.T) {
 	for name, trigger := range map[string]func(s *script){
 		"catch-up": func(s *script) { s.healNetwork() },
 		"deletion": func(s *script) { s.deleteTenant(s.tenant, nil) },
-		"low space": func(s *script) {
-			for s.c.process.store.GetSpace().Level == storage.SpaceAvailable {
-				s.c.disk.setFreeBytes(3 << 20)
-				s.advance(100 * time.Millisecond)
-			}
+		"full disk": func(s *script) {
+			s.reduceFreeSpace(s.c, storage.SpaceLow)
+			s.assertTrue(len(s.c.process.engine.GetRetainedLogs()) == 1, "node C has freed its zone's only copy before its disk is full")
+			s.reduceFreeSpace(s.c, storage.SpaceFull)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -187,13 +187,19 @@ func TestRecoverySkipsDamagedRemoteSources(t *testing.T) {
 	}
 }
 
-func (s *script) reduceFreeSpace(machines []*machine) {
+// reduceFreeSpace returns once the disk of m has had level for a second.
+func (s *script) reduceFreeSpace(m *machine, level storage.SpaceLevel) {
+	for m.process.store.GetSpace().Level < level {
+		m.disk.setFreeBytes(map[storage.SpaceLevel]int64{storage.SpaceLow: 3 << 20, storage.SpaceFull: 900 << 10}[level])
+		s.advance(100 * time.Millisecond)
+	}
+	s.advance(time.Second)
+}
+
+// fillDisksBriefly makes machines free their sources.
+func (s *script) fillDisksBriefly(machines []*machine) {
 	for _, m := range machines {
-		for m.process.store.GetSpace().Level == storage.SpaceAvailable {
-			m.disk.setFreeBytes(3 << 20)
-			s.advance(100 * time.Millisecond)
-		}
-		s.advance(time.Second)
+		s.reduceFreeSpace(m, storage.SpaceFull)
 		m.disk.repairDisk()
 	}
 }
@@ -203,7 +209,7 @@ func TestRemoteSourceOfAMoveIsFreed(t *testing.T) {
 	for name, trigger := range map[string]func(s *script){
 		"catch-up":  func(s *script) { s.healNetwork() },
 		"deletion":  func(s *script) { s.deleteTenant(s.tenant, nil) },
-		"low space": func(s *script) { s.reduceFreeSpace(s.listMemberMachines(sourceGroupID)) },
+		"full disk": func(s *script) { s.fillDisksBriefly(s.listMemberMachines(sourceGroupID)) },
 		"age across a restart": func(s *script) {
 			s.skipIdleTime(4 * time.Hour)
 			for _, m := range s.listMemberMachines(sourceGroupID) {
@@ -245,16 +251,36 @@ func TestRemoteSourceOfAMoveStaysWhileItsTargetIsOnOneDisk(t *testing.T) {
 
 func TestRecoveryReportsAMissedMoveWhoseSourcesAreFreed(t *testing.T) {
 	runMissedMove(t, func(s *script, _ uint64) {
-		s.reduceFreeSpace(s.listMemberMachines(sourceGroupID))
+		s.fillDisksBriefly(s.listMemberMachines(sourceGroupID))
 		s.appendRecords(2)
 		s.expectReportedLoss(0)
 	})
 }
 
+// Only the node in the zone of c keeps the source, so its group has a quorum with space.
 func TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace(t *testing.T) {
+	runMissedMove(t, func(s *script, sourceLogID uint64) {
+		endOffset := s.tenant.endOffset
+		for _, m := range s.listMemberMachines(sourceGroupID) {
+			s.reduceFreeSpace(m, storage.SpaceLow)
+			s.advance(time.Second)
+			actual := m.process.getEndOffset(sourceLogID) > 0
+			s.assertTrue(actual == (m.zone == s.c.zone), "node %d in zone %v has the source: %t, expected only that in zone %v", m.id, m.zone, actual, s.c.zone)
+			if m.zone != s.c.zone {
+				m.disk.repairDisk()
+			}
+		}
+		s.advance(time.Second)
+		s.submitTo(s.findLeader(sourceGroupID), s.newWrite(s.model.tenants[1], 2, 60000)).expectSuccess()
+		s.loseAllButC()
+		s.expectRecoveredLog(0, endOffset)
+	})
+}
+
+func TestRecoveryKeepsAMissedMoveWhoseSourcesWereFull(t *testing.T) {
 	runMissedMove(t, func(s *script, _ uint64) {
 		expected := s.tenant.endOffset
-		s.reduceFreeSpace(s.listMemberMachines(sourceGroupID))
+		s.fillDisksBriefly(s.listMemberMachines(sourceGroupID))
 		s.loseAllButC()
 		actual := s.readLog(nodeapi.ReadRequest{}).EndOffset
 		knownissue.ExpectFailure(t, "recovery-after-move-loses-whole-log", actual < expected, "end offset = %d, expected %d", actual, expected)
@@ -268,7 +294,7 @@ func TestRecoveryWaitsForTheLastNodeWithASource(t *testing.T) {
 		t.Run(fmt.Sprintf("isDiskLost=%t", isDiskLost), func(t *testing.T) {
 			runMissedMove(t, func(s *script, _ uint64) {
 				sources, endOffset := s.listMemberMachines(sourceGroupID), s.tenant.endOffset
-				s.reduceFreeSpace(sources[1:])
+				s.fillDisksBriefly(sources[1:])
 				s.dropRequests([]*machine{s.c}, peerpb.Request_LIST_SOURCES)
 				s.loseAllButC()
 				sources[0].stopNode(false)
@@ -406,7 +432,7 @@ func TestRecoveryWaitsUntilTheLastNodeWithASourceKnowsTheMove(t *testing.T) {
 		s.advance(3 * time.Second)
 		s.startMoveToScriptGroup()
 		s.advance(5 * time.Second)
-		s.reduceFreeSpace(others)
+		s.fillDisksBriefly(others)
 		s.c.setIsolated(false)
 		s.advance(3 * time.Second)
 		s.a.stopForGood()

@@ -128,8 +128,8 @@ func TestErasureIsConfirmedAfterAnAbandonedSnapshot(t *testing.T) {
 // c leads the source with one append in flight, misses the move, and is offered a snapshot without the log.
 func TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks(t *testing.T) {
 	t.Parallel()
-	for _, isSpaceLow := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isSpaceLow=%t", isSpaceLow), func(t *testing.T) {
+	for _, level := range []storage.SpaceLevel{storage.SpaceAvailable, storage.SpaceLow, storage.SpaceFull} {
+		t.Run(level.String(), func(t *testing.T) {
 			runTwoGroupScript(t, func(s *script) {
 				other := s.addTenant(&fairlogv1.CreateTenantRequest{})
 				s.moveLeader(s.c)
@@ -149,23 +149,21 @@ func TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks(t *testing.T) {
 				})
 				s.advance(45 * time.Second)
 				s.compactLogs(s.a, s.b)
-				for isSpaceLow && s.c.process.store.GetSpace().Level == storage.SpaceAvailable {
-					s.c.disk.setFreeBytes(3 << 20)
-					s.advance(100 * time.Millisecond)
-				}
+				s.reduceFreeSpace(s.c, level)
 				s.dropPeerRequests(s.c)
 				s.c.setIsolated(false)
-				s.waitFor("the offer", func() bool { return s.counts["log: copying a snapshot"] > 0 })
+				s.waitFor("the offer", func() bool { return s.c.process.engine.Audit().CopyCount > 0 })
 				s.advance(2 * time.Second)
 				s.a.stopForGood()
 				s.b.stopForGood()
 				s.c.disk.setFreeBytes(diskBytes)
+				s.advance(2 * time.Second) // A full disk takes no checkpoint.
 				s.c.stopNode(false)
 				s.c.restartNode()
 				s.healNetwork()
 				s.advance(2 * time.Second)
 				s.metadata = s.c.process.metadata
-				if isSpaceLow {
+				if level == storage.SpaceFull {
 					keptOffset = 0
 					s.discardAppendsFrom(s.tenant, 0)
 				}
