@@ -899,3 +899,14 @@ Each failed once in 8 minutes, and neither showed a defect of the product. The v
 | Test | Why it was wrong | Replacement |
 |---|---|---|
 | `TestUrgentCopyHasExpiringAppendsCompacted` | It expected a whole log in one `ReadInterleaved`, which returns a prefix. A page now ends with the windows of [the shared scan](shared-scan.md) | `TestUrgentCopiesOfExpiringAppendsShareTheirDiskReads` reads each log to its end. It has the same appends, the same comparison with the model, and the same limit of disk reads |
+
+## Recoveries and moves
+
+No other model has checked these yet.
+
+| Test | Change |
+|---|---|
+| The expected failures of `recovery-discards-move-target`, `move-saved-only-by-lost-leader`, `revived-tenant-loses-archived-epoch` and `TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace` | Assertions. The first now also loses the target, and reads the log |
+| `TestRecoveryKeepsTheCopiedFloorsOfALogThatHasSkippedAppends`, and the expected failure beside it, in `keyindex` | Deleted with the exception that they tested. `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` is now a script, which also requires the versions of the skipped records |
+| The scripts that freed the source of a move by low space | They fill the disk, because [a node that is low on space keeps its zone's copy](bugs/recovery-after-move-loses-whole-log.md#sources-that-are-low-on-space). Their assertions are unchanged, and two gained a case with low space |
+| `TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks` | It waits for the offer instead of the copy, which a full disk does not start, and for a checkpoint before the restart |
