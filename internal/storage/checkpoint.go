@@ -237,7 +237,7 @@ func (s *Store) reclaimSegments() {
 	retainPosition := s.durable.retainPosition
 	if s.space.Level == SpaceAvailable {
 		pinnedPosition := s.checkpoints.source.GetPinnedPosition()
-		if s.isErasureOverdue() {
+		if s.IsErasureOverdue() {
 			pinnedPosition = max(pinnedPosition, s.erasure.walPosition)
 		}
 		retainPosition = min(retainPosition, pinnedPosition)

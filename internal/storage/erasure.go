@@ -73,7 +73,8 @@ func (s *Shard) RequestErasure() logstore.DroppedLog {
 // IsErasing reports whether an erasure is running, which needs all earlier WAL segments to be reclaimed.
 func (s *Store) IsErasing() bool { return s.erasure.stage != erasureIdle }
 
-func (s *Store) isErasureOverdue() bool {
+// IsErasureOverdue reports whether an erasure has waited for so long that lagging replicas must keep no WAL.
+func (s *Store) IsErasureOverdue() bool {
 	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
 }
 
@@ -96,7 +97,7 @@ func (s *Store) advanceErasure() {
 		}
 		return
 	}
-	if s.isErasureOverdue() {
+	if s.IsErasureOverdue() {
 		for _, shard := range s.Shards {
 			shard.Logs.ForceErasure()
 		}

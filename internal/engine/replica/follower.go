@@ -39,9 +39,12 @@ type Follower struct {
 	// assumedIndex is the matchIndex before DiscardProgress, or the previous leader's lowest. It only keeps the WAL pinned.
 	assumedIndex uint64
 
+	stream outOfOrderStream
+
 	isReplayAbandoned bool
-	hasUsedSnapshot   bool // Since it was last live.
-	unsentBytes       int  // At the last AbandonLongReplay, or 0 if the state has changed since.
+	hasUsedSnapshot   bool   // Since it was last live.
+	unsentBytes       int    // At the last AbandonLongReplay, or 0 if the state has changed since.
+	measuredIndex     uint64 // The last index at that call.
 
 	fedFromDisk   bool    // Its last entries came from disk.
 	loading       bool    // A disk read is running.
@@ -143,6 +146,7 @@ func (r *Replica) trackFollowers() {
 // MarkUnreachable stops sending entries to follower until it answers again.
 func (r *Replica) MarkUnreachable(follower *Follower) {
 	follower.silentTicks = max(follower.silentTicks, electionTicks)
+	follower.stream = outOfOrderStream{}
 	follower.changeState(probing)
 }
 
@@ -151,6 +155,7 @@ func (r *Replica) tickFollowers() {
 		follower.silentTicks++
 		follower.unansweredTicks++
 		follower.idleTicks++
+		r.probeOutOfOrder(follower)
 		switch {
 		case !follower.IsReachable():
 			r.MarkUnreachable(follower)
@@ -177,7 +182,7 @@ func (r *Replica) recordResponse(message *Message) bool {
 	follower.silentTicks, follower.unansweredTicks = 0, 0
 	switch {
 	case message.Type == raftpb.MsgHeartbeatResp:
-		if !wasReachable {
+		if follower.stream.recordResponse(message); !wasReachable {
 			r.sendProbe(follower)
 		}
 	case message.Reject:

@@ -95,6 +95,18 @@ func (m *testMember) ReadRecords(locations []wal.Location, done func([][]byte)) 
 	})
 }
 
+func (m *testMember) ReadBlocking(location wal.Location) ([]byte, error) {
+	return m.readRange(location), nil
+}
+
+// FindBody takes what lies between brackets for a body.
+func (m *testMember) FindBody(payload []byte) (start, end int) {
+	if start, end = slices.Index(payload, '['), slices.Index(payload, ']'); start < 0 || end < start {
+		return len(payload), len(payload)
+	}
+	return start, end + 1
+}
+
 func (m *testMember) SendMessage(message *Message) {
 	m.cluster.sent = append(m.cluster.sent, *message)
 	encoded := message.EncodeHeader(nil)

@@ -43,7 +43,7 @@ func (f *Follower) CanStartLoad() bool {
 // GetLoadPosition returns the WAL position of follower's first unloaded entry if that needs a Load, or math.MaxUint64.
 // cacheStart is the position from which the WAL is in memory.
 func (r *Replica) GetLoadPosition(follower *Follower, cacheStart uint64) uint64 {
-	if index := follower.getUnloadedIndex(); follower.state == streaming && index > r.log.baseIndex && index <= r.log.appliedIndex {
+	if index := follower.getUnloadedIndex(); follower.state == streaming && index > r.log.baseIndex && index <= r.findLastLoadable(follower) {
 		// A follower whose Loads continued into the cache would never take an entry from memory.
 		if position := r.log.getRecordLocation(index).Position; follower.fedFromDisk && index == follower.nextIndex || position < cacheStart {
 			return position
@@ -52,11 +52,15 @@ func (r *Replica) GetLoadPosition(follower *Follower, cacheStart uint64) uint64 
 	return math.MaxUint64
 }
 
+func (r *Replica) findLastLoadable(follower *Follower) uint64 {
+	return min(r.log.appliedIndex, r.findGapEnd(follower))
+}
+
 // StartLoad returns the Load of follower's next entries below endPosition, which must exceed GetLoadPosition.
 // It requires CanStartLoad.
 func (r *Replica) StartLoad(follower *Follower, endPosition uint64) Load {
 	lastIndex := follower.getUnloadedIndex()
-	for lastIndex < r.log.appliedIndex && r.log.getRecordLocation(lastIndex+1).Position < endPosition {
+	for limit := r.findLastLoadable(follower); lastIndex < limit && r.log.getRecordLocation(lastIndex+1).Position < endPosition; {
 		lastIndex++
 	}
 	return r.startLoadUpTo(follower, lastIndex)
@@ -71,14 +75,6 @@ func (r *Replica) startLoadUpTo(follower *Follower, lastIndex uint64) Load {
 	}
 	follower.loading, follower.fedFromDisk, follower.lastLoadIndex = true, true, load.firstIndex
 	return load
-}
-
-// CountPayloadBytes returns the size of the entries.
-func (l Load) CountPayloadBytes() (sum int) {
-	for _, sizeBytes := range l.payloadSizes {
-		sum += sizeBytes
-	}
-	return sum
 }
 
 // ReadRecords reads Locations through the Host, and calls SetRecords.

@@ -28,6 +28,9 @@ type Entry struct {
 // In MsgHeartbeat and an acknowledgment, LogTerm is the term of the entry at Commit or Index; 0 states nothing.
 // In an acknowledgment, the host sets Commit and HintIndex to the flush times of its first and last new entry.
 // In MsgPreVote, Commit is the candidate's commit index, and HintIndex is the term of that entry.
+// In MsgApp, a Context marks committed entries that are sent out of order.
+// In MsgHeartbeatResp, Index is the highest index that has arrived out of order before the last sync, and Commit is the
+// payload size of the buffered entries. HintIndex is the first of those, or 1 while they are added to the log, or 0.
 // In MsgSnap, Context is an encoded Snapshot.
 type Message struct {
 	Type                                    raftpb.MessageType

@@ -18,6 +18,9 @@ const (
 	// An encoded Snapshot above maxSnapshotRecordBytes is split. Both kinds have the part's offset, then the part.
 	recordSnapshotPart     = 4
 	recordLastSnapshotPart = 5
+	// From format version 5 on.
+	recordBuffered = 6 // a payload or a block of summaries, which only a recordDrained makes reachable
+	recordDrained  = 7 // first index, number of skipped summaries, position, size and XXH64 of a block of summaries
 )
 
 // maxSnapshotRecordBytes is far below a WAL segment, which a record cannot exceed.
@@ -45,7 +48,10 @@ func (r *Replica) writeRecord(content Entry, fields ...uint64) wal.Location {
 
 // writeEntry stores the commit index with the entry, so a change of it alone costs no write.
 func (r *Replica) writeEntry(index uint64, entry Entry, commitIndex uint64) {
-	location := r.writeRecord(entry, recordEntry, index, entry.Term, uint64(entry.Type), index-min(commitIndex, index))
+	location := r.drainedLocation
+	if location.Length == 0 {
+		location = r.writeRecord(entry, recordEntry, index, entry.Term, uint64(entry.Type), index-min(commitIndex, index))
+	}
 	r.log.putEntry(index, entry, location)
 }
 
@@ -98,6 +104,13 @@ func (r *Replica) Replay(record []byte, location wal.Location) error {
 			r.hasReplayedRewrite = r.hasReplayedRewrite || index <= r.log.getLastIndex() && r.log.getInfo(index).term == entry.Term
 			r.log.putEntry(index, entry, location)
 			r.applyThrough(index - commitDistance)
+		}
+		return nil
+	case recordBuffered:
+		return nil
+	case recordDrained:
+		if err := r.replayDrainedRecord(&reader); err != nil {
+			return fmt.Errorf("group %d: replay the buffered entries of the WAL record at position %d: %w", r.groupID, location.Position, err)
 		}
 		return nil
 	case recordVote:

@@ -32,6 +32,11 @@ type Host interface {
 	ReadCached(location wal.Location, destination []byte) bool
 	// ReadRecords reads whole WAL records, and calls done later, with nil if they cannot be read.
 	ReadRecords(locations []wal.Location, done func(records [][]byte))
+	// ReadBlocking reads a range of the WAL without verifying it. Only Replay calls it.
+	ReadBlocking(location wal.Location) ([]byte, error)
+	// FindBody returns the first range of payload that ApplyEntry does not read, or an empty one at its end. payload is
+	// that of a normal entry, or what follows such a range in it.
+	FindBody(payload []byte) (start, end int)
 	// SendMessage sends message. It retains only the payloads.
 	SendMessage(message *Message)
 	// ApplyEntry applies a committed payload, and does not retain it. location is that of its WAL record, which ends with it.
@@ -91,6 +96,10 @@ type Replica struct {
 	// rewrite short, which leaves the first of them at a higher position than those that follow it.
 	hasReplayedRewrite bool
 	replayedParts      []byte // Of the split snapshot that Replay is reading.
+
+	reorder reorderBuffer
+	// drainedLocation is the WAL record of the buffered entry that is being added to the log, or zero.
+	drainedLocation wal.Location
 
 	// Leader state, valid for log.term.
 	followers      []*Follower // Sorted by ID.
@@ -214,7 +223,11 @@ func (r *Replica) Step(message *Message) error {
 	if r.IsLeader() && message.Term == r.log.term && !r.recordResponse(message) {
 		return nil
 	}
-	r.deliverMessage(message)
+	if !message.IsOutOfOrderAppend() || message.Index <= r.log.getLastIndex() {
+		r.deliverMessage(message)
+	} else if message.Term == r.log.term && message.From == r.leaderID {
+		r.bufferEntries(message)
+	}
 	r.observeMessage(message)
 	return nil
 }
@@ -235,6 +248,7 @@ func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.getRaft().Step(messa
 
 // ReleaseMessages sends the messages that were waiting for the WAL to reach durablePosition.
 func (r *Replica) ReleaseMessages(durablePosition uint64) {
+	r.reorder.advanceDurableIndex(durablePosition, r.writtenPosition)
 	for len(r.held) > 0 && r.held[0].position <= durablePosition {
 		message := fifo.PopFirst(&r.held).message
 		if len(r.held) > 0 && r.held[0].position <= durablePosition && supersedes(&r.held[0].message, &message) {
@@ -329,6 +343,8 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 			r.describeCommit(&converted)
 			r.updateNeededIndex()
 			converted.HintIndex = r.neededIndex
+		case raftpb.MsgHeartbeatResp:
+			r.describeBuffer(&converted)
 		case raftpb.MsgPreVote:
 			converted.Commit, converted.HintIndex = r.log.appliedIndex, r.log.getInfo(r.log.appliedIndex).term
 		}

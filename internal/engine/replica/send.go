@@ -21,14 +21,17 @@ func (r *Replica) sendProbe(follower *Follower) {
 	r.sendAppend(follower, nil)
 }
 
-// sendAppend releases the buffers of entries.
 func (r *Replica) sendAppend(follower *Follower, entries []Entry) {
-	previousIndex := follower.nextIndex - 1
+	r.sendEntriesAfter(follower, follower.nextIndex-1, entries, nil)
+	follower.nextIndex += uint64(len(entries))
+}
+
+// sendEntriesAfter releases the buffers of entries.
+func (r *Replica) sendEntriesAfter(follower *Follower, previousIndex uint64, entries []Entry, context []byte) {
 	r.sendMessage(Message{
 		Type: raftpb.MsgApp, GroupID: r.groupID, From: r.id, To: follower.ID, Term: r.log.term,
-		Index: previousIndex, LogTerm: r.log.getInfo(previousIndex).term, Commit: r.log.appliedIndex, Entries: entries,
+		Index: previousIndex, LogTerm: r.log.getInfo(previousIndex).term, Commit: r.log.appliedIndex, Entries: entries, Context: context,
 	})
-	follower.nextIndex += uint64(len(entries))
 	for _, entry := range entries {
 		entry.Buffer.Release()
 	}
@@ -42,11 +45,11 @@ func (r *Replica) SendEntries(follower *Follower, budgetBytes int, mayReadDisk b
 	if follower.state != streaming {
 		return 0
 	}
-	if follower.nextIndex <= r.log.baseIndex {
+	if follower.nextIndex <= r.log.baseIndex && !follower.stream.isBuffered(follower.nextIndex) {
 		follower.changeState(awaitingSnapshot)
 		return 0
 	}
-	for follower.nextIndex <= r.log.getLastIndex() && sentBytes < budgetBytes {
+	for gapEnd := r.findGapEnd(follower); follower.nextIndex <= gapEnd && sentBytes < budgetBytes; {
 		entries := r.takeEntries(follower, min(budgetBytes-sentBytes, maxMessageBytes))
 		if len(entries) == 0 {
 			follower.fedFromDisk = true
@@ -83,11 +86,18 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 		}
 		return entries[:count]
 	}
-	entries = r.outgoingEntries[:0]
 	if follower.loading {
 		return nil
 	}
-	for index, lastIndex := follower.nextIndex, r.findMessageEnd(follower.nextIndex, maxBytes); index <= lastIndex; index++ {
+	entries = r.takeCachedEntries(follower.nextIndex, r.findMessageEnd(follower.nextIndex, maxBytes))
+	follower.fedFromDisk = follower.fedFromDisk && len(entries) == 0
+	return entries
+}
+
+// takeCachedEntries returns the entries from firstIndex to lastIndex, up to the first that has left memory.
+func (r *Replica) takeCachedEntries(firstIndex, lastIndex uint64) []Entry {
+	entries := r.outgoingEntries[:0]
+	for index := firstIndex; index <= lastIndex; index++ {
 		entry := r.log.getEntry(index)
 		if location := r.log.getPayloadLocation(index); index <= r.log.appliedIndex && location.Length > 0 {
 			entry.Buffer = bufferpool.Allocate(int(location.Length))
@@ -101,6 +111,5 @@ func (r *Replica) takeEntries(follower *Follower, maxBytes int) []Entry {
 		entries = append(entries, entry)
 	}
 	r.outgoingEntries = entries
-	follower.fedFromDisk = follower.fedFromDisk && len(entries) == 0
 	return entries
 }

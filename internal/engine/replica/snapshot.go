@@ -86,15 +86,19 @@ func (r *Replica) ResumeReplay(follower *Follower) {
 	}
 }
 
-// AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds maxBytes and has grown
-// since the previous call. A replay that gains on the log is never abandoned, so snapshots cannot prevent its end.
-func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
+// AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds retainedBytes and has
+// grown since the previous call. A replay that gains is abandoned only beside out-of-order entries and only once, so
+// snapshots cannot prevent its end: if it takes longer than the log takes to replace retainedBytes, which ends any copy.
+func (r *Replica) AbandonLongReplay(follower *Follower, retainedBytes int) bool {
 	if follower.state != streaming {
 		return false
 	}
-	previousBytes := follower.unsentBytes
-	follower.unsentBytes = r.CountBytesAfter(follower.nextIndex - 1)
-	if previousBytes == 0 || follower.unsentBytes <= max(previousBytes, maxBytes) {
+	previousBytes, appendedBytes := follower.unsentBytes, r.CountBytesAfter(follower.measuredIndex)
+	follower.unsentBytes, follower.measuredIndex = r.log.countBytes(follower.nextIndex-1, r.findGapEnd(follower)), r.log.getLastIndex()
+	gainedBytes := previousBytes - follower.unsentBytes
+	isSlower := follower.stream.isRunning && !follower.hasUsedSnapshot &&
+		float64(follower.unsentBytes)*float64(appendedBytes) > float64(retainedBytes)*float64(gainedBytes)
+	if previousBytes == 0 || follower.unsentBytes <= retainedBytes || gainedBytes >= 0 && !isSlower {
 		return false
 	}
 	r.RequireSnapshot(follower)
@@ -109,7 +113,7 @@ func (r *Replica) DescribeReplay(follower *Follower, endPosition uint64) (entryC
 		return 0, 0
 	}
 	sentIndex := follower.nextIndex - 1
-	entryCount = sort.Search(int(r.log.getLastIndex()-sentIndex), func(count int) bool {
+	entryCount = sort.Search(int(r.findGapEnd(follower)-sentIndex), func(count int) bool {
 		return r.log.getRecordLocation(follower.nextIndex+uint64(count)).Position >= endPosition
 	})
 	return entryCount, r.log.countBytes(sentIndex, sentIndex+uint64(entryCount))

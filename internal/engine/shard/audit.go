@@ -7,7 +7,8 @@ import (
 
 // Observer receives all that a node applies, during replay too. It must not retain or modify the slices.
 type Observer interface {
-	ObserveEntry(groupID uint32, index, term uint64, payload []byte)
+	// ObserveEntry gets arbitrary bytes where groupstate.FindBody finds a body, if lacksBodies is set.
+	ObserveEntry(groupID uint32, index, term uint64, payload []byte, lacksBodies bool)
 	ObserveAppend(tenantID uint64, envelope record.Append)
 	// ObserveConsumers reports a change of the consumer with name that the node applies.
 	ObserveConsumers(tenantID uint64, previous, next *groupstate.Consumers, name string)
@@ -57,7 +58,7 @@ func (g *Group) addToAudit(audit *Audit) {
 	for _, follower := range r.GetFollowers() {
 		audit.InFlightBytes += r.CountInFlightBytes(follower)
 	}
-	if g.Copies.IsReceiving() || g.Copies.IsPreparing() || g.State.HasStagedChunks() {
+	if g.Copies.IsReceiving() || g.Copies.IsPreparing() || g.State.HasStagedChunks() || r.GetBufferPosition() != noPosition {
 		audit.CopyCount++
 	}
 	if g.leadership != nil {

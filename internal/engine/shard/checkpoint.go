@@ -30,7 +30,7 @@ func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (buildSecti
 			OfferedTerm: g.OfferedTerm, NeedsSecondVoter: g.NeedsSecondVoter, TrimmedLogIds: trimmedLogIDs, TrimOffsets: trimOffsets,
 		})
 		stateEncoders, replayPosition = append(stateEncoders, g.captureState()), min(replayPosition, position)
-		retainPosition = min(g.State.LimitToStaged(min(retainPosition, position)), g.Copies.GetPinnedPosition())
+		retainPosition = min(g.State.LimitToStaged(min(retainPosition, position)), g.Copies.GetPinnedPosition(), g.Replica.GetBufferPosition())
 	}
 	if r := s.reassignment; r != nil {
 		section.IncomingLogIds, retainPosition = r.ListLogIDs(), min(retainPosition, r.findRetainPosition())

@@ -218,7 +218,7 @@ func (g *Group) SendMessage(message *replica.Message) {
 func (g *Group) ApplyEntry(index uint64, entry replica.Entry, location wal.Location) {
 	g.Copies.AbandonSnapshot()
 	if observer := g.Shard.observer; observer != nil {
-		observer.ObserveEntry(g.ID, index, entry.Term, entry.Data)
+		observer.ObserveEntry(g.ID, index, entry.Term, entry.Data, g.Replica.LacksBodies(index))
 	}
 	scan, _ := entry.Decoded.(*groupstate.Scan)
 	freedLogIDs := g.Copies.ListFreedLogs()

@@ -24,6 +24,7 @@ type WAL interface {
 	AppendShared(header, payload []byte, buffer *bufferpool.Buffer) wal.Location
 	Flush()
 	ReadCached(location wal.Location, destination []byte) bool
+	ReadBlocking(location wal.Location) ([]byte, error)
 	ReadRecords(locations []wal.Location, isUrgent bool, done func(records [][]byte, err error))
 	ScanRecords(locations []wal.Location, isUrgent bool, done func(records [][]byte, err error))
 	GetFirstPosition() uint64
@@ -40,6 +41,7 @@ type Disk interface {
 	IsCheckpointBehind() bool
 	GetSpace() storage.Space
 	IsErasing() bool
+	IsErasureOverdue() bool
 	GetStalledReadAge() time.Duration
 	GetIOScheduler() *ioscheduler.Scheduler
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -23,11 +22,10 @@ type replay struct {
 	group    *Group
 	follower *replica.Follower
 
-	shardIndex         int
-	position           uint64 // Of its first unloaded entry, or noPosition.
-	isBusy             bool   // It cannot start a load.
-	isUrgent           bool   // Its group cannot commit until it has caught up.
-	isAwaitingSnapshot bool
+	shardIndex int
+	position   uint64 // Of its first unloaded entry, or noPosition.
+	isBusy     bool   // It cannot start a load.
+	isUrgent   bool   // Its group cannot commit until it has caught up.
 	// Of its unsent entries that have left memory.
 	entryCount, payloadBytes int
 }
@@ -42,7 +40,7 @@ func (g *Group) describeReplay(follower *replica.Follower, cacheStart uint64) re
 	return replay{
 		group: g, follower: follower, shardIndex: g.Shard.index,
 		position: g.Replica.GetLoadPosition(follower, cacheStart), isBusy: !follower.CanStartLoad(), isUrgent: !g.hasCurrentQuorum(),
-		entryCount: entryCount, payloadBytes: payloadBytes, isAwaitingSnapshot: follower.IsAwaitingSnapshot(),
+		entryCount: entryCount, payloadBytes: payloadBytes,
 	}
 }
 
@@ -56,9 +54,8 @@ type replayRound struct {
 
 // replayPass is the replays for one peer.
 type replayPass struct {
-	replays  []replay
-	round    *replayRound // Nil unless loads are being added.
-	selector strategySelector
+	replays []replay
+	round   *replayRound // Nil unless loads are being added.
 }
 
 // replayPasses is shared by the shards of a node.
@@ -75,9 +72,7 @@ func (s *Shard) DescribeCatchUp(nodeID uint32) logcopy.CatchUp {
 	defer s.replayPasses.mutex.Unlock()
 	catchUp := logcopy.CatchUp{IsLimitedByDisk: s.isCatchUpLimitedByDisk(nodeID)}
 	if pass := s.replayPasses.passes[nodeID]; pass != nil {
-		catchUp.IsSerial = pass.selector.prefersSerialReplays(s.loop.Now())
 		for _, r := range pass.replays {
-			catchUp.HasSnapshot = catchUp.HasSnapshot || r.isAwaitingSnapshot
 			if r.position != noPosition {
 				catchUp.ReplayCount++
 			}
@@ -117,27 +112,22 @@ func (n *replayPasses) advancePass(s *Shard, nodeID uint32, replays []replay) (c
 	if round.members = slices.DeleteFunc(round.members, isOwn); len(round.members) > 0 {
 		return nil
 	}
-	payloadBytes := 0
-	for _, load := range round.loads {
-		payloadBytes += load.CountPayloadBytes()
-	}
-	pass.selector.recordRound(int(s.getReplayRangeBytes()), payloadBytes)
 	pass.round = nil
 	return round
 }
 
 // selectReplays returns the replays that the pass serves now. The urgent ones come first, and among them those that cost
 // less alone than an equal part of their pass.
-func selectReplays(replays []replay, cacheStart uint64) []replay {
+func selectReplays(replays []replay, cacheStart uint64) (selected []replay, isShort bool) {
 	urgent := filterReplays(replays, func(r replay) bool { return r.isUrgent })
 	if urgent == nil {
-		return replays
+		return replays, false
 	}
 	partBytes := (cacheStart - min(findStartPosition(urgent), cacheStart)) / uint64(len(urgent))
 	if short := filterReplays(urgent, func(r replay) bool { return r.estimateSoloCost() < partBytes }); short != nil {
-		return short
+		return short, true
 	}
-	return urgent
+	return urgent, false
 }
 
 // filterReplays returns the replays that match, or nil if none of those needs a disk read.
@@ -165,29 +155,13 @@ func findStartPosition(replays []replay) uint64 {
 // of the one that is being sent, so that they advance together.
 func (p *replayPass) planRound(s *Shard, nodeID uint32) *replayRound {
 	cacheStart := s.wal.GetCacheStart()
-	eligible := selectReplays(p.replays, cacheStart)
-	if findStartPosition(eligible) == noPosition || slices.ContainsFunc(p.applyStrategy(eligible), func(r replay) bool { return r.isBusy }) {
+	eligible, isShort := selectReplays(p.replays, cacheStart)
+	if findStartPosition(eligible) == noPosition || slices.ContainsFunc(eligible, func(r replay) bool { return r.isBusy }) {
 		return nil
 	}
-	if !s.isCatchUpLimitedByDisk(nodeID) {
-		p.selector = strategySelector{strategy: sparsePass}
-	}
-	backlog := replayBacklog{spanBytes: cacheStart - min(findStartPosition(eligible), cacheStart)}
-	for _, r := range eligible {
-		backlog.payloadBytes += r.payloadBytes
-	}
-	p.selector.updateStrategy(s.loop.Now(), s.wal.GetEndPosition(), backlog)
-	served := p.applyStrategy(eligible)
-	endPosition := findStartPosition(served) + s.getReplayRangeBytes()
-	members := filterReplays(served, func(r replay) bool { return r.position < endPosition })
-	return &replayRound{members: members, endPosition: endPosition, isUrgent: members[0].isUrgent, spansGaps: p.selector.strategy == densePass}
-}
-
-// applyStrategy returns those of eligible that take part in the next round. One of them must need a disk read.
-func (p *replayPass) applyStrategy(eligible []replay) []replay {
-	if p.selector.strategy != serialReplays {
-		return eligible
-	}
-	onDisk := filterReplays(eligible, func(r replay) bool { return r.position != noPosition })
-	return []replay{slices.MinFunc(onDisk, func(a, b replay) int { return cmp.Compare(a.estimateSoloCost(), b.estimateSoloCost()) })}
+	endPosition := findStartPosition(eligible) + s.getReplayRangeBytes()
+	members := filterReplays(eligible, func(r replay) bool { return r.position < endPosition })
+	// With its gaps, the pass costs at most the bandwidth of its span, whatever an operation costs on this disk.
+	spansGaps := s.isCatchUpLimitedByDisk(nodeID) && !isShort
+	return &replayRound{members: members, endPosition: endPosition, isUrgent: members[0].isUrgent, spansGaps: spansGaps}
 }

@@ -47,6 +47,11 @@ func (s *Shard) forEachFollower(visit func(g *Group, follower *replica.Follower,
 	}
 }
 
+// getFreeWindowBytes returns what p's disk accepts from the shard beyond what is in flight.
+func getFreeWindowBytes(p *peers.Peer) int {
+	return p.DivideBudget(int(max(p.Status.SendWindowBytes, minCatchUpBytes))) - p.InFlightBytes
+}
+
 // sendEntries sends each follower what its disk's send window allows, and one that no commit waits for also only
 // what its link window allows. What does not fit stays an index range,
 // and is read from the WAL later, so memory does not depend on the lag.
@@ -59,20 +64,21 @@ func (s *Shard) sendEntries() {
 	}
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
 		inFlightBytes := g.Replica.CountInFlightBytes(follower)
-		p.InFlightBytes += inFlightBytes
+		p.InFlightBytes += inFlightBytes + g.Replica.CountOutOfOrderBytes(follower)
 		if !follower.IsLive() {
 			p.CatchUpBytes += inFlightBytes
 		}
 	})
+	s.sendOutOfOrder()
 	var replays map[*peers.Peer][]replay
 	endPosition := s.wal.GetEndPosition()
 	batchBudgetBytes := batchCatchUpBytes + int(endPosition-cmp.Or(s.lastBatchPosition, endPosition))
 	s.lastBatchPosition = endPosition
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
-		budgetBytes := p.DivideBudget(int(max(p.Status.SendWindowBytes, minCatchUpBytes))) - p.InFlightBytes
+		budgetBytes := getFreeWindowBytes(p)
 		isCatchUp := !follower.IsLive()
 		isUrgent := isCatchUp && g.NeedsCatchUpForQuorum()
-		if isCatchUp && !p.Status.Slow && !isUrgent {
+		if isCatchUp && (!p.Status.Slow || follower.IsReceivingOutOfOrder()) && !isUrgent {
 			budgetBytes = min(budgetBytes, max(p.DivideBudget(minCatchUpBytes), 2*p.Window.GetSize())-p.CatchUpBytes)
 		}
 		if isCatchUp && !isUrgent {
@@ -198,13 +204,17 @@ func (g *Group) findSpaceLevel() storage.SpaceLevel {
 	return worst
 }
 
+func (s *Shard) getMinPinnedPosition() uint64 {
+	maxPinnedBytes := s.disk.GetSpace().FreeBytes / pinnedSpaceDivisor
+	return max(s.wal.GetEndPosition(), maxPinnedBytes) - maxPinnedBytes
+}
+
 // FindPinnedPositions returns from where the followers need the WAL on disk, and from where in memory.
 // A live follower with a slow disk has its unacknowledged entries in its own memory. An erasure waits neither for an
 // absent follower nor for one of another leader.
 func (s *Shard) FindPinnedPositions() (diskPosition, cachePosition uint64) {
 	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
-	maxPinnedBytes := s.disk.GetSpace().FreeBytes / pinnedSpaceDivisor
-	now, minPosition := s.loop.Now(), max(s.wal.GetEndPosition(), maxPinnedBytes)-maxPinnedBytes
+	now, minPosition := s.loop.Now(), s.getMinPinnedPosition()
 	isErasing := s.disk.IsErasing()
 	for _, g := range s.groups {
 		if !isErasing {
@@ -216,7 +226,7 @@ func (s *Shard) FindPinnedPositions() (diskPosition, cachePosition uint64) {
 			return
 		}
 		position := g.Replica.GetPinnedPosition(follower, minPosition)
-		diskPosition = min(diskPosition, position)
+		diskPosition, cachePosition = min(diskPosition, position), min(cachePosition, g.Replica.GetOutOfOrderPosition(follower))
 		if isBuffering := follower.IsLive() && p.Status.Slow && p.IsHeard(now, MaxStatusAge); !isBuffering {
 			cachePosition = min(cachePosition, position)
 		}

@@ -49,7 +49,7 @@ func (g *Group) DescribeReplica() *fairlogv1.ReplicaReport {
 			isLagging := !r.IsCurrent(follower.ID) || g.leadership.GetCredits().GetLag(g.Shard.loop.Now(), follower.GetDurableIndex()) > maxCurrentLag
 			report.Progress = append(report.Progress, &fairlogv1.ProgressReport{
 				NodeId: metadata.GetNodeID(follower.ID), Voter: r.GetConfiguration().IsVoter(follower.ID), Reachable: follower.IsReachable(),
-				Lagging: isLagging, LagBytes: uint64(r.CountBytesAfter(follower.GetDurableIndex())),
+				Lagging: isLagging, LagBytes: uint64(r.CountMissingBytes(follower)),
 			})
 		}
 	}

@@ -103,6 +103,8 @@ type Shard struct {
 	logCount            int // Of all groups, at the start of the tick.
 	ledLogCount         int // The part of it that the shard leads.
 
+	isReadingSummaries bool // See drainBuffers.
+
 	replayPasses *replayPasses
 	lastReplays  map[*peers.Peer][]replay // Of the last batch.
 	// Both are by node ID. The shards share catchUpMeters, which change only while they are paused.
@@ -161,6 +163,7 @@ func (s *Shard) IsStopped() bool { return s.isStopped }
 func (s *Shard) RunBatch(now time.Duration) {
 	s.loop.AssertOwner()
 	s.releaseDurable()
+	s.drainBuffers()
 	s.RunRound(now)
 	for _, g := range s.groups {
 		if g.leadership != nil {
@@ -188,6 +191,7 @@ func (s *Shard) Tick(now time.Duration) {
 	}
 	s.continueLogScans()
 	s.limitLogMemory()
+	s.limitBuffers()
 	s.TickUploads(now)
 	s.publishMoveCount()
 	s.Indexes.Logs.SetCopiesUrgent(slices.ContainsFunc(s.groups, (*Group).needsSnapshotToCommit))

@@ -45,8 +45,6 @@ type Host interface {
 type CatchUp struct {
 	ReplayCount     int  // The groups whose entries are read from disk.
 	IsLimitedByDisk bool // It mostly waits for this node's disk.
-	IsSerial        bool // The replays share no disk reads, because that is faster.
-	HasSnapshot     bool // The peer awaits a snapshot.
 }
 
 // Member is this node's replica of a group.

@@ -56,11 +56,9 @@ func (g *Group) AbandonLongReplays() {
 }
 
 // hasDiskForSnapshot reports whether this disk can afford a snapshot instead of follower's replay. If it limits the
-// catch-up, a group gets one snapshot, and the peer one at a time, so that the replay after each can end. Unsorted records
-// take more reads than a pass that the replays share.
+// catch-up, a group gets one snapshot, and only if no replay has to follow that.
 func (g *Group) hasDiskForSnapshot(follower *replica.Follower) bool {
-	catchUp := g.Host.DescribeCatchUp(metadata.GetNodeID(follower.ID))
-	return !catchUp.IsLimitedByDisk || !follower.HasUsedSnapshot() && !catchUp.HasSnapshot && (catchUp.IsSerial || !g.hasUnsortedAppendsOnDisk())
+	return !g.Host.DescribeCatchUp(metadata.GetNodeID(follower.ID)).IsLimitedByDisk || follower.IsReceivingOutOfOrder() && !follower.HasUsedSnapshot()
 }
 
 // prefersReplay reports whether a snapshot could take far longer than the retained bytes suggest. It needs a checkpoint,
@@ -172,7 +170,7 @@ func (g *Group) PrepareSnapshot(now time.Duration) {
 // shouldDeferSnapshot reports whether the snapshot that replaces follower's replay should wait for its node to install
 // another group's. With a short retention, one that waited there would be stale before its copy began.
 func (g *Group) shouldDeferSnapshot(now time.Duration, follower *replica.Follower) bool {
-	if !follower.IsReplayAbandoned() || g.id == metadata.GroupID || g.member.NeedsCatchUpForQuorum() {
+	if !follower.IsReplayAbandoned() || follower.IsReceivingOutOfOrder() || g.id == metadata.GroupID || g.member.NeedsCatchUpForQuorum() {
 		return false
 	}
 	return slices.ContainsFunc(g.service.groups, func(other *Group) bool {

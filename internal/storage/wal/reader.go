@@ -134,6 +134,19 @@ func planRead(position uint64, locations []Location, segmentEnd, maxGapBytes uin
 	return start, min(vfs.AlignUp(end), limit)
 }
 
+// ReadBlocking returns the unverified bytes at location, for a Replay whose record refers to an earlier one. An error wraps
+// vfs.ErrCorrupt if the WAL no longer has them.
+func (w *WAL) ReadBlocking(location Location) ([]byte, error) {
+	reader := w.NewReader()
+	defer reader.Release()
+	data := make([]byte, min(int(location.Length), w.GetMaxRecordBytes()))
+	err := reader.Read(location.Slice(0, len(data)), data)
+	if errors.Is(err, ErrReclaimed) {
+		err = fmt.Errorf("%w: %w", vfs.ErrCorrupt, err)
+	}
+	return data, err
+}
+
 // ReadRecords calls done in a later event with copies of whole records, each given by the Location
 // that Append or Replay returned. Records from the disk are verified, and a mismatch gives
 // ErrDamagedRecord. A missing or truncated segment also calls OnFatal. An urgent read is not paced.

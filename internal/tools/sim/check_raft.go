@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
@@ -19,6 +20,7 @@ type entryKey struct {
 	groupID     uint32
 	index, term uint64
 	replicaID   uint64
+	isSummary   bool // The value omits the bodies of the entry's appends.
 }
 
 // raftHistory is what the replicas have sent and applied.
@@ -87,12 +89,30 @@ func (h *raftHistory) forgetCandidacies(m *machine) {
 	maps.DeleteFunc(h.candidates, func(_ entryKey, p *process) bool { return p.machine == m })
 }
 
+// bufferedEntryEvent counts the entries that a replica has applied after it received them out of order.
+const bufferedEntryEvent = "buffered entry applied"
+
+func hashWithoutBodies(payload []byte) uint64 {
+	hash := xxhash.New()
+	for len(payload) > 0 {
+		start, end := groupstate.FindBody(payload)
+		_, _ = hash.Write(payload[:start])
+		payload = payload[end:]
+	}
+	return hash.Sum64()
+}
+
 // ObserveEntry implements shard.Observer.
-func (s *simulation) ObserveEntry(groupID uint32, index, term uint64, payload []byte) {
+func (s *simulation) ObserveEntry(groupID uint32, index, term uint64, payload []byte, lacksBodies bool) {
 	s.observeAdoptedAppends()
 	s.model.applyingGroupID = groupID
 	s.detectPromotion(groupID)
-	if !recordOnce(s.model.raft.appliedHashes, entryKey{groupID: groupID, index: index}, xxhash.Sum64(payload)+term) {
+	if lacksBodies {
+		s.counts[bufferedEntryEvent]++
+	}
+	hashes, key := s.model.raft.appliedHashes, entryKey{groupID: groupID, index: index}
+	summaryKey := entryKey{groupID: groupID, index: index, isSummary: true}
+	if !recordOnce(hashes, summaryKey, hashWithoutBodies(payload)+term) || !lacksBodies && !recordOnce(hashes, key, xxhash.Sum64(payload)+term) {
 		s.fail(checkOrder, "replicas of group %d applied different entries at index %d; the second has term %d", groupID, index, term)
 	}
 }

@@ -30,6 +30,8 @@ type disk struct {
 	busyUntil time.Duration // End of the queued transfers.
 	// nextReadTime is the earliest start of the next read under settings.diskReadTime.
 	nextReadTime time.Duration
+	// transferredBytes counts the reads and writes of jobs.
+	transferredBytes int
 
 	syncDelay        time.Duration // Added to each sync.
 	isSyncStalled    bool
@@ -131,6 +133,7 @@ func (d *disk) queueTransfer(sizeBytes int) {
 	if s.jobs.current != nil {
 		cost := time.Duration(float64(sizeBytes) / s.settings.diskBandwidth * float64(time.Second))
 		d.busyUntil = d.bandwidth.Reserve(s.now, cost, s.settings.diskRefillInterval)
+		d.transferredBytes += sizeBytes
 	}
 }
 
