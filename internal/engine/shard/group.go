@@ -31,7 +31,8 @@ type Group struct {
 	hasCaughtUp  bool          // With some leader, since the boot.
 	leaderLostAt time.Duration // 0 while the replica knows a leader.
 
-	meteredIndex uint64 // The last index at the last DetectStalledCatchUp.
+	meteredIndex       uint64 // The last index at the last DetectStalledCatchUp.
+	isReadingSummaries bool   // See drainBlock.
 
 	receipts       receiptTable
 	stallTimer     stallTimer

@@ -12,6 +12,9 @@ import (
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
+// maxSummaryReadCount bounds a shard's concurrent reads of summary blocks, which wait behind the writes of its catch-up.
+const maxSummaryReadCount = 8
+
 // needsOutOfOrderEntries reports whether follower would otherwise be sent the entries that commit now from this node's
 // disk, although that already limits its catch-up, or after a snapshot.
 func (g *Group) needsOutOfOrderEntries(follower *replica.Follower, p *peers.Peer) bool {
@@ -51,36 +54,39 @@ func (s *Shard) sendOutOfOrder() {
 	})
 }
 
-// drainBuffers applies one block of buffered entries. It takes the oldest, so that the indexes get them in about the
-// order of the WAL. The read is not paced: it is a small part of the entries, which arrive meanwhile.
+// drainBuffers continues with the oldest block of buffered entries, so that the indexes get them in about the order of the WAL.
 func (s *Shard) drainBuffers() {
-	if s.isReadingSummaries {
-		return
-	}
-	var oldest *replica.Replica
+	var oldest *Group
+	readCount := 0
 	for _, g := range s.groups {
-		if g.Replica.CanDrainBuffer() && (oldest == nil || g.Replica.GetBufferPosition() < oldest.GetBufferPosition()) {
-			oldest = g.Replica
+		if g.isReadingSummaries {
+			readCount++
+		} else if g.Replica.CanDrainBuffer() && (oldest == nil || g.Replica.GetBufferPosition() < oldest.Replica.GetBufferPosition()) {
+			oldest = g
 		}
 	}
-	if oldest == nil || s.isStopped || s.disk.IsCheckpointBehind() {
-		return
-	}
-	location := oldest.GetNextSummaries()
-	record := make([]byte, location.Length)
-	if s.wal.ReadCached(location, record) { // No entry arrives meanwhile, so the last block leaves the buffer empty.
-		oldest.DrainBuffer(location, record)
+	if oldest != nil && readCount < maxSummaryReadCount && !s.isStopped && !s.disk.IsCheckpointBehind() {
+		oldest.drainBlock()
 		s.loop.Post(func() {})
+	}
+}
+
+// drainBlock does not pace its read, which is a small part of the entries. They keep arriving until the buffer is empty.
+func (g *Group) drainBlock() {
+	s, r := g.Shard, g.Replica
+	location := r.GetNextSummaries()
+	if record := make([]byte, location.Length); s.wal.ReadCached(location, record) {
+		r.DrainBuffer(location, record) // In the same event, so that no entry follows the last block.
 		return
 	}
-	s.isReadingSummaries = true
+	g.isReadingSummaries = true
 	s.wal.ReadRecords([]wal.Location{location}, true, func(records [][]byte, err error) {
-		if s.isReadingSummaries = false; err != nil {
-			s.logger.Warn("cannot read buffered Raft entries; the leader sends them again", "error", s.CheckStorageError(err))
+		if g.isReadingSummaries = false; s.CheckStorageError(err) != nil {
+			s.logger.Warn("cannot read buffered Raft entries; the leader sends them again", "group", g.ID, "error", err)
 			records = [][]byte{nil}
 		}
-		if !s.isStopped && slices.ContainsFunc(s.groups, func(g *Group) bool { return g.Replica == oldest }) {
-			oldest.DrainBuffer(location, records[0])
+		if !s.isStopped && s.groupsByID[g.ID] == g && g.Replica == r {
+			r.DrainBuffer(location, records[0])
 		}
 	})
 }

@@ -103,8 +103,6 @@ type Shard struct {
 	logCount            int // Of all groups, at the start of the tick.
 	ledLogCount         int // The part of it that the shard leads.
 
-	isReadingSummaries bool // See drainBuffers.
-
 	replayPasses *replayPasses
 	lastReplays  map[*peers.Peer][]replay // Of the last batch.
 	// Both are by node ID. The shards share catchUpMeters, which change only while they are paused.
