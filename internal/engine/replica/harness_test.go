@@ -21,6 +21,7 @@ type testMember struct {
 	stalled         bool
 	isolated        bool
 	uncached        bool
+	cacheStart      uint64
 	tickCount       int
 	pendingReads    []func()
 
@@ -82,7 +83,7 @@ func (m *testMember) AppendRecord(header, payload []byte, _ *bufferpool.Buffer) 
 
 func (m *testMember) ReadCached(location wal.Location, destination []byte) bool {
 	copy(destination, m.readRange(location))
-	return !m.uncached
+	return !m.uncached && location.Position >= m.cacheStart
 }
 
 func (m *testMember) ReadRecords(locations []wal.Location, done func([][]byte)) {
@@ -116,10 +117,14 @@ func (m *testMember) SendMessage(message *Message) {
 	m.cluster.inbox = append(m.cluster.inbox, encoded)
 }
 
-func (m *testMember) ApplyEntry(_ uint64, entry Entry, location wal.Location) {
-	payload := entry.Data
+func (m *testMember) ApplyEntry(index uint64, entry Entry, location wal.Location) {
+	payload := slices.Clone(entry.Data)
 	if len(payload) > 0 {
-		if actual := string(m.readRange(location.Slice(int(location.Length)-len(payload), len(payload)))); actual != string(payload) {
+		actual := m.readRange(location.Slice(int(location.Length)-len(payload), len(payload)))
+		if start, end := m.FindBody(actual); start < end && m.replica.LacksBodies(index) {
+			copy(payload[start:], actual[start:end])
+		}
+		if !slices.Equal(actual, payload) {
 			m.cluster.t.Errorf("WAL at the applied location = %q, expected %q", actual, payload)
 		}
 		m.applied = append(m.applied, string(payload))
@@ -138,7 +143,12 @@ func (c *testCluster) deliverAll() {
 				member.durablePosition = uint64(len(member.walBytes))
 			}
 			member.replica.ReleaseMessages(member.durablePosition)
+			for member.replica.CanDrainBuffer() {
+				location := member.replica.GetNextSummaries()
+				member.replica.DrainBuffer(location, member.readRange(location))
+			}
 			for _, follower := range member.replica.GetFollowers() {
+				member.replica.SendOutOfOrder(follower, 1<<20)
 				member.replica.SendEntries(follower, 1<<20, true)
 			}
 		}

@@ -3,11 +3,15 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
 
-var runsCatchUpMatrix = flag.Bool("catch-up-matrix", false, "run TestCatchUpMatrix, which takes minutes")
+var (
+	runsCatchUpMatrix = flag.Bool("catch-up-matrix", false, "run TestCatchUpMatrix, which takes half an hour of processor time")
+	catchUpSeedCount  = flag.Uint64("catch-up-seeds", 6, "number of runs of TestLagReachesZeroAtRandomLoadsAndFaults")
+)
 
 // catchUpCase is an outage of one node under a steady load.
 type catchUpCase struct {
@@ -52,10 +56,12 @@ func (s *script) measureLag() (lagBytes uint64) {
 // bytes at a disk's spare bandwidth.
 func (c catchUpCase) measureCatchUp(s *script, timeoutFactor float64) (elapsed, limit time.Duration) {
 	payments, usedBandwidth := c.startLoad(s)
-	s.restartAfterOutage(c.outageDuration)
-	startTime, missingBytes := s.now, s.measureLag()
+	s.c.stopNode(false)
+	previousBytes := payments.storedBytes
+	s.advance(c.outageDuration)
+	s.c.restartNode()
+	startTime, missingBytes := s.now, payments.storedBytes-previousBytes
 	limit = time.Duration(float64(missingBytes) / (c.bandwidth - usedBandwidth) * float64(time.Second))
-	payments.latencies = nil
 	for s.advance(time.Second); !s.c.process.engine.GetReport().Ready && (s.now-startTime).Seconds() < timeoutFactor*limit.Seconds(); {
 		s.advance(250 * time.Millisecond)
 	}
@@ -90,5 +96,87 @@ func TestCatchUpMatrix(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestCatchUpTakesUnderTwiceItsLimitOnDisksThatAreMostlyUsed(t *testing.T) {
+	catchUpCase{
+		limitedDisks: limitedDisks{groupCount: 16, shardCount: 4, bandwidth: 10e6, readsPerSecond: 80},
+		utilization:  0.8, recordBytes: 16_000, retentionAge: time.Minute, outageDuration: 4 * time.Second,
+	}.expectCatchUpWithinTwiceTheLimit(t)
+}
+
+// A replay of the outage would take 80 s, and a snapshot without out-of-order entries would need another.
+func TestCatchUpWithAShortRetentionTakesOneSnapshotOfEachGroup(t *testing.T) {
+	c := catchUpCase{
+		limitedDisks: limitedDisks{groupCount: 6, shardCount: 2, bandwidth: 10e6, readsPerSecond: 80},
+		utilization:  0.8, recordBytes: 16_000, retentionAge: 4 * time.Second, outageDuration: 20 * time.Second,
+	}
+	runLimitedDiskScript(t, c.limitedDisks, func(s *script) {
+		elapsed, _ := c.measureCatchUp(s, 0.5)
+		s.assertTrue(elapsed < 4*c.retentionAge, "catch-up time = %v, expected under 4 times the retention", elapsed)
+		s.assertTrue(s.counts[copiedSnapshotLog] == c.groupCount, "snapshot count = %d, expected %d", s.counts[copiedSnapshotLog], c.groupCount)
+	})
+}
+
+// injectCatchUpFault interrupts the catch-up of s.c.
+func (s *script) injectCatchUpFault() {
+	switch groupID := uint32(1 + s.random.IntN(s.settings.groupCount)); s.random.IntN(4) {
+	case 0:
+		if leader := s.findLeader(groupID); leader != nil {
+			s.transferLeader(leader, groupID, drawElement(s.random, s.a, s.b).id)
+		}
+	case 1: // While it drains its buffers, if that begins soon.
+		for end, count := s.now+10*time.Second, s.counts[bufferedEntryEvent]; s.now < end && s.counts[bufferedEntryEvent] == count; {
+			s.advance(10 * time.Millisecond)
+		}
+		s.advance(s.drawDuration(0, 300*time.Millisecond))
+		s.c.stopNode(true)
+		s.c.restartNode()
+	case 2:
+		source := drawElement(s.random, s.a, s.b)
+		source.stopNode(false)
+		s.advance(s.drawDuration(0, time.Second))
+		source.restartNode()
+	default:
+		s.c.disk.isStalled = true
+		s.advance(s.drawDuration(0, 2*time.Second))
+		s.c.disk.isStalled = false
+	}
+}
+
+// The load goes on until the end. After the last fault, three times the limit remain for what is missing then.
+func TestLagReachesZeroAtRandomLoadsAndFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	t.Parallel()
+	for seed := range *catchUpSeedCount {
+		random := newRandom(seed)
+		c := catchUpCase{
+			limitedDisks: limitedDisks{
+				groupCount: 1 + random.IntN(16), shardCount: drawElement(random, 1, 2, 4, 9), bandwidth: 10e6, readsPerSecond: drawElement(random, 0, 40, 200),
+			},
+			utilization: 0.2 + 0.6*random.Float64(), recordBytes: drawElement(random, 4000, 16_000, 50_000),
+			retentionAge: drawElement(random, 0, 2*time.Second, 30*time.Second), outageDuration: time.Duration(2+random.IntN(7)) * time.Second,
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runSeededScript(t, c.makeSettings(), seed, func(s *script) {
+				s.workload.isRunning = true
+				_, usedBandwidth := c.startLoad(s)
+				startTime := s.now
+				s.restartAfterOutage(c.outageDuration)
+				for range s.random.IntN(4) {
+					s.advance(s.drawDuration(500*time.Millisecond, 3*time.Second))
+					s.injectCatchUpFault()
+				}
+				timeout := 10*time.Second + time.Duration(3*float64(s.now-startTime)*usedBandwidth/(c.bandwidth-usedBandwidth))
+				isLagging := func(m *machine) bool { return !m.process.isServing() || !m.process.engine.GetReport().Ready }
+				for deadline := s.now + timeout; slices.ContainsFunc(s.listMachines(), isLagging); s.advance(250 * time.Millisecond) {
+					s.assertTrue(s.now < deadline, "%+v, %v: a node lags %v after the last fault\n%s", c.limitedDisks, c, timeout, s.describeCluster())
+				}
+				s.removeDiskLimits()
+			})
+		})
 	}
 }

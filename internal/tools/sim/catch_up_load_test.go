@@ -19,20 +19,27 @@ type limitedDisks struct {
 	readsPerSecond         int // What the WAL leaves of the operations. 0 is no limit.
 }
 
-func runLimitedDiskScript(t *testing.T, disks limitedDisks, body func(s *script)) {
-	if testing.Short() {
-		t.Skip("simulates saturated disks")
-	}
+func (disks limitedDisks) makeSettings() settings {
 	sizes := makeScriptSettings()
 	sizes.groupCount, sizes.shardCounts, sizes.diskBandwidth = disks.groupCount, []int{disks.shardCount}, disks.bandwidth
 	if disks.readsPerSecond > 0 {
 		sizes.diskReadTime = time.Second / time.Duration(disks.readsPerSecond)
 	}
 	sizes.storage.SegmentBytes, sizes.storage.CheckpointInterval, sizes.storage.Logs.CacheBytes = 4<<20, 0, 16<<20
-	runScriptWith(t, sizes, func(s *script) {
+	return sizes
+}
+
+// removeDiskLimits precedes the final checks, which read every record.
+func (s *script) removeDiskLimits() { s.settings.diskReadTime, s.settings.diskBandwidth = 0, 1e9 }
+
+func runLimitedDiskScript(t *testing.T, disks limitedDisks, body func(s *script)) {
+	if testing.Short() {
+		t.Skip("simulates saturated disks")
+	}
+	runScriptWith(t, disks.makeSettings(), func(s *script) {
 		s.workload.isRunning = true
 		body(s)
-		s.settings.diskReadTime, s.settings.diskBandwidth = 0, 1e9 // The final checks read every record.
+		s.removeDiskLimits()
 	})
 }
 
@@ -208,21 +215,11 @@ func TestCatchUpGainsOnDisksThatLackBandwidthAndOperations(t *testing.T) {
 	runLimitedDiskScript(t, limitedDisks{groupCount: 12, shardCount: 1, bandwidth: 20e6, readsPerSecond: 20}, func(s *script) {
 		s.startSpreadPayments(12e6, 16_000, 30*time.Second)
 		s.restartAfterOutage(5 * time.Second)
-		measureLag := func() (lagBytes uint64) {
-			for _, m := range []*machine{s.a, s.b} {
-				for _, report := range m.process.engine.GetReport().Replicas {
-					for _, progress := range report.Progress {
-						lagBytes += progress.LagBytes
-					}
-				}
-			}
-			return lagBytes
-		}
 		s.advance(5 * time.Second)
-		previousBytes := measureLag()
+		previousBytes := s.measureLag()
 		s.advance(10 * time.Second)
-		actual := measureLag()
-		knownissue.ExpectFailure(s.t, "catch-up-cycles-through-snapshots", actual > previousBytes, "lag = %d bytes, expected under %d", actual, previousBytes)
+		actual := s.measureLag()
+		s.assertTrue(actual < previousBytes, "lag = %d bytes, expected under %d", actual, previousBytes)
 	})
 }
 

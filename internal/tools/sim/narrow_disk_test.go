@@ -128,6 +128,7 @@ func runCongestedDiskScript(t *testing.T, rampDuration time.Duration, body func(
 		}
 		s.advance(rampDuration + 2*time.Second)
 		body(s)
+		s.removeDiskLimits()
 	})
 }
 
