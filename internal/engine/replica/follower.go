@@ -42,9 +42,8 @@ type Follower struct {
 	stream outOfOrderStream
 
 	isReplayAbandoned bool
-	hasUsedSnapshot   bool   // Since it was last live.
-	unsentBytes       int    // At the last AbandonLongReplay, or 0 if the state has changed since.
-	measuredIndex     uint64 // The last index at that call.
+	hasUsedSnapshot   bool // Since it was last live.
+	unsentBytes       int  // At the last AbandonLongReplay, or 0 if the state has changed since.
 
 	fedFromDisk   bool    // Its last entries came from disk.
 	loading       bool    // A disk read is running.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,7 +46,7 @@ func (f *Follower) HasBufferedEntries() bool { return f.stream.payloadBytes > 0 
 
 // CountMissingBytes returns the payload that follower has neither acknowledged nor buffered.
 func (r *Replica) CountMissingBytes(follower *Follower) int {
-	return max(r.CountBytesAfter(follower.matchIndex)-follower.stream.payloadBytes, 0)
+	return max(r.CountBytesAfter(cmp.Or(follower.matchIndex, follower.assumedIndex))-follower.stream.payloadBytes, 0)
 }
 
 // findGapEnd returns the last entry that the follower's replay has to send before it reaches buffered ones.

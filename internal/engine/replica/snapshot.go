@@ -86,19 +86,17 @@ func (r *Replica) ResumeReplay(follower *Follower) {
 	}
 }
 
-// AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds retainedBytes and has
-// grown since the previous call. A replay that gains is abandoned only beside out-of-order entries and only once, so
-// snapshots cannot prevent its end: if it takes longer than the log takes to replace retainedBytes, which ends any copy.
-func (r *Replica) AbandonLongReplay(follower *Follower, retainedBytes int) bool {
+// AbandonLongReplay calls RequireSnapshot, and returns true, if follower's unsent payload exceeds maxBytes and has grown
+// since the previous call. A replay that gains on the log is abandoned only once, and only if the entries after the
+// snapshot are sent out of order, so snapshots cannot prevent its end.
+func (r *Replica) AbandonLongReplay(follower *Follower, maxBytes int) bool {
 	if follower.state != streaming {
 		return false
 	}
-	previousBytes, appendedBytes := follower.unsentBytes, r.CountBytesAfter(follower.measuredIndex)
-	follower.unsentBytes, follower.measuredIndex = r.log.countBytes(follower.nextIndex-1, r.findGapEnd(follower)), r.log.getLastIndex()
-	gainedBytes := previousBytes - follower.unsentBytes
-	isSlower := follower.stream.isRunning && !follower.hasUsedSnapshot &&
-		float64(follower.unsentBytes)*float64(appendedBytes) > float64(retainedBytes)*float64(gainedBytes)
-	if previousBytes == 0 || follower.unsentBytes <= retainedBytes || gainedBytes >= 0 && !isSlower {
+	previousBytes := follower.unsentBytes
+	follower.unsentBytes = r.log.countBytes(follower.nextIndex-1, r.findGapEnd(follower))
+	isGrowing := previousBytes > 0 && follower.unsentBytes > previousBytes
+	if follower.unsentBytes <= maxBytes || !isGrowing && (!follower.stream.isRunning || follower.hasUsedSnapshot) {
 		return false
 	}
 	r.RequireSnapshot(follower)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
@@ -53,7 +54,7 @@ func (s *Shard) readRound(round *replayRound) {
 	}
 	slices.SortFunc(locations, func(a, b wal.Location) int { return cmp.Compare(a.Position, b.Position) })
 	recordsByPosition, pendingCount := make(map[uint64][]byte, len(locations)), len(locations)
-	for part := range slices.Chunk(locations, (len(locations)+replayJobCount-1)/replayJobCount) {
+	for _, part := range splitIntoJobs(locations, round.spansGaps && !round.isUrgent) {
 		readRecords(part, round.isUrgent, func(records [][]byte, err error) {
 			_ = s.CheckStorageError(err) // finishLoad handles the missing records.
 			for index, record := range records {
@@ -66,6 +67,21 @@ func (s *Shard) readRound(round *replayRound) {
 			}
 		})
 	}
+}
+
+// splitIntoJobs divides ascending locations. With isPaced, each part is one large read, so flushes can pass between them.
+func splitIntoJobs(locations []wal.Location, isPaced bool) (parts [][]wal.Location) {
+	if !isPaced {
+		return slices.Collect(slices.Chunk(locations, (len(locations)+replayJobCount-1)/replayJobCount))
+	}
+	for len(locations) > 0 {
+		count, limit := 1, locations[0].Position+wal.ReadStepBytes-2*vfs.BlockBytes
+		for count < len(locations) && locations[count].End() <= limit {
+			count++
+		}
+		parts, locations = append(parts, locations[:count]), locations[count:]
+	}
+	return parts
 }
 
 // finishLoad passes load its records. If one is missing, load is read again alone, so that a damaged record causes a

@@ -106,7 +106,9 @@ func (s *Scheduler) RecordFlush(flush Flush) {
 	s.window.adjustSize(elapsed, flushTime, isWindowFull)
 	s.capacity.recordCost(Cost{Bytes: sizeBytes / 2})
 	s.updateCapacity(now, elapsed, flushTime)
-	if isWindowFull {
+	hadFlushQueue := s.hasFlushQueue
+	s.hasFlushQueue = s.window.isQueued(flushTime) && s.writeRate > s.transferRate/2
+	if isWindowFull || hadFlushQueue && !s.hasFlushQueue {
 		s.startJobs()
 	}
 }

@@ -71,6 +71,8 @@ const (
 	minReferenceRate = 32e6
 	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
 	loneSortFactor = 1.25
+	// While flushes queue, the next job of CatchUp waits for up to maxYieldFactor times the duration of the last one.
+	maxYieldFactor = 3
 )
 
 // Cost is the I/O of a job, which performs one operation at a time.
@@ -104,6 +106,7 @@ type class struct {
 
 	computingCount int           // The compute-bound part of runningCount.
 	computeStart   time.Duration // Of the last such job.
+	yieldEnd       time.Duration // See maxYieldFactor.
 }
 
 // Scheduler is one event loop's handle of the schedule of a disk. Its methods must be called on that loop. Its
@@ -123,13 +126,14 @@ type schedule struct {
 	capacity    capacity
 	calibration calibration
 
-	queuedBytes  int           // Of all classes.
-	writeRate    float64       // Of the WAL, in bytes per second over about a second.
-	elasticRate  float64       // The part of writeRate that floods and imports cause.
-	transferRate float64       // Likewise, of the WAL and the jobs.
-	lastFlush    time.Duration // When it ended.
-	busyUntil    time.Duration // The WAL is idle from this time on.
-	timerEnd     time.Duration // Of the earliest pending timer, if that is in the future.
+	queuedBytes   int           // Of all classes.
+	writeRate     float64       // Of the WAL, in bytes per second over about a second.
+	elasticRate   float64       // The part of writeRate that floods and imports cause.
+	transferRate  float64       // Likewise, of the WAL and the jobs.
+	lastFlush     time.Duration // When it ended.
+	busyUntil     time.Duration // The WAL is idle from this time on.
+	hasFlushQueue bool          // The last flush was delayed, and the WAL makes most of the transfers.
+	timerEnd      time.Duration // Of the earliest pending timer, if that is in the future.
 }
 
 // New returns a Scheduler that runs its jobs on loop.
@@ -258,6 +262,9 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 		if class.computingCount > 0 && priority.isComputeBound(class.queue[0].Cost) {
 			classStart = max(classStart, class.computeStart+maxComputeTime)
 		}
+		if yieldEnd := min(class.yieldEnd, s.busyUntil); priority == CatchUp && s.hasFlushQueue && yieldEnd > classStart {
+			classStart, account.isSlowed = yieldEnd, true // One read at a time is more than a WAL at 80% of the disk leaves.
+		}
 		if budgetStart := s.budget.getStartTime(priority); budgetStart > classStart {
 			classStart, account.isWaiting = budgetStart, true
 		}
@@ -319,9 +326,11 @@ func (s *Scheduler) startJob(priority Priority) {
 	class.queuedBytes += queuedBytes
 	s.queuedBytes += queuedBytes
 	s.charge(priority, next.Cost)
-	loop := next.submitter.loop
+	loop, start := next.submitter.loop, s.loop.Now()
 	finish := func() {
 		s.mutex.Lock()
+		now := loop.Now()
+		class.yieldEnd = now + maxYieldFactor*(now-start)
 		class.runningCount--
 		class.computingCount -= computingCount
 		class.queuedBytes -= queuedBytes

@@ -60,6 +60,11 @@ func (w *window) getExcess(flushTime time.Duration) float64 {
 	return max(float64(flushTime-w.baseline)/float64(max(target, w.baseline))-1, 0)
 }
 
+// isQueued reports whether a flush has had a long delay that a lack of processor time does not explain.
+func (w *window) isQueued(flushTime time.Duration) bool {
+	return flushTime-w.baseline > max(3*w.delayTarget/2, w.baseline) && w.handoffTime < w.delayTarget
+}
+
 // adjustSize accounts for a flush that ended elapsed after the previous one. A size above 1 decays unless isFull.
 func (w *window) adjustSize(elapsed, flushTime time.Duration, isFull bool) {
 	excessLimit := toleratedExcess

@@ -9,7 +9,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // limitedDisks describes a cluster whose disks limit its catch-ups.
@@ -206,7 +205,7 @@ func TestSnapshotsThatQuorumsWaitForShareTheirDiskReads(t *testing.T) {
 func TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards(t *testing.T) {
 	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 9, bandwidth: 60e6, readsPerSecond: 300}, func(s *script) {
 		actual := slices.Max(s.measureSnapshotOutages(time.Minute))
-		knownissue.ExpectFailure(s.t, "urgent-snapshot-reads-each-record", actual > 12*time.Second, "longest outage = %v, expected at most 12 s", actual)
+		s.assertTrue(actual <= 12*time.Second, "longest outage = %v, expected at most 12 s", actual)
 	})
 }
 
@@ -251,6 +250,6 @@ func TestRefillOfUnsortedAppendsSharesItsDiskReads(t *testing.T) {
 		s.c.eraseDisk()
 		s.c.restartNode()
 		s.advance(20 * time.Second)
-		knownissue.ExpectFailure(s.t, "refill-reads-each-unsorted-record", !s.c.process.engine.GetReport().Ready, "the refill has not ended after 20 s")
+		s.assertTrue(s.c.process.engine.GetReport().Ready, "the refill has not ended after 20 s")
 	})
 }
