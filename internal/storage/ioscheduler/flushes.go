@@ -108,7 +108,7 @@ func (s *Scheduler) RecordFlush(flush Flush) {
 	s.updateCapacity(now, elapsed, flushTime)
 	hadFlushQueue := s.hasFlushQueue
 	s.hasFlushQueue = s.window.isQueued(flushTime) && s.writeRate > s.transferRate/2
-	if isWindowFull || hadFlushQueue && !s.hasFlushQueue {
+	if isWindowFull || hadFlushQueue && !s.hasFlushQueue && len(s.classes[CatchUp].queue) > 0 {
 		s.startJobs()
 	}
 }
