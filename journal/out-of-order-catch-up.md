@@ -1,0 +1,1 @@
+# Out-of-order catch-up
