@@ -24,8 +24,8 @@ import (
 // The bounds of what a node allocates between two collections. See journal/batching.md.
 const minNodeGarbageBytes, maxNodeGarbageBytes = 96 << 20, 256 << 20
 
-// A node with busy cores may allocate more, within a part of its memory limit. See journal/peak-tail.md.
-const busyGarbageBytesPerCore, busyGarbageDivisor = 128 << 20, 16
+// A busy node may allocate more for each core after the first, within a part of its memory limit. See journal/append-cost.md.
+const busyGarbageBytesPerCore, busyGarbageDivisor = 256 << 20, 16
 
 // The kernel can fill huge pages that the runtime counts as released, so they stay within what its limit leaves of the node's.
 const hugePageDivisor, maxHugePageBytes = 16, 2 << 30
@@ -84,7 +84,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 			gctuner.ReserveHugePages(int(min(config.MemoryLimitBytes/hugePageDivisor, maxHugePageBytes)))
 			config.PlanMemory().LimitRuntime()
 			coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-			busyGarbageBytes := min(uint64(coreCount)*busyGarbageBytesPerCore, config.MemoryLimitBytes/busyGarbageDivisor)
+			busyGarbageBytes := min(uint64(coreCount-1)*busyGarbageBytesPerCore, config.MemoryLimitBytes/busyGarbageDivisor)
 			gctuner.StartWithBusyBudget(minNodeGarbageBytes, maxNodeGarbageBytes, busyGarbageBytes, coreCount)
 			err = daemon.Run(command.Context(), config)
 			if errors.Is(err, daemon.ErrQuarantined) && command.Context().Err() == nil {

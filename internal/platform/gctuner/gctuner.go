@@ -21,12 +21,15 @@ const (
 	// A collection takes a quarter of the processors, and its write barriers slow the others. Above busyUtilization
 	// that builds a queue of tens of milliseconds. See journal/peak-tail.md.
 	busyUtilization = 0.6
+	// A process that uses busyCoreCount is busy whatever it may use, because other processes can have the remaining cores.
+	busyCoreCount = 4
 )
 
 // budget is the allocation that is permitted between two collections.
 type budget struct {
 	sizeBytes, minBytes, maxBytes uint64
-	// busyBytes, if it exceeds maxBytes, is the size after a period in which the process has used busyUtilization of coreCount.
+	// busyBytes, if it exceeds maxBytes, is the size after a period in which the process has used busyUtilization of coreCount,
+	// or busyCoreCount.
 	busyBytes uint64
 	coreCount int
 
@@ -59,7 +62,7 @@ func (b budget) computeNext(now time.Time, cpuTime time.Duration) budget {
 	idealBytes := float64(b.sizeBytes) * float64(targetInterval) / period
 	b.sizeBytes = min(max((b.sizeBytes+uint64(min(idealBytes, 2*float64(b.sizeBytes))))/2, b.minBytes), b.maxBytes)
 	// No budget makes collections rare while the process allocates gigabytes a second, as for large reads.
-	isBusy := float64(cpuTime-b.startCPUTime) > busyUtilization*float64(b.coreCount)*period
+	isBusy := float64(cpuTime-b.startCPUTime) > min(busyUtilization*float64(b.coreCount), busyCoreCount)*period
 	if isBusy && b.busyBytes > b.maxBytes && 2*float64(b.maxBytes) >= idealBytes {
 		b.sizeBytes = b.busyBytes
 	}
