@@ -29,6 +29,9 @@ const (
 	// maxFailedCheckCount keeps a stream open for 1 s after its token has ended. Each append is refused meanwhile, so that
 	// the client ends the stream itself: most gRPC libraries drop the unread results of a stream that ends with an error.
 	maxFailedCheckCount = 3
+	// maxRecycledCopyBytes is the largest buffer that a streamAppend keeps for its next use. Another processor would
+	// otherwise have to take it from the pool of the one that has freed it.
+	maxRecycledCopyBytes = 2 << 10
 )
 
 // appendStream is one AppendStream call. A batchReader submits its appends, the event loop
@@ -73,7 +76,8 @@ type streamAppend struct {
 	streamBytes int32 // tenant.unansweredBytes on arrival.
 	tenant      *streamTenant
 	message     *pinnedMessage // Nil if the append aliases none.
-	ownCopy     *[]byte        // From grpccodec.Pool, if it has no message.
+	pooledCopy  *[]byte        // From grpccodec.Pool, if it has no message.
+	ownCopy     []byte         // *pooledCopy, without the cache miss.
 
 	firstRecord    [1][]byte // Backs Records of an append with one record.
 	keyBuffer      [40]byte  // Backs a Key as long as a UUID.
@@ -127,11 +131,28 @@ func (a *streamAppend) releaseMemory(now time.Duration) {
 var streamAppendPool batchpool.Pool[streamAppend]
 
 func (a *streamAppend) recycle() {
-	if a.ownCopy != nil {
-		grpccodec.Pool.Put(a.ownCopy)
+	if cap(a.ownCopy) > maxRecycledCopyBytes {
+		a.freeCopy()
 	}
-	*a = streamAppend{}
+	*a = streamAppend{ownCopy: a.ownCopy, pooledCopy: a.pooledCopy}
 	streamAppendPool.Put(a)
+}
+
+// copyRequest returns a copy of data, in a buffer of under twice its size.
+func (a *streamAppend) copyRequest(data []byte) []byte {
+	if cap(a.ownCopy) < len(data) || cap(a.ownCopy) >= 2*len(data) {
+		a.freeCopy()
+		a.pooledCopy = grpccodec.Pool.Get(len(data))
+		a.ownCopy = *a.pooledCopy
+	}
+	return append(a.ownCopy[:0], data...)
+}
+
+func (a *streamAppend) freeCopy() {
+	if a.pooledCopy != nil {
+		grpccodec.Pool.Put(a.pooledCopy)
+		a.ownCopy, a.pooledCopy = nil, nil
+	}
 }
 
 func (s *Server) newAppendStream(c *caller) *appendStream {

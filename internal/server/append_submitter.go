@@ -13,7 +13,6 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
-	"github.com/hollowmere/fairlog/internal/wire/grpccodec"
 )
 
 const (
@@ -164,8 +163,9 @@ func (s *appendSubmitter) admitAppend(batch *submission, encoded *encodedAppend,
 	}
 	data, isKeyCheck := encoded.data, pending.Refusal != nil
 	if batch.message == nil && !isKeyCheck {
-		pending.ownCopy = grpccodec.Pool.Get(len(data))
-		data = append((*pending.ownCopy)[:0], data...)
+		data = pending.copyRequest(data)
+	} else {
+		pending.freeCopy()
 	}
 	failure := s.decodeAppend(data, encoded.appendSummary, pending)
 	if failure == nil && !isKeyCheck {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -17,6 +18,18 @@ func TestStreamForgetsOnlyIdleTenants(t *testing.T) {
 		}
 		if actual := slices.Sorted(maps.Keys(s.tenants)); !slices.Equal(actual, expected) {
 			t.Fatalf("tenants after period %d = %v, expected %v", period, actual, expected)
+		}
+	}
+}
+
+// A tenant's reservation covers the buffer only while that is proportional to its append.
+func TestReusedCopyIsUnderTwiceItsRequest(t *testing.T) {
+	var reused streamAppend
+	defer reused.freeCopy()
+	for index, sizeBytes := range []int{1100, 2048, 1025, 1024, 10, 5000, 1500} {
+		data := bytes.Repeat([]byte{byte(index)}, sizeBytes)
+		if actual := reused.copyRequest(data); !bytes.Equal(actual, data) || cap(actual) >= 2*sizeBytes || &actual[0] == &data[0] {
+			t.Errorf("the copy of %d bytes has %d and a capacity of %d, expected equal bytes in a buffer of its own", sizeBytes, len(actual), cap(actual))
 		}
 	}
 }

@@ -145,6 +145,11 @@ func (t *tailStream) encodeBatch() (buffer *bufferpool.Buffer, messages [][]byte
 func (t *tailStream) advancePositions(builder *batchBuilder) {
 	batchWork := tenantlimit.SocketReadWork + tenantlimit.MessageWork
 	t.caller.account.ChargeWork(batchWork)
+	var prefetcher cpucache.Prefetcher
+	for index := range builder.pages {
+		builder.pages[index].position.payer.PrefetchAccount(&prefetcher)
+	}
+	prefetcher.Run()
 	for index := range builder.pages {
 		sent := &builder.pages[index]
 		position, response := sent.position, sent.response
