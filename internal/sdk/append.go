@@ -50,6 +50,7 @@ func (c *call) applyDefaults() time.Time {
 }
 
 func (c *Client) submitAppend(call *call, now time.Time) {
+	c.prefetchSend()
 	failure := c.prepareAppend(call)
 	if failure == nil {
 		tenant := c.findTenant(call.request.Tenant)

@@ -27,8 +27,9 @@ type Client struct {
 	cancel    context.CancelFunc
 	tenants   tenantCache
 
-	isForwarder bool                   // See NewForwarder.
-	clusterID   atomic.Pointer[string] // Nil until a node has named it.
+	isForwarder bool                        // See NewForwarder.
+	clusterID   atomic.Pointer[string]      // Nil until a node has named it.
+	sendRegions atomic.Pointer[sendRegions] // Nil until a client of one tenant has written to a polled stream.
 
 	_           cpu.CacheLinePad // Every append reads the fields above, and every batch writes those below.
 	undelivered sync.WaitGroup   // Calls whose results have not been delivered.

@@ -3,6 +3,7 @@ package sdk
 import (
 	"cmp"
 	"math"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -20,6 +21,9 @@ const appendsField = 1
 type batchEncoder struct {
 	messages []*appendMessage
 }
+
+// encoderPool keeps an encoder in the cache of each processor. That of one of many streams would be in none.
+var encoderPool = sync.Pool{New: func() any { return new(batchEncoder) }}
 
 // appendMessage is an AppendRequest message with storage for its timestamp.
 type appendMessage struct {

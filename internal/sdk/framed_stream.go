@@ -70,6 +70,7 @@ func (s *appendStream) openFramedStream(ctx context.Context, token string) (*fra
 		socket.closeSocket()
 		return nil, err
 	}
+	stream.FindRegions()
 	return stream, nil
 }
 

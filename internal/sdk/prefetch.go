@@ -1,6 +1,8 @@
 package sdk
 
 import (
+	"unsafe"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 )
@@ -87,4 +89,35 @@ func prefetchPayloads(calls []*call) {
 		cpucache.AddSlice(&prefetcher, record[:min(len(record), maxPrefetchedBytes)])
 	}
 	prefetcher.Run()
+}
+
+// sendRegions is what an append of a client's only tenant accesses until its caller has written it. In a process with
+// thousands of clients, none of that is in the CPU cache.
+type sendRegions struct {
+	stream  *appendStream
+	regions [14]cpucache.Region
+}
+
+func (c *Client) prefetchSend() {
+	if recorded := c.sendRegions.Load(); recorded != nil {
+		var prefetcher cpucache.Prefetcher
+		cpucache.AddValue(&prefetcher, c)
+		prefetcher.AddRegions(recorded.regions[:])
+		prefetcher.Run()
+	}
+}
+
+// recordSendRegions precedes the caller's own write of sent. It requires Client.mutex.
+func (s *appendStream) recordSendRegions(sent *call) {
+	c, tenant := s.client, sent.tenant
+	if recorded := c.sendRegions.Load(); recorded != nil && recorded.stream == s || s.framed.Polled == nil || c.tenants.sole.Load() != tenant {
+		return
+	}
+	recorded := &sendRegions{stream: s}
+	regions := append(recorded.regions[:0],
+		cpucache.GetRegion(tenant), cpucache.GetRegion(unsafe.StringData(tenant.name)), cpucache.GetRegion(tenant.pointBuffer.Pool),
+		cpucache.GetRegion(tenant.group), cpucache.GetRegion(s.node), cpucache.GetRegion(&c.activeCalls.entries[0]), cpucache.GetRegion(s),
+		cpucache.GetRegion(s.framed), cpucache.GetRegion(s.framed.Connection), cpucache.GetRegion(s.framed.socket))
+	copy(recorded.regions[len(regions):], s.framed.WriteRegions[:])
+	c.sendRegions.Store(recorded)
 }

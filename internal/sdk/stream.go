@@ -55,7 +55,6 @@ type appendStream struct {
 	encodedID atomic.Uint64
 	// sendMutex protects the fields below, and orders the messages. The sender releases it only while it waits.
 	sendMutex sync.Mutex
-	encoder   batchEncoder
 	batch     []*call
 	sendTime  time.Duration
 	writtenID uint64 // The last request that the transport accepted.
@@ -246,7 +245,9 @@ func (s *appendStream) writeBatch(rpc messageSender, now time.Duration) error {
 	if len(s.batch) == 0 {
 		return nil
 	}
-	message, lastID := s.encoder.encodeBatch(s.batch, now), s.batch[len(s.batch)-1].requestID
+	encoder := encoderPool.Get().(*batchEncoder)
+	message, lastID := encoder.encodeBatch(s.batch, now), s.batch[len(s.batch)-1].requestID
+	encoderPool.Put(encoder)
 	clear(s.batch)
 	s.batch = s.batch[:0]
 	s.encodedID.Store(lastID)
@@ -276,6 +277,7 @@ func (c *Client) unlockAndSend(added *call) {
 		return
 	}
 	defer s.sendMutex.Unlock()
+	s.recordSendRegions(added)
 	s.takeBatch()
 	now := c.now
 	s.isIdle, c.streamToWake = true, nil

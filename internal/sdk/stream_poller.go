@@ -142,7 +142,9 @@ func prefetchReceivers(sockets []*socketpoll.Socket) {
 	}
 	prefetcher.Run()
 	for _, socket := range sockets {
-		socket.Owner.(*appendStream).framed.PrefetchSocket(&prefetcher)
+		stream := socket.Owner.(*appendStream).framed
+		cpucache.AddValue(&prefetcher, stream.socket)
+		prefetcher.AddRegions(stream.ReadRegions[:])
 	}
 	prefetcher.Run()
 }

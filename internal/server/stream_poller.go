@@ -47,6 +47,7 @@ func (s *Server) adoptStream(frames *framed.Connection, reader *batchReader) {
 	adopted := &polledStream{frames: frames, source: source, reader: reader, stream: reader.stream}
 	if socket, err := p.sockets.Adopt(plain, adopted); err == nil {
 		frames.Polled, reader.stream.polled, reader.stream.resultQueue = socket, adopted, p.results
+		frames.FindRegions()
 		source.replaceSocket(socket)
 	}
 }
@@ -150,11 +151,13 @@ func prefetchStreams(streams []*polledStream, isReading bool) {
 	}
 	prefetcher.Run()
 	for _, p := range streams {
-		p.frames.PrefetchSocket(&prefetcher)
 		p.reader.account.PrefetchAccount(&prefetcher)
 		cpucache.AddValue(&prefetcher, p.stream.caller)
 		if isReading {
 			cpucache.AddValue(&prefetcher, p.reader.submitter)
+			prefetcher.AddRegions(p.frames.ReadRegions[:])
+		} else {
+			prefetcher.AddRegions(p.frames.WriteRegions[:])
 		}
 	}
 	if prefetcher.Run(); isReading {

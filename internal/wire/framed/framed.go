@@ -51,6 +51,8 @@ type Connection struct {
 
 	// Polled is the socket below Conn if a poller has it, and otherwise nil. See polled.go.
 	Polled *socketpoll.Socket
+	// ReadRegions and WriteRegions are set by FindRegions.
+	ReadRegions, WriteRegions SocketRegions
 
 	unread       []byte // Precedes reader.
 	reader       *bufio.Reader

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"reflect"
 
 	"github.com/hollowmere/fairlog/internal/platform/cpucache"
 	"github.com/hollowmere/fairlog/internal/platform/socketpoll"
@@ -65,10 +66,18 @@ func (s QueuingSender) SendMsg(message any) error {
 	return s.Connection.queueBuffer(Message, message.(Buffer))
 }
 
-// PrefetchSocket adds the state of the socket and of TLS to prefetcher.
-func (c *Connection) PrefetchSocket(prefetcher *cpucache.Prefetcher) {
-	cpucache.AddValue(prefetcher, c.Polled)
-	if secured, ok := c.Conn.(*tls.Conn); ok {
-		cpucache.AddValue(prefetcher, secured)
+// SocketRegions are what a read or a write accesses below its Connection: the socket, the TLS session, and the cipher with its keys.
+type SocketRegions [4]cpucache.Region
+
+// FindRegions sets ReadRegions and WriteRegions. It follows the TLS handshake, and precedes any concurrent use of c.
+// The regions only select prefetches, so they may be empty or outdated.
+func (c *Connection) FindRegions() {
+	for direction, regions := range map[string]*SocketRegions{"in": &c.ReadRegions, "out": &c.WriteRegions} {
+		regions[0] = cpucache.GetRegion(c.Polled)
+		if secured, ok := c.Conn.(*tls.Conn); ok {
+			cipher, cipherRegion := cpucache.FollowField(reflect.ValueOf(secured), direction, "cipher")
+			_, keyRegion := cpucache.FollowField(cipher, "aead")
+			regions[1], regions[2], regions[3] = cpucache.GetRegion(secured), cipherRegion, keyRegion
+		}
 	}
 }
