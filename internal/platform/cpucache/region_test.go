@@ -8,7 +8,7 @@ import (
 func TestFollowFieldFindsOnlyAPointerInAnInterface(t *testing.T) {
 	type inner struct{ pointer, number, empty any }
 	target := new([100]byte)
-	root := reflect.ValueOf(&struct{ nested inner }{inner{pointer: target, number: 1}})
+	root := reflect.ValueOf(&struct{ nested inner }{inner{pointer: target, number: 1, empty: nil}})
 	next, region := FollowField(root, "nested", "pointer")
 	if expected := GetRegion(target); region != expected || next.Pointer() != expected.start {
 		t.Errorf("region = %v, expected %v", region, expected)

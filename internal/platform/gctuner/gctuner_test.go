@@ -46,9 +46,9 @@ func TestBudgetIsLargerOnlyWhileTheCoresAreBusy(t *testing.T) {
 func TestBudgetIsLargerAboveBusyCoreCountOnAnyMachine(t *testing.T) {
 	now := time.Now()
 	first := budget{minBytes: 100e6, maxBytes: 100e6, busyBytes: 800e6, coreCount: 32}.computeNext(now, 0)
-	for usedCoreCount, expectedBytes := range map[time.Duration]uint64{busyCoreCount - 1: 100e6, busyCoreCount + 1: 800e6} {
-		if actual := first.computeNext(now.Add(time.Second), usedCoreCount*time.Second).sizeBytes; actual != expectedBytes {
-			t.Errorf("with %d of 32 cores in use, the budget is %d bytes, expected %d", int(usedCoreCount), actual, expectedBytes)
+	for usedCoreCount, expectedBytes := range map[int]uint64{busyCoreCount - 1: 100e6, busyCoreCount + 1: 800e6} {
+		if actual := first.computeNext(now.Add(time.Second), time.Duration(usedCoreCount)*time.Second).sizeBytes; actual != expectedBytes {
+			t.Errorf("with %d of 32 cores in use, the budget is %d bytes, expected %d", usedCoreCount, actual, expectedBytes)
 		}
 	}
 }
