@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -56,6 +57,37 @@ func TestAppendsBeyondTheWindowWaitInTheClient(t *testing.T) {
 	requireNoError(t, <-first)
 	requireNoError(t, <-second)
 	requireEqual(t, "keys that waited", cluster.getStoredKeys("a")[2:], []string{"first", "second"})
+}
+
+// Otherwise the client's own goroutines run the callbacks of a flood's refusals, and nothing limits their backlog.
+func TestCallerRunsTheCallbacksOfLastingLocalRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, config := startMemoryCluster(t)
+		config.Retry, config.BatchInterval, config.MaxBufferedBytes = client.RetryPolicy{Attempts: 1, Timeout: time.Hour}, time.Hour, 1<<20
+		cluster.setIntercept(func(request *fairlogv1.AppendRequest) fault {
+			return fault{windowBytes: 1, dropResult: request.IdempotencyKey != "receives the window"}
+		})
+		cluster.createTenant("neighbor", 1)
+		c := cluster.newClient(config)
+		startAppend(t.Context(), c, newRequest("a", "fills the window"))
+		requireAppend(t, c, "a", "receives the window")
+		for index := range 16 { // They make the stream collect batches.
+			startAppend(t.Context(), c, newRequest("neighbor", fmt.Sprint(index)))
+		}
+		synctest.Wait()
+		request := client.AppendRequest{Tenant: "a", Records: [][]byte{make([]byte, 50_000)}}
+		for isRefused := false; !isRefused; {
+			finished := startAppend(t.Context(), c, request)
+			time.Sleep(time.Second)
+			isRefused = len(finished) > 0
+		}
+		select {
+		case err := <-startAppend(t.Context(), c, request):
+			requireFailure(t, err, client.ErrNotStored, fairlogv1.Reason_THROTTLED)
+		default:
+			t.Error("AppendAsync returned before the callback of its refusal, expected the reverse order")
+		}
+	})
 }
 
 func TestTenantsThatStartTogetherShareTheirInitialWindows(t *testing.T) {

@@ -81,7 +81,7 @@ func (c *Client) openStream(node *node) *appendStream {
 
 func (c *Client) enqueueAppend(node *node, call *call) {
 	stream := c.openStream(node)
-	if call.tenant.lastStream.Load() != stream {
+	if call.tenant.lastStream.Load() != stream && call.tenant.window.calls.IsEmpty() {
 		call.tenant.lastStream.Store(stream)
 	}
 	previousBytes := stream.queue.SizeBytes

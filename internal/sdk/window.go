@@ -75,6 +75,8 @@ func (c *Client) enterWindow(call *call) bool {
 	}
 	isThrottled := w.isGranted && oldest != nil && (c.now-oldest.dispatchTime > maxWindowWait || !call.hasAttemptsLeft())
 	if isThrottled && c.mustRefuseWaiting(call, &w.calls) {
+		// Its next appends bypass the inbox until the backlog ends, so that their callers run the callbacks of their refusals.
+		call.tenant.lastStream.Store(nil)
 		c.finishCall(call, windowRefusal, nil)
 	} else {
 		call.isBehindWindow = true
