@@ -158,6 +158,23 @@ Of 4.9 µs more for each write on one core, the queues of admission take 0.6. Th
 
 None was kept: the surge gains at most a tenth, and the payers pay for it.
 
+### Where an overload's processor time goes
+
+795034bf on nodes of two cores of a 32-core machine without steal time, one run each. The capacity is that of `capacity.yaml` without admission.
+
+| Load | Stored a second | Of the capacity | µs a write | The payers' p99, ms |
+|---|---|---|---|---|
+| `capacity.yaml` without admission; with it | 323,000; 295,000 | 100%; 91% | 16.6; 17.2 | |
+| `cpu-overload.yaml` at 2.6 times that, without admission | 330,000 | 102% | 17.3 | 475 |
+| With admission | 275,000 | 85% | 18.4 | 51 |
+| At 3.7 times | 247,000 | 77% | 20.8 | 37 |
+
+The profiles of the first and the last run differ by 3.5 µs a write. The fair queue has 1.1 of them, smaller messages from and to the clients 1.3, and the heap of pending deadlines about 0.4.
+That heap is now an array that each tick scans. On two shared cores, its part of the nodes' profiles fell from 1.8 and 2.3% to 0.6 and 0.4%, which is too little to show in the rate.
+
+**What stands in the way.** The nodes use 5.1 of 6 cores with admission and 5.7 without, so the window that shortens the queue also idles them. The slowest payments still wait 8 to 9 ms for the leader's loop and 18 to 28 for replication,
+and under 5 in admission. So 90% needs a deeper pipeline, and 20 ms a shallower one or a processor that the loop does not share. No setting of the window gives both.
+
 ### Rules
 
 One constant went, the 30 ms of an overload's stalls, and no rule. The two packages have 101 named constants, counted without enumerations, against an aim of 25.

@@ -184,7 +184,5 @@ func (leadership *Leadership) ExpireRequests(now time.Duration) {
 	leadership.locks.shrink()
 	leadership.expireProposals(now)
 	leadership.expireBarriers(now)
-	for op := leadership.pending.popExpired(now); op != nil; op = leadership.pending.popExpired(now) {
-		op.refuseAsExpired(now)
-	}
+	leadership.pending.removeExpired(now, func(op *operation) { op.refuseAsExpired(now) })
 }

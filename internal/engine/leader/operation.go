@@ -66,10 +66,10 @@ type operation struct {
 	firstOffset            uint64
 	storedStart, storedEnd uint32 // The offsets of a point append in the payload of its entry.
 
-	nextLock   *operation // In its bucket of the lockTable.
-	link       pendingLink
-	waiters    []*operation // Have the same key.
-	successors []*operation // Name this key in after_key.
+	nextLock     *operation   // In its bucket of the lockTable.
+	pendingIndex int          // In the pendingSet, if that contains it.
+	waiters      []*operation // Have the same key.
+	successors   []*operation // Name this key in after_key.
 
 	streams            []*pinnedStream // One for each of request.Streams, once it is accepted.
 	unknownStreamCount int

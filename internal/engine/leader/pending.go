@@ -1,34 +1,35 @@
 package leader
 
 import (
-	"container/heap"
+	"cmp"
 	"slices"
 	"time"
 )
 
-// pendingSet holds a Leadership's operations that are not yet proposed, and finds the expired ones without a scan.
-// Most operations leave before the next search, so only those that outlast one are sorted by deadline.
+// pendingSet holds a Leadership's operations that are not yet proposed, with the newest mostly last. It repeats their deadlines,
+// so that a scan reads no operation. In a backlog, one scan for each tick costs less than the cache misses of a heap.
 type pendingSet struct {
-	recent     operationHeap // Added since the last popExpired, in no order.
-	byDeadline operationHeap
+	operations []*operation
+	deadlines  []time.Duration
 }
 
-// pendingLink is an operation's position in a pendingSet.
-type pendingLink struct {
-	heap  *operationHeap // Nil if the operation is not in the set.
-	index int
+func (p *pendingSet) add(op *operation) {
+	op.pendingIndex = len(p.operations)
+	p.operations, p.deadlines = append(p.operations, op), append(p.deadlines, op.deadline)
 }
 
-func (p *pendingSet) add(op *operation) { p.recent.Push(op) }
+func (p *pendingSet) contains(op *operation) bool {
+	return op.pendingIndex < len(p.operations) && p.operations[op.pendingIndex] == op
+}
 
 func (p *pendingSet) remove(op *operation) {
-	switch op.link.heap {
-	case &p.recent:
-		p.recent.Swap(op.link.index, len(p.recent)-1)
-		p.recent.Pop()
-	case &p.byDeadline:
-		heap.Remove(&p.byDeadline, op.link.index)
+	if !p.contains(op) {
+		return
 	}
+	index, last := op.pendingIndex, len(p.operations)-1
+	p.operations[index], p.deadlines[index] = p.operations[last], p.deadlines[last]
+	p.operations[index].pendingIndex, p.operations[last] = index, nil
+	p.operations, p.deadlines = p.operations[:last], p.deadlines[:last]
 }
 
 // setDeadline changes the deadline of op, which is in the set.
@@ -38,41 +39,21 @@ func (p *pendingSet) setDeadline(op *operation, deadline time.Duration) {
 	p.add(op)
 }
 
-// popExpired removes and returns an operation whose deadline has passed, or returns nil.
-func (p *pendingSet) popExpired(now time.Duration) *operation {
-	for len(p.recent) > 0 {
-		heap.Push(&p.byDeadline, p.recent.Pop())
+// removeExpired removes each operation whose deadline has passed, the earliest first, and passes it to refuse, which may change the set.
+func (p *pendingSet) removeExpired(now time.Duration, refuse func(*operation)) {
+	var expired []*operation
+	for index, deadline := range p.deadlines {
+		if deadline <= now {
+			expired = append(expired, p.operations[index])
+		}
 	}
-	if len(p.byDeadline) == 0 || now < p.byDeadline[0].deadline {
-		return nil
+	slices.SortFunc(expired, func(a, b *operation) int { return cmp.Compare(a.deadline, b.deadline) })
+	for _, op := range expired {
+		if p.contains(op) && op.deadline <= now {
+			p.remove(op)
+			refuse(op)
+		}
 	}
-	return heap.Pop(&p.byDeadline).(*operation)
 }
 
-func (p *pendingSet) list() []*operation { return slices.Concat(p.byDeadline, p.recent) }
-
-// operationHeap implements heap.Interface, by deadline.
-type operationHeap []*operation
-
-func (h *operationHeap) Len() int           { return len(*h) }
-func (h *operationHeap) Less(i, j int) bool { return (*h)[i].deadline < (*h)[j].deadline }
-
-func (h *operationHeap) Swap(i, j int) {
-	operations := *h
-	operations[i], operations[j] = operations[j], operations[i]
-	operations[i].link.index, operations[j].link.index = i, j
-}
-
-func (h *operationHeap) Push(value any) {
-	op := value.(*operation)
-	op.link = pendingLink{heap: h, index: len(*h)}
-	*h = append(*h, op)
-}
-
-func (h *operationHeap) Pop() any {
-	last := len(*h) - 1
-	op := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	op.link = pendingLink{}
-	return op
-}
+func (p *pendingSet) list() []*operation { return slices.Clone(p.operations) }

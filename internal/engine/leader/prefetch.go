@@ -105,7 +105,7 @@ func (s *Set) prefetchStreams(requests []*nodeapi.Append, tenants []*tenant) {
 
 // prefetchAdmissions prefetches the newest pending appends, which a round usually admits.
 func (leadership *Leadership) prefetchAdmissions() {
-	recent, maxCount := leadership.pending.recent, max(maxPrefetchedAdmissions/len(leadership.set.leaderships), cpucache.BatchSize)
+	recent, maxCount := leadership.pending.operations, max(maxPrefetchedAdmissions/len(leadership.set.leaderships), cpucache.BatchSize)
 	for operations := range slices.Chunk(recent[max(len(recent)-maxCount, 0):], cpucache.BatchSize) {
 		prefetchOperations(operations)
 		for _, op := range operations {
