@@ -254,6 +254,18 @@ var sdkScenarios = map[string]func(*scenario){
 		s.driver = startDriver(s.t, s.startOtherServer(errTokenRevoked), s.nodes[3].address)
 		s.retryUntilAccepted(s.startWorker, new(fairlogv1.TailResponse))
 	},
+	"first-endpoint-refusal-is-final/slow lookup": func(s *scenario) {
+		s.driver = startDriver(s.t, s.startOtherServer(status.Error(codes.Unimplemented, "unknown service")), s.nodes[3].address)
+		s.retryUntilAccepted(func() driverCall { return s.startAppend(0, newAppend("1")) }, new(fairlogv1.AppendResponse))
+		s.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
+			if lookup, _ := request.(*fairlogv1.GetRoutesRequest); len(lookup.GetTenants()) > 0 {
+				time.Sleep(400 * time.Millisecond) // An SDK that hedges its lookups asks every address meanwhile.
+			}
+			return ctx.Err()
+		})
+		request := &fairlogv1.AppendRequest{Tenant: "b", IdempotencyKey: "2", Records: [][]byte{nil}}
+		s.startAppend(0, request).requireOutcomes("stored")
+	},
 	"first-endpoint-refusal-is-final/wrong token": func(s *scenario) {
 		s.update(func() { s.nodes[2].isPaused = true })
 		s.driver = startDriver(s.t, s.nodes[1].address, s.nodes[2].address, s.nodes[3].address)

@@ -162,7 +162,7 @@ export class Router {
 
   /**
    * Returns the first answer, or the last error if no node answers.
-   * Until the client can name its cluster, a refusal may be that of another server at an endpoint's address.
+   * A refusal may be that of another server at an endpoint's address, so only the nodes' count once they are known.
    */
   private async queryAnyNode(tenants: string[], localOnly: boolean): Promise<GetRoutesResponse | AttemptError> {
     const candidates = [...new Set([this.preferredNode, ...this.nodes.values()])];
@@ -182,6 +182,7 @@ export class Router {
       if (!finished && candidates.length === 0) break;
       if (!finished) continue;
       queries.delete(finished[0]);
+      if (finished[1] instanceof AttemptError && finished[0].id === 0 && this.nodesById.size > 0) continue;
       response = finished[1];
       if (isTransient(response)) continue;
       refusal = response instanceof AttemptError && this.nodesById.size === 0 ? response : undefined;

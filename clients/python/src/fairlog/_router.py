@@ -123,7 +123,7 @@ class Router:
     async def _query_any_node(self, tenants: list[str], local_only: bool) -> GetRoutesResponse | AttemptError:
         """Return the first answer, or the last error if no node answers.
 
-        Until the client can name its cluster, a refusal may be that of another server at an endpoint's address.
+        A refusal may be that of another server at an endpoint's address, so only the nodes' count once they are known.
         """
         refusal = None
         candidates = sorted(self.nodes.values(), key=lambda node: node is self._preferred_node)
@@ -138,7 +138,10 @@ class Router:
                 if not finished and timeout == REFUSAL_DELAY:
                     break
                 for query in finished:
-                    node, response = queries.pop(query), query.result()
+                    node = queries.pop(query)
+                    if isinstance(query.result(), AttemptError) and not node.id and self._nodes_by_id:
+                        continue
+                    response = query.result()
                     if _is_transient(response):
                         continue
                     if self._nodes_by_id or not isinstance(response, AttemptError):
