@@ -341,10 +341,10 @@ func TestRecoveryRefusesToCutOffASurvivorWithoutTheNewestKey(t *testing.T) {
 	c.applyToNodes(c.Kill, 1, 3) // The members of both groups are 1, 3 and 5.
 	recovery := "node recover 5 --accept-data-loss"
 	c.waitForOutput("status", "run 'fairlog node recover 5'")
-	c.checkCommand(recovery, "", exitFailure, "nodes [4] lack it")
+	c.checkNodeCommand(recovery, exitFailure, "nodes [4] lack it")
 	r.copyKeyFile(r.bothPath, r.oldPath)
 	c.waitForOutput("key list", r.newID+"  added   2,4,5 ")
-	c.checkCommand(recovery, "", 0, "")
+	c.checkNodeCommand(recovery, 0, "")
 	c.waitForOutput("key list", r.newID+"  active     2,4,5 ")
 	c.checkCommand("tenant create payments", "", 0, "")
 }

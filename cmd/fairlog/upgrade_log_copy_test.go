@@ -99,7 +99,8 @@ func testLogCopiesBetweenReleases(t *testing.T, previousVersion uint32) {
 	restoreWithThisCLI(previousVersion)
 	restoreWithThisCLI(metadata.MaxFormatVersion)
 	target = startRestoreTarget(t)
-	if output, err := target.runReleasedCLI(metadata.FormatVersion3, restoreCommand); err == nil || !strings.Contains(output, "has format version 2, expected 1") {
+	// It fails at once at a pack, but retries a segment until --timeout.
+	if output, err := target.runReleasedCLI(metadata.FormatVersion3, restoreCommand+" --timeout 15s"); err == nil || !strings.Contains(output, "has format version 2, expected 1") {
 		t.Errorf("c141ecf's restore of this release's archive: error = %v, output = %q, expected a refusal of the version", err, output)
 	}
 }

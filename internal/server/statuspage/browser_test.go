@@ -194,6 +194,7 @@ func TestPageShowsLiveStatusInBrowser(t *testing.T) {
 	_, page := startMockNode(t)
 	submitToken(page, validToken)
 	page.MustElementR("#fsync-plot .legend", "node 3: 150 ms")
+	page.MustElement("#fsync-plot path[d*=L]") // Two polls without a gap.
 	for selector, expected := range map[string]string{
 		"#summary":                       "5 of 6 nodes up",
 		"#problems":                      markupText,
@@ -206,7 +207,8 @@ func TestPageShowsLiveStatusInBrowser(t *testing.T) {
 		"#leaders":                       "3 of 3",
 		"#tenants .label":                markupText,
 	} {
-		if actual := page.MustElement(selector).MustText(); !strings.Contains(actual, expected) {
+		// One script, because a poll between two calls would detach the element.
+		if actual := page.MustEval(`selector => document.querySelector(selector).innerText`, selector).Str(); !strings.Contains(actual, expected) {
 			t.Errorf("text of %s = %q, expected to contain %q", selector, actual, expected)
 		}
 	}
