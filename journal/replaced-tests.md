@@ -910,3 +910,18 @@ No other model has checked these yet.
 | `TestRecoveryKeepsTheCopiedFloorsOfALogThatHasSkippedAppends`, and the expected failure beside it, in `keyindex` | Deleted with the exception that they tested. `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` is now a script, which also requires the versions of the skipped records |
 | The scripts that freed the source of a move by low space | They fill the disk, because [a node that is low on space keeps its zone's copy](bugs/recovery-after-move-loses-whole-log.md#sources-that-are-low-on-space). Their assertions are unchanged, and two gained a case with low space |
 | `TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks` | It waits for the offer instead of the copy, which a full disk does not start, and for a checkpoint before the restart |
+
+## Rare failures in repeated runs
+
+[repeated-test-runs.md](repeated-test-runs.md) has the runs. The verdicts are model-labelled, by the model that wrote the changes.
+
+| Test | Cause | Change and verdict |
+|---|---|---|
+| `TestAppendReturnsToARestartedLeaderWithoutALookup` | The second round's search probes the stopped node. If that dial failed before the restart, the mock's gRPC stream got its error, and the client rightly searched | It runs in `synctest`, lets the probe end, and counts lookups instead of blocking them. Stricter: a lookup that nothing waits for counts again. It fails 20 of 20 runs without `retryNamedNode` |
+| `TestRevokedHTTPReadOfADroppedPageHasNoEnd` | The test freed the memory before the abort. A call that had not yet filled its socket read the page again, and completed a correct response | The memory stays taken until the body has ended. As strict: it fails 5 of 5 runs without the `Close` in `writePage` |
+| `runInOneTerm`, for `TestUsageOutlivesAMoveARestartAndALostDisk` | A node that leads two groups gives one away within 2 s, and the step took longer | The node first gives away its other groups. No assertion has changed |
+| `TestRecoveryRefusesToCutOffASurvivorWithoutTheNewestKey` | The recovery was requested before the restarted node 4 was heard | It uses `checkNodeCommand`, like the other recoveries. The same exit codes and text, and no success is repeated |
+| `TestUpgradeCopiesLogsBetweenReleases` | c141ecf refuses a pack of a later version at once, but retries a segment until `--timeout`, which outlasted the test's minute | `--timeout 15s`. The same failure and text are required |
+| `TestPageShowsLiveStatusInBrowser` | A poll replaced the element between the call that found it and the call that read it | One script does both. The same texts |
+| The planted defect in `scripts/test-clients` | On a starved machine, 4 s had only 23 stored appends, and other violations than `refusal`. 28 other runs had 7 to 39 of that | 12 s. The same violation is required, in one run. **Weaker** for a checker that finds the defect only a third as often |
+| The property tests of `ioscheduler` | They drew their first seed at random, against limits of a few percent. No failure was seen | The default is 1, and `-seed` selects others. **Weaker:** CI no longer tries new seeds |

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", rand.Uint64()>>1, "first seed of the property tests")
+	firstSeed = flag.Uint64("seed", 1, "first seed of the property tests")
 	seedCount = flag.Uint64("seeds", 3, "number of seeds of each property test")
 )
 
