@@ -23,6 +23,13 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/errgroup"
+)
+
+// A Get makes up to maxGetPartCount requests, of at least minGetPartBytes each.
+const (
+	minGetPartBytes = 2 << 20
+	maxGetPartCount = 8
 )
 
 var errIncompleteListing = errors.New("the response is an incomplete listing")
@@ -73,8 +80,8 @@ func (b *s3Bucket) CancelPuts() {
 	}
 }
 
-// getRange reads the bytes of a Range header, which must be at least minBytes, into destination.
-func (b *s3Bucket) getRange(name, byteRange string, minBytes int, destination []byte) (data []byte, err error) {
+// getRange reads the bytes of a Range header, which must be at least minBytes, into destination. tag is the object's ETag.
+func (b *s3Bucket) getRange(name, byteRange string, minBytes int, destination []byte) (data []byte, tag string, err error) {
 	err = b.call(name, len(destination), func(ctx context.Context, client *s3.Client) error {
 		output, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + name), Range: &byteRange})
 		if err != nil {
@@ -85,21 +92,43 @@ func (b *s3Bucket) getRange(name, byteRange string, minBytes int, destination []
 		if sizeBytes < int64(minBytes) || sizeBytes > int64(len(destination)) {
 			return fmt.Errorf("the response for %s has %d bytes", byteRange, sizeBytes)
 		}
-		data = destination[:sizeBytes]
+		data, tag = destination[:sizeBytes], aws.ToString(output.ETag)
 		_, err = io.ReadFull(output.Body, data)
 		return err
 	})
-	return data, err
+	return data, tag, err
 }
 
-func (b *s3Bucket) Get(name string, position int64, destination []byte) error {
+func (b *s3Bucket) getPart(name string, position int64, destination []byte) (tag string, err error) {
 	byteRange := fmt.Sprintf("bytes=%d-%d", position, position+int64(len(destination))-1)
-	_, err := b.getRange(name, byteRange, len(destination), destination)
+	_, tag, err = b.getRange(name, byteRange, len(destination), destination)
+	return tag, err
+}
+
+// Get divides a large range among concurrent requests, because S3 limits the rate of each. If the object is replaced
+// between them, it reads the range again with one.
+func (b *s3Bucket) Get(name string, position int64, destination []byte) error {
+	if partCount := min(len(destination)/minGetPartBytes, maxGetPartCount); partCount > 1 {
+		var requests errgroup.Group
+		tags := make([]string, partCount)
+		for index := range tags {
+			start, end := index*len(destination)/partCount, (index+1)*len(destination)/partCount
+			requests.Go(func() (err error) {
+				tags[index], err = b.getPart(name, position+int64(start), destination[start:end])
+				return err
+			})
+		}
+		if err := requests.Wait(); err != nil || len(slices.Compact(tags)) == 1 {
+			return err
+		}
+	}
+	_, err := b.getPart(name, position, destination)
 	return err
 }
 
 func (b *s3Bucket) GetSuffix(name string, sizeBytes int) ([]byte, error) {
-	return b.getRange(name, fmt.Sprintf("bytes=-%d", sizeBytes), 0, make([]byte, sizeBytes))
+	data, _, err := b.getRange(name, fmt.Sprintf("bytes=-%d", sizeBytes), 0, make([]byte, sizeBytes))
+	return data, err
 }
 
 func (b *s3Bucket) List(directory, after string, limit int) (names []string, err error) {
