@@ -17,6 +17,16 @@ func (g *Group) lacksLeader(gracePeriod time.Duration) bool {
 // HasCaughtUp reports whether the replica has caught up with some leader since the boot.
 func (g *Group) HasCaughtUp() bool { return g.hasCaughtUp }
 
+// awaitsCatchUp reports whether the group's commits wait for a catch-up that this replica sends, or receives after its boot.
+func (g *Group) awaitsCatchUp() bool {
+	if g.Replica.IsLeader() {
+		return !g.hasCurrentQuorum()
+	}
+	return !g.hasCaughtUp && g.Replica.GetLeaderID() != 0 && !g.Replica.GetConfiguration().HasQuorum(func(replicaID uint64) bool {
+		return replicaID != g.Replica.GetID() && g.Shard.IsNodeInContact(metadata.GetNodeID(replicaID))
+	})
+}
+
 // IsReady reports whether the replica is a voter that has caught up with a leader. An election may take gracePeriod.
 func (g *Group) IsReady(gracePeriod time.Duration) bool {
 	r := g.Replica

@@ -10,6 +10,9 @@ const (
 	utilization = 0.85
 	// minShare is the part of the budget that elastic work always has, and that the background priorities have together.
 	minShare = 1.0 / 16
+	// Beside a WAL that leaves less, CatchUp gets up to maxCatchUpShare of the budget, as far as the disk stays below catchUpUtilization.
+	maxCatchUpShare    = 0.2
+	catchUpUtilization = 0.95
 	// flushShare is the part of the operations that WAL flushes keep while other work needs them.
 	flushShare = 2.0 / 3
 	// averagingTime is the time constant of the usage. It equals that of the rates in admission.Demand.
@@ -152,7 +155,12 @@ func (b *budget) chargeJob(now time.Duration, priority Priority, cost Cost, acti
 	b.charge(now, cost.getLoad())
 	a := &b.accounts[priority]
 	a.usage = a.usage.add(cost.getLoad().scale(1 / averagingTime.Seconds()))
-	a.minSharePaidUntil = max(a.minSharePaidUntil, now+convertSeconds(b.weigh(cost.getLoad())*float64(activeCount)/minShare))
+	share := minShare / float64(activeCount)
+	if priority == CatchUp && b.weigh(b.getForegroundUsage()) > 1-maxCatchUpShare {
+		otherShare := b.weigh(b.getUsage().add(a.usage.scale(-1)))
+		share = max(share, min(catchUpUtilization/utilization-otherShare, maxCatchUpShare))
+	}
+	a.minSharePaidUntil = max(a.minSharePaidUntil, now+convertSeconds(b.weigh(cost.getLoad())/share))
 }
 
 // weigh is resource.weigh for the resource of which l takes most.

@@ -21,15 +21,15 @@ func (s *Scheduler) setLatencyTarget(latencyTarget time.Duration) {
 	s.budget.burstTime = s.window.delayTarget
 }
 
-// GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target. A
-// flush waits for a whole operation, and each job waits for a turn of the event loop.
+// GetJobBytes returns the size for a job of a long sequential transfer: what the WAL writes in the delay target, and
+// while a job waits for a thread and for its loop. A flush waits for a whole operation.
 func (s *Scheduler) GetJobBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isIdle() {
 		return maxJobCount * OperationBytes
 	}
-	sizeBytes := int(s.writeRate * min(s.window.delayTarget, idleTimeout).Seconds())
+	sizeBytes := int(s.writeRate * min(s.window.delayTarget+2*s.window.handoffTime, idleTimeout).Seconds())
 	if sizeBytes >= OperationBytes {
 		return sizeBytes - sizeBytes%OperationBytes
 	}

@@ -86,11 +86,17 @@ func GetSequentialCost(sizeBytes int) Cost {
 // getQueuedBytes returns what a running job adds to the device's queue.
 func (c Cost) getQueuedBytes() int { return max(c.Bytes/max(c.OperationCount, 1), minOperationBytes) }
 
+// getPacedBytes returns what the rate of a priority pays for.
+func (c Cost) getPacedBytes() int { return max(c.Bytes, c.OperationCount*minOperationBytes) }
+
 // Job is the argument of Submit.
 type Job struct {
 	Cost Cost
 	// IsUrgent says that commits wait for the job. It passes the others of its priority, and neither the window nor the budget delays it.
 	IsUrgent bool
+	// IsRequired says that postponing the job would only cause more work. It keeps up with the WAL whatever the window is, and
+	// gets the budget before CatchUp and OverdueMerge, which take all that they can get.
+	IsRequired bool
 	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
 	Prepare    func()
 	Work, Done func()
@@ -108,6 +114,8 @@ type class struct {
 	computeStart   time.Duration // Of the last such job.
 	yieldEnd       time.Duration // See maxYieldFactor.
 }
+
+func (c *class) isRequired() bool { return len(c.queue) > 0 && c.queue[0].IsRequired }
 
 // Scheduler is one event loop's handle of the schedule of a disk. Its methods must be called on that loop. Its
 // unexported methods require the mutex.
@@ -172,11 +180,11 @@ func (s *Scheduler) Submit(priority Priority, job Job) {
 func (s *Scheduler) Charge(priority Priority, cost Cost) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.charge(priority, cost)
+	s.charge(priority, Job{Cost: cost})
 }
 
-func (s *Scheduler) charge(priority Priority, cost Cost) {
-	activeCount := s.countActiveClasses()
+func (s *Scheduler) charge(priority Priority, job Job) {
+	cost, activeCount := job.Cost, s.countActiveClasses()
 	if priority == Checkpoint { // It bounds memory, so it does not divide the minimum.
 		activeCount = 1
 	}
@@ -187,7 +195,11 @@ func (s *Scheduler) charge(priority Priority, cost Cost) {
 	}
 	class, now := &s.classes[priority], s.loop.Now()
 	earliest := now - s.window.delayTarget // The unused time that is kept absorbs late timers.
-	class.nextStart = max(class.nextStart, earliest) + s.getCostTime(priority, cost)
+	costTime := s.getCostTime(priority, cost)
+	if job.IsRequired {
+		costTime = min(costTime, divideByRate(cost.getPacedBytes(), loneSortFactor*s.getReferenceRate()))
+	}
+	class.nextStart = max(class.nextStart, earliest) + costTime
 	s.transferRate += float64(cost.Bytes)
 }
 
@@ -210,7 +222,7 @@ func (s *Scheduler) getCostTime(priority Priority, cost Cost) time.Duration {
 	} else if priority == Sort { // Floods and imports yield to the delay that it adds, and a skipped run would keep their bytes.
 		rate = max(rate, min(s.elasticRate, s.getReferenceRate()))
 	}
-	return divideByRate(max(cost.Bytes, cost.OperationCount*minOperationBytes), rate)
+	return divideByRate(cost.getPacedBytes(), rate)
 }
 
 // getReferenceRate returns the bytes per second with which a priority keeps up with the WAL.
@@ -236,7 +248,7 @@ func (s *Scheduler) getWindowBytes() float64 {
 
 // isBlockedByWindow reports whether the next job of class would exceed both the window and the class's own minimum.
 func (s *Scheduler) isBlockedByWindow(class *class) bool {
-	if len(class.queue) == 0 || class.runningCount == 0 || s.isIdle() {
+	if len(class.queue) == 0 || class.runningCount == 0 || s.isIdle() || class.isRequired() {
 		return false
 	}
 	addedBytes := class.queue[0].Cost.getQueuedBytes()
@@ -248,7 +260,7 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 	s.budget.advance(now)
 	for priority := range priorityCount {
 		class, account := &s.classes[priority], &s.budget.accounts[priority]
-		account.isWaiting, account.isSlowed = false, priority == Sort && len(class.queue) > 0 && s.isCongested()
+		account.isWaiting, account.isSlowed = false, priority == Sort && len(class.queue) > 0 && !class.isRequired() && s.isCongested()
 		if len(class.queue) == 0 || class.runningCount >= maxJobCount {
 			continue
 		}
@@ -278,6 +290,9 @@ func (s *Scheduler) selectPriority(now time.Duration) (selected Priority, start 
 // hasUsedLess orders two priorities that may start a job, so that they divide the budget, or else the window, equally.
 // Maintenance gets only what the others leave of the budget, and its minimum.
 func (s *Scheduler) hasUsedLess(first, second Priority) bool {
+	if s.classes[first].isRequired() && (second == CatchUp || second == OverdueMerge) {
+		return true
+	}
 	if first == Maintenance && s.capacity.getLimits() != (rates{}) {
 		return false
 	}
@@ -325,7 +340,7 @@ func (s *Scheduler) startJob(priority Priority) {
 	class.computingCount += computingCount
 	class.queuedBytes += queuedBytes
 	s.queuedBytes += queuedBytes
-	s.charge(priority, next.Cost)
+	s.charge(priority, next)
 	loop, start := next.submitter.loop, s.loop.Now()
 	finish := func() {
 		s.mutex.Lock()

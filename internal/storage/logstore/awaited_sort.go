@@ -35,9 +35,6 @@ type sortDemand struct {
 // SetCopiesUrgent states whether commits wait for a copy. The reads of copies then precede all other jobs.
 func (s *Store) SetCopiesUrgent(isUrgent bool) { s.maintenance.hasUrgentCopies = isUrgent }
 
-// SetFeedsCatchUp states whether a catch-up waits for this disk.
-func (s *Store) SetFeedsCatchUp(feedsCatchUp bool) { s.maintenance.feedsCatchUp = feedsCatchUp }
-
 // refuseDemands lets the waiting reads proceed, because no compaction will sort their appends.
 func (s *Store) refuseDemands() {
 	state := &s.maintenance
@@ -65,13 +62,8 @@ func (s *Store) recordDemand(position uint64, isUpload bool) {
 	}
 }
 
-// chooseSortPriority returns the priority of a run's sort. While reads depend on sorted appends, a skipped run would be
-// compacted at that priority anyway, after a further read. Only a catch-up is worth that.
-func (s *Store) chooseSortPriority() ioscheduler.Priority {
-	if s.loop.Now() < s.maintenance.sortsOverdueUntil && !s.maintenance.feedsCatchUp {
-		return ioscheduler.OverdueMerge
-	}
-	return ioscheduler.Sort
+func (s *Store) hasDemand() bool {
+	return s.loop.Now() < max(s.maintenance.copyDemand.expiresAt, s.maintenance.uploadDemand.expiresAt)
 }
 
 // isScattered reports whether batches take many disk operations in the WAL for few bytes.

@@ -70,7 +70,8 @@ type compaction struct {
 	isPartial     bool    // inputs lacks some logs of the sources.
 	isOptional    bool
 	yieldsToSorts bool
-	isStopping    bool // The compaction ends after the current window.
+	onWritten     func() // If set, it is called once the data is written, before its sync.
+	isStopping    bool   // The compaction ends after the current window.
 	// overdueTime is maintenancePlan.overdueTime of a compaction at the lowest priority, which then stops for a new plan.
 	overdueTime int64
 
@@ -129,6 +130,7 @@ func (s *Store) runCompaction(priority ioscheduler.Priority, task *compaction, d
 	s.runSteps(priority, task, func(err error) {
 		s.addMemberTasks(task.scanReader.member, -1)
 		task.releaseWALReader()
+		task.reportWritten()
 		s.options.WAL.ReleaseView(&task.view)
 		s.recordDamages(task.damages, task.window.hasUnreadable)
 		task.releaseWindow(s)
@@ -185,16 +187,36 @@ func (c *compaction) prepareStep(s *Store) ioscheduler.Cost {
 	default:
 		c.releaseWindow(s)
 		c.window.parts, c.unwritten = nil, nil
+		c.reportWritten()
 		s.options.WAL.ReleaseView(&c.view)
 		return ioscheduler.GetSequentialCost(stepBytes)
 	}
 }
 
+func (c *compaction) reportWritten() {
+	if onWritten := c.onWritten; onWritten != nil {
+		c.onWritten = nil
+		onWritten()
+	}
+}
+
+// delaysReaders reports whether reads wait for the next plan while this compaction has the lowest priority.
+func (c *compaction) delaysReaders(s *Store) bool {
+	return c.scanReader.priority == ioscheduler.Maintenance && s.hasDemand()
+}
+
+// classifyStep implements classifyingTask.
+func (c *compaction) classifyStep(s *Store) (priority ioscheduler.Priority, isRequired bool) {
+	if c.delaysReaders(s) {
+		c.scanReader.priority, c.isStopping = ioscheduler.OverdueMerge, true
+	}
+	return c.scanReader.priority, c.isRun && s.areSortsRequired()
+}
+
 // getStepDelay implements delayedTask.
 func (c *compaction) getStepDelay(s *Store) time.Duration {
-	const yieldTime = 50 * time.Millisecond // Sorts that never end still leave it about 5 MB/s.
-	if c.yieldsToSorts && s.loop.Now() >= s.maintenance.copyDemand.expiresAt && s.options.Siblings.hasSorts() && s.ioScheduler.IsCongested() {
-		return yieldTime
+	if c.yieldsToSorts && s.loop.Now() >= s.maintenance.copyDemand.expiresAt {
+		return s.GetUploadDelay(stepBytes)
 	}
 	return 0
 }

@@ -60,6 +60,14 @@ func (c *compaction) releaseWindow(s *Store) {
 	}
 }
 
+// getUnreservedBytes returns the size up to which the read's result needs no grant.
+func (r *readRequest) getUnreservedBytes() int {
+	if r.isUpload { // Its destination is small at the end of an object, where a grant would delay the other logs.
+		return max(r.maxBytes, MaxUnreservedUploadBytes)
+	}
+	return max(r.maxBytes, maxUnreservedAppendBytes)
+}
+
 // takeGrant reports whether request has got the memory of its large append. Otherwise a later activateReads gets it.
 func (r *readScheduler) takeGrant(request *readRequest) bool {
 	sizeBytes := request.reservedBytes

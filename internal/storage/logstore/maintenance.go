@@ -14,6 +14,7 @@ import (
 type maintenanceState struct {
 	isStarted           bool
 	isSpaceLow          bool
+	isArchived          bool
 	feedsCatchUp        bool
 	hasUrgentCopies     bool
 	isPunchingRequested bool
@@ -25,28 +26,31 @@ type maintenanceState struct {
 	uploadDemand, copyDemand sortDemand
 	refusedUntil             time.Duration // No read waits for a compaction until then.
 	member                   scanMember    // Of the compactions.
-	// hasOtherTask is set from a plan that does not serve readers until the next plan or timer. Such a task can be slow.
+	// hasOtherTask is set from a plan without a compaction until the next plan or timer. Such a task can be slow.
 	hasOtherTask bool
-	// sortsOverdueUntil is a minute, by default, after the last plan of a compaction that reads have waited for.
-	sortsOverdueUntil time.Duration
-	timerNumber       uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
-	timerCount        uint64
-	outputChangeCount uint64 // Store.changeCount after the last merge or compaction.
+	// sortsRequiredUntil is a minute, by default, after the last plan of a compaction that reads have waited for.
+	sortsRequiredUntil time.Duration
+	timerNumber        uint64 // Of the timer that starts the next plan. It is 0 while a plan or a task runs.
+	timerCount         uint64
+	outputChangeCount  uint64 // Store.changeCount after the last merge or compaction.
 	// backlogAt is 0 unless the last plan has found sparse WAL segments to compact. It is set by the first of a series of such plans.
 	backlogAt time.Duration
 }
 
-// HasBacklog reports whether sparse WAL segments have waited for their compaction without a break for 30 s, by default.
+// HasBacklog reports whether a required sort is late, or sparse WAL segments have waited for their compaction without a
+// break for 30 s, by default.
 func (s *Store) HasBacklog() bool {
-	return s.maintenance.backlogAt != 0 && s.loop.Now() >= s.maintenance.backlogAt
+	return s.sorting.isLate || s.maintenance.backlogAt != 0 && s.loop.Now() >= s.maintenance.backlogAt
 }
 
 // GetUnsortedBytes returns Stats.UnsortedBytes.
 func (s *Store) GetUnsortedBytes() uint64 { return s.maintenance.unsortedBytes }
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
+// While sorts are required, so is the compaction of the runs that they have skipped.
 func (s *Store) isDiskBusy() bool {
-	return s.ioScheduler.IsCongested() || s.options.WAL.IsSlow() || s.loop.Now() < s.sorting.behindUntil
+	isDelayed := s.ioScheduler.IsCongested() || s.options.WAL.IsSlow()
+	return isDelayed && !s.areSortsRequired() || s.loop.Now() < s.sorting.behindUntil
 }
 
 // isOverdue reports whether overdueTime has passed, and the lowest priority would not keep up with the WAL.
@@ -165,10 +169,10 @@ func (s *Store) planMaintenance() {
 			inputs = makeInputs(plan, tables, logs)
 		}
 	}, func() {
-		state.unsortedBytes, state.backlogAt, state.hasOtherTask = unsortedBytes, backlogAt, !plan.isForReaders
+		state.unsortedBytes, state.backlogAt, state.hasOtherTask = unsortedBytes, backlogAt, !plan.isCompaction
 		s.options.Siblings.publishDensities(s, densities)
 		if rules.awaitedPosition != 0 && plan.isForReaders {
-			state.sortsOverdueUntil = s.loop.Now() + rules.getMergeAge()
+			state.sortsRequiredUntil = s.loop.Now() + rules.getMergeAge()
 		} else if rules.awaitedPosition != 0 {
 			s.refuseDemands()
 		}

@@ -28,7 +28,7 @@ type Range struct {
 // rangeRead is one Range of a ReadInterleaved.
 type rangeRead struct {
 	Range
-	isRetained bool     // Offset was not trimmed at the call.
+	isRetained bool     // Offset was not trimmed at the call, and follows later trims.
 	log        logView  // The snapshot from when the read became active.
 	plan       readPlan // Its fragments are relative to the range's own bytes.
 }
@@ -51,17 +51,29 @@ func (s *Store) SortByFileOrder(logIDs []uint64) {
 // reads. The prefix of an unknown log or a trimmed offset is empty. A range that is trimmed while the read waits
 // starts later. Otherwise it is like ReadForCopy.
 func (s *Store) ReadInterleaved(ranges []Range, maxBytes int, done func(data []byte, sizes []int, err error)) {
+	s.readInterleaved(ranges, maxBytes, false, done)
+}
+
+// ReadInterleavedForUpload is ReadInterleaved with the rules of ReadForUpload. No range starts later than requested.
+func (s *Store) ReadInterleavedForUpload(ranges []Range, maxBytes int, done func(data []byte, sizes []int, err error)) {
+	s.readInterleaved(ranges, maxBytes, true, done)
+}
+
+func (s *Store) readInterleaved(ranges []Range, maxBytes int, isUpload bool, done func(data []byte, sizes []int, err error)) {
 	if len(ranges) == 0 || len(ranges) > MaxRangeCount {
 		panic(fmt.Sprintf("ReadInterleaved has %d ranges, expected 1 to %d", len(ranges), MaxRangeCount))
 	}
 	// The read is a flow of its own in the scheduler.
 	request := &readRequest{
 		log: &openLog{}, flow: &logReads{}, ranges: make([]rangeRead, len(ranges)), maxBytes: min(max(maxBytes, 1), maxReadBytes),
+		isUpload: isUpload,
 	}
 	for index, requested := range ranges {
-		request.ranges[index] = rangeRead{Range: requested, isRetained: requested.Offset >= s.GetStartOffset(requested.LogID)}
+		request.ranges[index] = rangeRead{Range: requested, isRetained: !isUpload && requested.Offset >= s.GetStartOffset(requested.LogID)}
 	}
-	request.member = s.getCopyMember(ranges[0].LogID)
+	if !isUpload {
+		request.member = s.getCopyMember(ranges[0].LogID)
+	}
 	s.addMemberTasks(request.member, 1)
 	request.done = func(data []byte, err error) {
 		s.addMemberTasks(request.member, -1)

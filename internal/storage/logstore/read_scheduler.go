@@ -116,7 +116,7 @@ func (r *readScheduler) tryReserve(request *readRequest) bool {
 		return true
 	}
 	isAlone := !slices.ContainsFunc(r.active, func(active *readRequest) bool { return active.reservedBytes > smallReservationBytes })
-	return isAlone && (sizeBytes <= max(request.maxBytes, maxUnreservedAppendBytes) || r.takeGrant(request))
+	return isAlone && (sizeBytes <= request.getUnreservedBytes() || r.takeGrant(request))
 }
 
 // PauseReads keeps a log's reads that need a job queued for delay, unless they are paused already.
@@ -190,7 +190,7 @@ func (r *readScheduler) getPriority(request *readRequest) ioscheduler.Priority {
 }
 
 func (r *readScheduler) isUrgent(request *readRequest) bool {
-	return request.ranges != nil && r.store.maintenance.hasUrgentCopies
+	return request.member != nil && r.store.maintenance.hasUrgentCopies
 }
 
 // planRead pays for its reads of the index afterwards, because most of them are cached.

@@ -3,6 +3,7 @@ package logstore
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Siblings is what the stores of one WAL share. They divide Options.CacheBytes, and a segment stays while any of them
@@ -12,6 +13,8 @@ type Siblings struct {
 	budgets appendBudgets // Set by the first Open.
 	stores  []*Store      // Complete before any loop runs.
 	scan    sharedScan
+	// lateStoreCount counts the stores that have a late sort.
+	lateStoreCount atomic.Int32
 
 	mutex     sync.Mutex
 	densities map[*Store][]walDensity // Each list is immutable.
@@ -52,12 +55,6 @@ func (s *Siblings) addSort(sort runningSort, maxHeldBytes uint64) bool {
 	}
 	s.sorts = append(s.sorts, sort)
 	return true
-}
-
-func (s *Siblings) hasSorts() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.sorts) > 0
 }
 
 func (s *Siblings) removeSort(sort runningSort) {

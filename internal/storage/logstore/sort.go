@@ -3,6 +3,8 @@ package logstore
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 const (
@@ -29,6 +31,8 @@ type sortState struct {
 	startTime    time.Duration
 
 	runningCount int
+	writingCount int // See addWritingSorts.
+	isLate       bool
 	// isAllExpiring is set while retention is about to trim every new append, so that the cache is not needed.
 	isAllExpiring bool
 	// hasLaggingReaders is set until readerDeadline.
@@ -159,6 +163,19 @@ func (s *Store) isRunCached(sources []*table) bool {
 	return sources[len(sources)-1].memtable.positions.end > s.options.WAL.GetCacheStart()
 }
 
+// countScatteredSlots returns the number of small pieces in sources below cacheStart. isRunCached misses those of a
+// catch-up, whose groups apply old and new positions in any order. It runs in a job.
+func countScatteredSlots(sources []*table, cacheStart uint64) (count int) {
+	for _, source := range sources {
+		for number := uint32(1); number <= source.memtable.slotCount && source.memtable.positions.start < cacheStart; number++ {
+			if piece := source.memtable.getSlot(number); piece.position < cacheStart && piece.length < maxScatteredBytes {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // startSort returns false if the sorts of the Siblings hold too much memory.
 func (s *Store) startSort(sources []*table) bool {
 	position := uint64(noPosition)
@@ -180,9 +197,15 @@ func (s *Store) startSort(sources []*table) bool {
 		s.removeFromRun(sources)
 	}
 	rules, logs := s.makePolicy(), s.snapshotLogs()
-	s.loop.Go(func() { task.inputs, task.isPartial = selectSortInputs(&rules, sources, logs) }, func() {
+	s.loop.Go(func() {
+		if countScatteredSlots(sources, sort.held.start) <= roundOperationCount {
+			task.inputs, task.isPartial = selectSortInputs(&rules, sources, logs)
+		}
+	}, func() {
 		if len(task.inputs) > 0 && !s.isClosed {
-			s.runCompaction(s.chooseSortPriority(), task, finishSort)
+			s.addWritingSorts(1)
+			task.onWritten = func() { s.addWritingSorts(-1) }
+			s.runCompaction(ioscheduler.Sort, task, finishSort)
 			return
 		}
 		s.options.WAL.ReleaseView(&task.view)

@@ -19,6 +19,11 @@ type delayedTask interface {
 	getStepDelay(s *Store) time.Duration
 }
 
+// classifyingTask is a steppedTask whose importance can change between two steps.
+type classifyingTask interface {
+	classifyStep(s *Store) (priority ioscheduler.Priority, isRequired bool)
+}
+
 // waitingTask is a steppedTask whose next step can need memory, or the shared scan.
 type waitingTask interface {
 	// awaitStep reports whether the step must wait, in which case it calls resume later.
@@ -33,7 +38,11 @@ func (s *Store) runSteps(priority ioscheduler.Priority, task steppedTask, done f
 	}
 	var isDone bool
 	var err error
-	s.ioScheduler.Submit(priority, ioscheduler.Job{Cost: task.prepareStep(s), Work: func() {
+	isRequired := false
+	if classifying, ok := task.(classifyingTask); ok {
+		priority, isRequired = classifying.classifyStep(s)
+	}
+	s.ioScheduler.Submit(priority, ioscheduler.Job{Cost: task.prepareStep(s), IsRequired: isRequired, Work: func() {
 		if isDone, err = task.runStep(); isDone || err != nil {
 			task.closeFiles()
 		}
