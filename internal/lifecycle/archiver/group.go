@@ -50,6 +50,8 @@ type Group struct {
 	isListing      bool
 	// excessBytes is what the logs had pending beyond one full segment each, at the last scan.
 	excessBytes int
+	// overdueBytes is what the logs with a lag of overdueIntervals had pending then.
+	overdueBytes int
 
 	endList     endList
 	packs       packCollector
@@ -152,8 +154,8 @@ func (g *Group) isArchivable(t *tracker) bool { return !g.hasEnded && g.term.IsA
 func (g *Group) scanLogs(isRound bool) {
 	s, elapsed := g.service, g.term.GetElapsed()
 	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
-	var packed []*tracker
-	g.excessBytes = 0
+	var packedIDs []uint64
+	g.excessBytes, g.overdueBytes = 0, 0
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
 		if t == nil {
@@ -168,18 +170,21 @@ func (g *Group) scanLogs(isRound bool) {
 			}
 		}
 		g.excessBytes += max(kindSegment.estimatePendingBytes(t.log)-s.getObjectBytes(), 0)
+		if t.hasPending(kindPack) && t.getPendingAge(kindPack, elapsed) >= overdueIntervals*s.config.Interval {
+			g.overdueBytes += kindPack.estimatePendingBytes(t.log)
+		}
 		g.queueVerification(t)
 		if g.isSegmentDue(t, elapsed) && !t.isUploading[kindSegment] && elapsed >= t.retryAt && g.isArchivable(t) {
 			s.uploads.addRequest(g, kindSegment, t)
 		}
 		if isRound && g.isUploadDue(t, elapsed) && !s.hasSegmentBytes(t) && !s.needsLocationSegment(t) {
-			packed = append(packed, t)
+			packedIDs = append(packedIDs, logID)
 		}
 		if isRound {
 			g.queueChainCheck(t)
 		}
 	}
-	s.uploads.addRequest(g, kindPack, packed...)
+	s.uploads.addRequest(g, kindPack, g.sortByFileOrder(packedIDs)...)
 }
 
 // hasPending reports whether the objects of kind lack a change of an active log.

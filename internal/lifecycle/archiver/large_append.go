@@ -21,19 +21,30 @@ func (p *part) copyLargeAppend(sizeBytes int) {
 		if objectBytes > u.reservedBytes {
 			reservedBytes += objectBytes
 		}
+		u.large.isCounted, u.uploads.largeCount = true, u.uploads.largeCount+1
+		u.uploads.pausedCount++
 		u.largeAppendBudget.Reserve(u.config.Loop, reservedBytes, func() {
+			u.uploads.pausedCount--
 			u.large.reservedBytes = reservedBytes
 			u.config.Loop.Go(func() {
 				u.builder.Grow(objectBytes)
 				u.large.buffer = make([]byte, bufferBytes)
 			}, func() { p.copyLargeAppend(sizeBytes) })
 		})
+		u.startUploads()
 	}
+}
+
+// releaseReadBuffer leaves the upload only the memory of its object, so that the next is built during the slow part of this one.
+func (u *upload) releaseReadBuffer() {
+	u.largeAppendBudget.Release(len(u.large.buffer))
+	u.large.buffer, u.large.reservedBytes = nil, u.large.reservedBytes-len(u.large.buffer)
 }
 
 // largeAppends is an upload's state for them.
 type largeAppends struct {
-	reservedBytes int // Of Service.largeAppendBudget.
+	reservedBytes int  // Of Service.largeAppendBudget.
+	isCounted     bool // In uploadQueue.largeCount.
 	buffer        []byte
 	endsObject    bool // The next append does not fit.
 }

@@ -29,6 +29,10 @@ type part struct {
 	progress     groupstate.Progress
 	manifest     *archivepb.Part
 	continuation archive.Continuation // Of a segment.
+	// prefetched is nil, or has appends from prefetchedOffset on.
+	prefetched       []byte
+	prefetchedOffset uint64
+	hasPendingBlock  bool // The builder has appends that are in no block yet.
 }
 
 func (u *upload) planPart(t *tracker) (from groupstate.Progress, continuation archive.Continuation) {
@@ -113,6 +117,10 @@ func (p *part) copyAppends() {
 		p.finish(nil)
 		return
 	}
+	if data := p.takePrefetched(); len(data) > 0 {
+		p.paceAppends(data)
+		return
+	}
 	p.readAppends(u.readBuffer[:min(len(u.readBuffer), u.getFreeBytes())])
 }
 
@@ -127,15 +135,36 @@ func (p *part) readAppends(destination []byte) {
 		case len(data) == 0:
 			p.finish(err)
 		default:
-			u.config.Loop.After(u.uploads.rate.reserveBytes(u.config.Loop.Now(), len(data)), func() { p.addAppends(data) })
+			p.paceAppends(data)
 		}
+	})
+}
+
+// paceAppends adds data once the rate of uploads permits it.
+func (p *part) paceAppends(data []byte) {
+	u := p.upload
+	delay := max(u.uploads.rate.reserveBytes(u.config.Loop.Now(), len(data)), u.config.Store.Logs.GetUploadDelay(len(data)))
+	if delay == 0 {
+		p.addAppends(data)
+		return
+	}
+	u.uploads.pausedCount++
+	u.config.Loop.After(delay, func() {
+		u.uploads.pausedCount--
+		p.addAppends(data)
 	})
 }
 
 func (p *part) addAppends(data []byte) {
 	u, end := p.upload, p.progress.End
 	var err error
-	u.config.Loop.Go(func() { end, err = u.builder.AddAppends(p.manifest, end, data) }, func() {
+	endOffset := p.log.EndOffset
+	u.config.Loop.Go(func() {
+		if end, err = u.builder.AddAppends(p.manifest, end, data); end.Offset >= endOffset {
+			u.builder.FlushAppends(p.manifest)
+		}
+	}, func() {
+		p.hasPendingBlock = end.Offset < endOffset
 		if p.progress.End, u.contentBytes = end, u.contentBytes+len(data); err != nil {
 			p.finish(err)
 		} else {
@@ -159,7 +188,11 @@ func (p *part) finish(err error) {
 	}
 	p.manifest.EndOffset = p.progress.End.Offset
 	p.manifest.KeyCursorHash = p.hashCursor()
-	u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
+	if p.prefetched = nil; p.hasPendingBlock {
+		u.config.Loop.Go(func() { u.builder.FlushAppends(p.manifest) }, u.startNextPart)
+	} else {
+		u.config.Loop.Post(u.startNextPart)
+	}
 }
 
 func (p *part) isComplete() bool { return p.progress.Covers(&p.log) }

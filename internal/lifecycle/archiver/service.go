@@ -141,7 +141,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.Interval, config.MemoryBytes = cmp.Or(config.Interval, DefaultInterval), cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	s := &Service{config: config, shardLink: shardLink{uploadDivisor: 1, readDivisor: 1}}
-	s.largeAppendBudget, s.largeDownloadBudget = memorybudget.New(config.MemoryBytes/2), memorybudget.New(config.MemoryBytes)
+	s.largeAppendBudget, s.largeDownloadBudget = memorybudget.New(config.MemoryBytes*3/2), memorybudget.New(config.MemoryBytes)
 	s.largeVerificationBudget, s.reads.jobEndedAt = memorybudget.New(config.MemoryBytes), new(atomic.Int64)
 	if config.First != nil {
 		s.largeAppendBudget, s.largeDownloadBudget = config.First.largeAppendBudget, config.First.largeDownloadBudget
@@ -181,6 +181,7 @@ func (s *Service) Tick(now time.Duration) {
 	s.flushExports(now)
 	s.cancelLateUploads(now)
 	s.uploads.rate.updateRate(now, s.config.Interval)
+	s.measureStarvation(now)
 	if s.config.First != nil {
 		return
 	}

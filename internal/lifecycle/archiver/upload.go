@@ -32,8 +32,11 @@ type uploadQueue struct {
 	redactions    []func() // At most one of each group. They precede classFullSegment, so that a backlog does not stop them.
 	putJobs       []*putJob
 	runningCount  int
+	largeCount    int // The part of runningCount that has or awaits memory for a large append.
+	pausedCount   int // The part that waits for its rate, or for the memory that other uploads hold.
 	reservedBytes int
 	rate          uploadRate
+	starvation    starvationMeter
 }
 
 // upload builds one object, stores it, and proposes the entry that names it.
@@ -43,15 +46,15 @@ type upload struct {
 	kind     objectKind
 	trackers []*tracker // A segment has one.
 
-	startedAt     int64  // On the group's elapsed clock.
-	locationNonce uint64 // Of the location that the bucket had at startedAt.
-	reservedBytes int
-	contentBytes  int // Before compression.
-	builder       archive.Builder
-	readBuffer    []byte // Belongs to builder.
-	large         largeAppends
-	parts         []*part
-	startedCount  int // Of parts.
+	startedAt                     int64  // On the group's elapsed clock.
+	locationNonce                 uint64 // Of the location that the bucket had at startedAt.
+	reservedBytes                 int
+	contentBytes                  int // Before compression.
+	builder                       archive.Builder
+	readBuffer                    []byte // Belongs to builder.
+	large                         largeAppends
+	parts                         []*part
+	startedCount, prefetchedCount int // Of parts.
 }
 
 // addRequest queues an object for those of trackers that have none queued.
@@ -92,7 +95,9 @@ func (s *Service) startUploads() {
 			fifo.PopFirst(&q.redactions)()
 		}
 		for waiting := &q.waiting[class]; len(*waiting) > 0; {
-			if !s.canStartUpload((*waiting)[0].estimateReservation()) {
+			// A pack has no large append, and does not wait for those of all shards.
+			isBesideLarge := class == classPack && q.runningCount == q.largeCount && s.acceptsLogs()
+			if !isBesideLarge && !s.canStartUpload((*waiting)[0].estimateReservation()) {
 				return // Smaller uploads of a lower priority would keep the memory from it.
 			}
 			fifo.PopFirst(waiting).start()
@@ -175,11 +180,13 @@ func (u *upload) startNextPart() {
 	switch {
 	case u.group.hasEnded:
 		u.finish(false)
-	case u.startedCount < len(u.parts) && u.getFreeBytes() > 0:
+	case u.startedCount == len(u.parts) || u.getFreeBytes() <= 0:
+		u.storeObject()
+	case u.startedCount == u.prefetchedCount:
+		u.prefetchParts()
+	default:
 		u.startedCount++
 		u.parts[u.startedCount-1].copyKeys()
-	default:
-		u.storeObject()
 	}
 }
 
@@ -192,6 +199,7 @@ func (u *upload) listUsefulParts() []*part {
 }
 
 func (u *upload) storeObject() {
+	u.releaseReadBuffer()
 	g, parts := u.group, u.listUsefulParts()
 	if len(parts) == 0 {
 		u.finish(false)
@@ -278,7 +286,9 @@ func (u *upload) finish(isCommitted bool) {
 	u.builder.Release()
 	u.large.buffer = nil
 	u.largeAppendBudget.Release(u.large.reservedBytes)
-	u.uploads.runningCount--
+	if u.uploads.runningCount--; u.large.isCounted {
+		u.uploads.largeCount--
+	}
 	u.uploads.reservedBytes -= u.reservedBytes
 	var remaining []*tracker
 	for _, p := range u.parts {
