@@ -71,6 +71,8 @@ const (
 	minReferenceRate = 32e6
 	// loneSortFactor is the rate of a sort over the WAL's, until the next one has begun. It is then hardly a burst.
 	loneSortFactor = 1.25
+	// lateSortFactor also covers a burst, which the WAL's mean rate follows only after a second.
+	lateSortFactor = 3.0
 	// While flushes queue, the next job of CatchUp waits for up to maxYieldFactor times the duration of the last one.
 	maxYieldFactor = 3
 )
@@ -97,6 +99,8 @@ type Job struct {
 	// IsRequired says that postponing the job would only cause more work. It keeps up with the WAL whatever the window is, and
 	// gets the budget before CatchUp and OverdueMerge, which take all that they can get.
 	IsRequired bool
+	// IsLate raises the rate of a required job to lateSortFactor times the WAL's.
+	IsLate bool
 	// Prepare, if set, runs on the loop when the job starts. It takes what the job must not hold while it is queued.
 	Prepare    func()
 	Work, Done func()
@@ -197,7 +201,11 @@ func (s *Scheduler) charge(priority Priority, job Job) {
 	earliest := now - s.window.delayTarget // The unused time that is kept absorbs late timers.
 	costTime := s.getCostTime(priority, cost)
 	if job.IsRequired {
-		costTime = min(costTime, divideByRate(cost.getPacedBytes(), loneSortFactor*s.getReferenceRate()))
+		factor := loneSortFactor
+		if job.IsLate {
+			factor = lateSortFactor
+		}
+		costTime = min(costTime, divideByRate(cost.getPacedBytes(), factor*s.getReferenceRate()))
 	}
 	class.nextStart = max(class.nextStart, earliest) + costTime
 	s.transferRate += float64(cost.Bytes)

@@ -42,7 +42,7 @@ func (s *Store) runSteps(priority ioscheduler.Priority, task steppedTask, done f
 	if classifying, ok := task.(classifyingTask); ok {
 		priority, isRequired = classifying.classifyStep(s)
 	}
-	s.ioScheduler.Submit(priority, ioscheduler.Job{Cost: task.prepareStep(s), IsRequired: isRequired, Work: func() {
+	s.ioScheduler.Submit(priority, ioscheduler.Job{Cost: task.prepareStep(s), IsRequired: isRequired, IsLate: s.sorting.isLate, Work: func() {
 		if isDone, err = task.runStep(); isDone || err != nil {
 			task.closeFiles()
 		}
