@@ -201,7 +201,7 @@ func TestSnapshotsThatQuorumsWaitForShareTheirDiskReads(t *testing.T) {
 	})
 }
 
-// Each shard's compaction reads the WAL again.
+// A pass over the WAL for each shard would take 30 s.
 func TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards(t *testing.T) {
 	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 9, bandwidth: 60e6, readsPerSecond: 300}, func(s *script) {
 		actual := slices.Max(s.measureSnapshotOutages(time.Minute))
@@ -242,7 +242,7 @@ func TestLastRoundOfAMoveDoesNotPauseForACatchUp(t *testing.T) {
 	})
 }
 
-// The 12,000 retained records are 0.2 s of a disk's bandwidth, and unsorted. A snapshot that no quorum waits for reads each alone.
+// The 12,000 retained records are 0.2 s of a disk's bandwidth, and unsorted. A read for each would take a minute.
 func TestRefillOfUnsortedAppendsSharesItsDiskReads(t *testing.T) {
 	runLimitedDiskScript(t, limitedDisks{groupCount: 16, shardCount: 2, bandwidth: 60e6, readsPerSecond: 100}, func(s *script) {
 		s.startSpreadPayments(500e3, 1000, 24*time.Second)
