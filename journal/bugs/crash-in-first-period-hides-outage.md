@@ -8,6 +8,12 @@
 
 **Fix.** Each shard stores an empty period as soon as it first sees a leader.
 
-**Not changed.** That period takes up to 3 s to reach the disk of its copy. If the node crashes before then, the outage in that period is still missing, although the row is `incomplete`. One real run with a crash 1 s after the start showed that.
+**Second fix.** That period takes up to 3 s to reach a disk, and one real run with a crash 1 s after the start still lacked the outage. A node with lost files also hid the outages of groups that it did not lead.
+Both had one cause: replicas recorded only the node and the period. They now record the group, the term and the milliseconds. A gap is excused only while its own group was seen to follow a leader without records.
 
-**Tests.** `TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage`. `TestCrashOfALeaderBeforeItsFirstFileIsAnOutage` is expected to fail.
+- A remainder of up to 1 s next to such a time is excused too, because its bounds are from two clocks.
+- A term that is seen before and after its observer was down has lasted in between. A first version assumed that always, which hid a pause of all nodes. It now holds only if the leader lacks a record at either end.
+
+**Cost.** About 30 bytes for each replica in a node's file of each minute. If the last observer of a lost leader is cut off until that term ends, the time counts as an outage.
+
+**Tests.** `TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage`, `TestCrashOfALeaderBeforeItsFirstFileIsAnOutage`, `TestLostFilesOfAnotherGroupsLeaderHideNoOutage`, `TestTermOfALostLeaderIsNoOutageWhileItsObserverIsDown`, `TestPauseWithinOneTermIsAnOutage`.

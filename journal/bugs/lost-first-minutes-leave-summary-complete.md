@@ -8,6 +8,9 @@
 
 **Fix.** The time before it is a gap where a replica has seen a leader whose records are lost.
 
-**Not changed.** Those counts are still lost, because copies are not made again. If every replica's files of the first minutes are lost, or they precede format version 5, nothing distinguishes the group from a new one.
+**Second fix.** If every replica's files of the first minutes were lost, nothing distinguished the group from a new one. Each file now has the time since which its node has followed the current term.
+Coverage that begins with a minute is that of a new group or of a leader from before that minute, and the leader's own file then shows the difference. The whole time before it is a gap.
 
-**Tests.** `TestLostFirstMinuteOfALeaderMakesASummaryIncomplete`. `TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete` is expected to fail.
+**Not changed.** Those counts are still lost, because copies are not made again. Files from before format version 5 have no such time.
+
+**Tests.** `TestLostFirstMinuteOfALeaderMakesASummaryIncomplete`, `TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete`.

@@ -11,6 +11,6 @@ A row's own node is a replica of its group, so the evidence survives with the ro
 
 Terms do not suffice: a term without records can also be that of a leader that has crashed within its first period, and an outage can follow a transfer.
 
-**Cost.** Every node with a replica now stores a file in each minute. Lost times are kept by node, so they also hide another group's outage at the same time. Minutes before format version 5 have no such evidence.
+**Cost.** Every node with a replica now stores a file in each minute. Lost times were first kept by node, which [hid other groups' outages](crash-in-first-period-hides-outage.md). Minutes before format version 5 have no such evidence.
 
 **Tests.** `TestLostFilesOfALeaderAreNoOutage`, `TestCrashOfAnObservedLeaderIsAnOutage`.

@@ -701,10 +701,9 @@ type UsageCoverage struct {
 	ReplacedTerms []*UsageCoverage_TermEvent `protobuf:"bytes,3,rep,name=replaced_terms,json=replacedTerms,proto3" json:"replaced_terms,omitempty"`
 	// A gap in either group can have lost counts of the tenant.
 	Moves []*UsageCoverage_MoveEvent `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
-	// The periods in which a replica has seen a node lead its group.
-	LeadingNodes []*UsageCoverage_NodeInterval `protobuf:"bytes,5,rep,name=leading_nodes,json=leadingNodes,proto3" json:"leading_nodes,omitempty"`
-	// The periods that a node has stored. One of leading_nodes without such a period has lost its files.
+	// The periods that a node has stored. A leader without such a period has lost its files.
 	RecordingNodes []*UsageCoverage_NodeInterval `protobuf:"bytes,6,rep,name=recording_nodes,json=recordingNodes,proto3" json:"recording_nodes,omitempty"`
+	ObservedTerms  []*UsageCoverage_ObservedTerm `protobuf:"bytes,7,rep,name=observed_terms,json=observedTerms,proto3" json:"observed_terms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -767,16 +766,16 @@ func (x *UsageCoverage) GetMoves() []*UsageCoverage_MoveEvent {
 	return nil
 }
 
-func (x *UsageCoverage) GetLeadingNodes() []*UsageCoverage_NodeInterval {
+func (x *UsageCoverage) GetRecordingNodes() []*UsageCoverage_NodeInterval {
 	if x != nil {
-		return x.LeadingNodes
+		return x.RecordingNodes
 	}
 	return nil
 }
 
-func (x *UsageCoverage) GetRecordingNodes() []*UsageCoverage_NodeInterval {
+func (x *UsageCoverage) GetObservedTerms() []*UsageCoverage_ObservedTerm {
 	if x != nil {
-		return x.RecordingNodes
+		return x.ObservedTerms
 	}
 	return nil
 }
@@ -1432,6 +1431,67 @@ func (x *UsageCoverage_NodeInterval) GetEndTimeMs() int64 {
 	return 0
 }
 
+// ObservedTerm is the time in which replicas have followed the leader of a Raft term. It can start in an earlier minute.
+type UsageCoverage_ObservedTerm struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	GroupId       uint32                      `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term          uint64                      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Leader        *UsageCoverage_NodeInterval `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCoverage_ObservedTerm) Reset() {
+	*x = UsageCoverage_ObservedTerm{}
+	mi := &file_fairlog_v1_usage_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCoverage_ObservedTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCoverage_ObservedTerm) ProtoMessage() {}
+
+func (x *UsageCoverage_ObservedTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_fairlog_v1_usage_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCoverage_ObservedTerm.ProtoReflect.Descriptor instead.
+func (*UsageCoverage_ObservedTerm) Descriptor() ([]byte, []int) {
+	return file_fairlog_v1_usage_proto_rawDescGZIP(), []int{6, 4}
+}
+
+func (x *UsageCoverage_ObservedTerm) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *UsageCoverage_ObservedTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *UsageCoverage_ObservedTerm) GetLeader() *UsageCoverage_NodeInterval {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
 // GroupSpan has the first and the last minute in which a group had attempts of the tenant. A history file omits both.
 type UsageRecord_GroupSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1444,7 +1504,7 @@ type UsageRecord_GroupSpan struct {
 
 func (x *UsageRecord_GroupSpan) Reset() {
 	*x = UsageRecord_GroupSpan{}
-	mi := &file_fairlog_v1_usage_proto_msgTypes[18]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1516,7 @@ func (x *UsageRecord_GroupSpan) String() string {
 func (*UsageRecord_GroupSpan) ProtoMessage() {}
 
 func (x *UsageRecord_GroupSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_fairlog_v1_usage_proto_msgTypes[18]
+	mi := &file_fairlog_v1_usage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,15 +1633,15 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\v2\x17.fairlog.v1.UsageSourceR\x06source\x12>\n" +
 	"\x0ecopied_sources\x18\x05 \x03(\v2\x17.fairlog.v1.UsageSourceR\rcopiedSources\x120\n" +
 	"\x14unreadable_block_ids\x18\x06 \x03(\x06R\x12unreadableBlockIds\x125\n" +
-	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\xfd\x06\n" +
+	"\bcoverage\x18\a \x01(\v2\x19.fairlog.v1.UsageCoverageR\bcoverage\"\x84\b\n" +
 	"\rUsageCoverage\x12@\n" +
 	"\tintervals\x18\x01 \x03(\v2\".fairlog.v1.UsageCoverage.IntervalR\tintervals\x12D\n" +
 	"\vended_terms\x18\x02 \x03(\v2#.fairlog.v1.UsageCoverage.TermEventR\n" +
 	"endedTerms\x12J\n" +
 	"\x0ereplaced_terms\x18\x03 \x03(\v2#.fairlog.v1.UsageCoverage.TermEventR\rreplacedTerms\x129\n" +
-	"\x05moves\x18\x04 \x03(\v2#.fairlog.v1.UsageCoverage.MoveEventR\x05moves\x12K\n" +
-	"\rleading_nodes\x18\x05 \x03(\v2&.fairlog.v1.UsageCoverage.NodeIntervalR\fleadingNodes\x12O\n" +
-	"\x0frecording_nodes\x18\x06 \x03(\v2&.fairlog.v1.UsageCoverage.NodeIntervalR\x0erecordingNodes\x1ai\n" +
+	"\x05moves\x18\x04 \x03(\v2#.fairlog.v1.UsageCoverage.MoveEventR\x05moves\x12O\n" +
+	"\x0frecording_nodes\x18\x06 \x03(\v2&.fairlog.v1.UsageCoverage.NodeIntervalR\x0erecordingNodes\x12M\n" +
+	"\x0eobserved_terms\x18\a \x03(\v2&.fairlog.v1.UsageCoverage.ObservedTermR\robservedTerms\x1ai\n" +
 	"\bInterval\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
 	"\rstart_time_ms\x18\x02 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
@@ -1598,7 +1658,11 @@ const file_fairlog_v1_usage_proto_rawDesc = "" +
 	"\fNodeInterval\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
 	"\rstart_time_ms\x18\x02 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
-	"\vend_time_ms\x18\x03 \x01(\x03R\tendTimeMs\"r\n" +
+	"\vend_time_ms\x18\x03 \x01(\x03R\tendTimeMs\x1a}\n" +
+	"\fObservedTerm\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12>\n" +
+	"\x06leader\x18\x03 \x01(\v2&.fairlog.v1.UsageCoverage.NodeIntervalR\x06leaderJ\x04\b\x05\x10\x06\"r\n" +
 	"\vUsageSource\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x121\n" +
@@ -1664,7 +1728,7 @@ func file_fairlog_v1_usage_proto_rawDescGZIP() []byte {
 	return file_fairlog_v1_usage_proto_rawDescData
 }
 
-var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fairlog_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*GetUsageHistoryRequest)(nil),     // 0: fairlog.v1.GetUsageHistoryRequest
 	(*GetUsageHistoryResponse)(nil),    // 1: fairlog.v1.GetUsageHistoryResponse
@@ -1682,20 +1746,21 @@ var file_fairlog_v1_usage_proto_goTypes = []any{
 	(*UsageCoverage_TermEvent)(nil),    // 13: fairlog.v1.UsageCoverage.TermEvent
 	(*UsageCoverage_MoveEvent)(nil),    // 14: fairlog.v1.UsageCoverage.MoveEvent
 	(*UsageCoverage_NodeInterval)(nil), // 15: fairlog.v1.UsageCoverage.NodeInterval
-	nil,                                // 16: fairlog.v1.UsageRecord.RefusalCountsEntry
-	nil,                                // 17: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	(*UsageRecord_GroupSpan)(nil),      // 18: fairlog.v1.UsageRecord.GroupSpan
-	(*timestamppb.Timestamp)(nil),      // 19: google.protobuf.Timestamp
+	(*UsageCoverage_ObservedTerm)(nil), // 16: fairlog.v1.UsageCoverage.ObservedTerm
+	nil,                                // 17: fairlog.v1.UsageRecord.RefusalCountsEntry
+	nil,                                // 18: fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	(*UsageRecord_GroupSpan)(nil),      // 19: fairlog.v1.UsageRecord.GroupSpan
+	(*timestamppb.Timestamp)(nil),      // 20: google.protobuf.Timestamp
 }
 var file_fairlog_v1_usage_proto_depIdxs = []int32{
-	19, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	19, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	20, // 0: fairlog.v1.GetUsageHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	20, // 1: fairlog.v1.GetUsageHistoryRequest.to:type_name -> google.protobuf.Timestamp
 	3,  // 2: fairlog.v1.GetUsageHistoryResponse.rows:type_name -> fairlog.v1.UsageRow
 	2,  // 3: fairlog.v1.GetUsageHistoryResponse.incomplete_intervals:type_name -> fairlog.v1.UsageInterval
-	19, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
-	19, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
-	19, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
-	19, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
+	20, // 4: fairlog.v1.UsageInterval.start_time:type_name -> google.protobuf.Timestamp
+	20, // 5: fairlog.v1.UsageInterval.end_time:type_name -> google.protobuf.Timestamp
+	20, // 6: fairlog.v1.UsageRow.start_time:type_name -> google.protobuf.Timestamp
+	20, // 7: fairlog.v1.UsageRow.end_time:type_name -> google.protobuf.Timestamp
 	11, // 8: fairlog.v1.UsageRow.refusal_counts:type_name -> fairlog.v1.UsageRow.RefusalCountsEntry
 	7,  // 9: fairlog.v1.GetNodeUsageRequest.copied_source:type_name -> fairlog.v1.UsageSource
 	10, // 10: fairlog.v1.GetNodeUsageResponse.records:type_name -> fairlog.v1.UsageRecord
@@ -1706,17 +1771,18 @@ var file_fairlog_v1_usage_proto_depIdxs = []int32{
 	13, // 15: fairlog.v1.UsageCoverage.ended_terms:type_name -> fairlog.v1.UsageCoverage.TermEvent
 	13, // 16: fairlog.v1.UsageCoverage.replaced_terms:type_name -> fairlog.v1.UsageCoverage.TermEvent
 	14, // 17: fairlog.v1.UsageCoverage.moves:type_name -> fairlog.v1.UsageCoverage.MoveEvent
-	15, // 18: fairlog.v1.UsageCoverage.leading_nodes:type_name -> fairlog.v1.UsageCoverage.NodeInterval
-	15, // 19: fairlog.v1.UsageCoverage.recording_nodes:type_name -> fairlog.v1.UsageCoverage.NodeInterval
+	15, // 18: fairlog.v1.UsageCoverage.recording_nodes:type_name -> fairlog.v1.UsageCoverage.NodeInterval
+	16, // 19: fairlog.v1.UsageCoverage.observed_terms:type_name -> fairlog.v1.UsageCoverage.ObservedTerm
 	8,  // 20: fairlog.v1.UsageSource.blocks:type_name -> fairlog.v1.UsageBlockSet
-	16, // 21: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
-	17, // 22: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
-	18, // 23: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 21: fairlog.v1.UsageRecord.refusal_counts:type_name -> fairlog.v1.UsageRecord.RefusalCountsEntry
+	18, // 22: fairlog.v1.UsageRecord.partial_period_bytes:type_name -> fairlog.v1.UsageRecord.PartialPeriodBytesEntry
+	19, // 23: fairlog.v1.UsageRecord.groups:type_name -> fairlog.v1.UsageRecord.GroupSpan
+	15, // 24: fairlog.v1.UsageCoverage.ObservedTerm.leader:type_name -> fairlog.v1.UsageCoverage.NodeInterval
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fairlog_v1_usage_proto_init() }
@@ -1730,7 +1796,7 @@ func file_fairlog_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairlog_v1_usage_proto_rawDesc), len(file_fairlog_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

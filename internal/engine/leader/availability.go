@@ -46,10 +46,10 @@ func (leadership *Leadership) RecordStart(inheritedTerm uint64) {
 	}
 }
 
-// RecordLeader records that this node's replica of a group follows nodeID, or is that leader.
-func (s *Set) RecordLeader(groupID, nodeID uint32) {
+// RecordLeader records that this node's replica of a group follows nodeID, or is that leader, in term.
+func (s *Set) RecordLeader(groupID, nodeID uint32, term uint64) {
 	if s.recordsLeaders(groupID) {
-		s.statistics.recorder.RecordLeader(nodeID)
+		s.statistics.recorder.RecordLeader(groupID, nodeID, term, s.clock.UnixNano())
 	}
 }
 

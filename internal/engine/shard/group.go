@@ -148,7 +148,7 @@ func (g *Group) tick(now time.Duration) {
 	g.unacknowledged.CountStored(s.leaders, g.Replica)
 	g.State.TrackElapsed(now)
 	if nodeID := g.GetLeaderNodeID(); nodeID != 0 && s.peers.GetPeer(nodeID).IsHeard(now, time.Second) {
-		s.RecordLeader(g.ID, nodeID)
+		s.RecordLeader(g.ID, nodeID, g.Replica.GetTerm())
 	}
 	g.scanLogs(s.isTickDue(TicksPerSecond, g.ID))
 	if s.isTickDue(TicksPerSecond, g.ID) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/clock"
 )
 
 // MaxInterruption is the longest pause of a group's commits, or of a tenant's move, that is not an outage.
@@ -35,7 +36,7 @@ type Coverage struct {
 
 // IsEmpty reports whether BuildRecord would return an empty message.
 func (c *Coverage) IsEmpty() bool {
-	return len(c.intervals)+len(c.terms.ended)+len(c.terms.replaced)+len(c.moves)+len(c.nodes.leading) == 0
+	return len(c.intervals)+len(c.terms.ended)+len(c.terms.replaced)+len(c.moves)+len(c.nodes.observed) == 0
 }
 
 func (c *groupIntervals) addInterval(groupID uint32, added interval) {
@@ -98,7 +99,7 @@ func (c *Coverage) AddRecord(record *fairlogv1.UsageCoverage) {
 // BuildRecord returns the stored form of c.
 func (c *Coverage) BuildRecord() *fairlogv1.UsageCoverage {
 	record := &fairlogv1.UsageCoverage{EndedTerms: c.terms.ended.buildRecords(), ReplacedTerms: c.terms.replaced.buildRecords(), Moves: c.moves.buildRecords()}
-	record.LeadingNodes, record.RecordingNodes = buildNodeRecords(c.nodes.leading), buildNodeRecords(c.nodes.recording)
+	c.nodes.fillRecord(record)
 	for _, groupID := range slices.Sorted(maps.Keys(c.intervals)) {
 		for _, i := range c.intervals[groupID] {
 			record.Intervals = append(record.Intervals, &fairlogv1.UsageCoverage_Interval{GroupId: groupID, StartTimeMs: i.start, EndTimeMs: i.end})
@@ -109,14 +110,14 @@ func (c *Coverage) BuildRecord() *fairlogv1.UsageCoverage {
 
 // measureGaps returns the milliseconds within bounds that no leader of a group has covered, and whose records are not lost.
 func (c *Coverage) measureGaps(groupID uint32, bounds interval) (gapMs int64) {
-	gaps := subtractIntervals(bounds, c.intervals[groupID])
-	if len(gaps) == 0 {
+	if len(subtractIntervals(bounds, c.intervals[groupID])) == 0 {
 		return 0
 	}
-	lost := c.nodes.listLostIntervals()
-	for _, gap := range gaps {
-		for _, outage := range subtractIntervals(gap, lost) {
-			gapMs += outage.end - outage.start
+	// The length of a remainder must not depend on bounds.
+	lost, toleranceMs := c.nodes.listLostIntervals(groupID), clock.Tolerance.Milliseconds()
+	for _, gap := range subtractIntervals(interval{bounds.start - toleranceMs, bounds.end + toleranceMs}, c.intervals[groupID]) {
+		for _, outage := range listOutages(gap, lost) {
+			gapMs += max(min(outage.end, bounds.end)-max(outage.start, bounds.start), 0)
 		}
 	}
 	return gapMs
@@ -127,10 +128,8 @@ func (c *Coverage) measureGaps(groupID uint32, bounds interval) (gapMs int64) {
 // A new group's coverage begins at the start of a minute, and the time before that is no gap, unless a leader's files of it are lost.
 func (c *Coverage) listGaps(groupID uint32, bounds interval) []interval {
 	gaps, intervals := c.terms.listUnrecordedEnds(groupID, bounds), c.intervals[groupID]
-	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 && bounds.start < intervals[0].start {
-		for _, lost := range c.nodes.listLostIntervals() {
-			gaps = append(gaps, subtractIntervals(interval{max(lost.start, bounds.start), min(lost.end, bounds.end, intervals[0].start)}, nil)...)
-		}
+	if len(intervals) > 0 && intervals[0].start%minuteMs == 0 && bounds.start < intervals[0].start &&
+		!c.nodes.hasUnrecordedLeaderBefore(groupID, intervals[0].start) {
 		bounds.start = intervals[0].start
 	}
 	return append(gaps, subtractIntervals(bounds, intervals)...)
@@ -168,8 +167,9 @@ func (r *Recorder) EndCoverage(groupID uint32, unixNano int64) {
 func (r *Recorder) takeCoverage() Coverage {
 	start := r.period.StartUnixNano
 	endMs := convertToUnixMs(start + int64(PeriodDuration))
-	taken := Coverage{r.coverage.intervals.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs}), r.coverage.terms, r.coverage.moves, r.coverage.nodes}
-	r.coverage = Coverage{intervals: r.coverage.intervals.intersect(interval{endMs, math.MaxInt64})}
+	observed, continued := r.coverage.nodes.takeObservedTerms(convertToUnixMs(start))
+	taken := Coverage{r.coverage.intervals.intersect(interval{convertToUnixMs(start - start%int64(time.Minute)), endMs}), r.coverage.terms, r.coverage.moves, observed}
+	r.coverage = Coverage{intervals: r.coverage.intervals.intersect(interval{endMs, math.MaxInt64}), nodes: continued}
 	return taken
 }
 

@@ -8,15 +8,19 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/usage"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-// observeLeader records that leaderNodeID leads from start to end after testStart.
+// observeLeader records that leaderNodeID leads group 1 from start to end after testStart. Each node has one term.
 func (n *testNode) observeLeader(leaderNodeID uint32, start, end time.Duration) {
-	recorder := usage.Recorder{OnPeriod: n.AddPeriod}
-	for sinceStart := start.Truncate(usage.PeriodDuration); sinceStart < end; sinceStart += usage.PeriodDuration {
-		recorder.Tick(testStart.Add(sinceStart).UnixNano(), 20*time.Millisecond)
-		recorder.RecordLeader(leaderNodeID)
+	observeGroup(n.AddPeriod, 1, leaderNodeID, start, end)
+}
+
+func observeGroup(addPeriod func(usage.Period), groupID, leaderNodeID uint32, start, end time.Duration) {
+	recorder := usage.Recorder{OnPeriod: addPeriod}
+	for sinceStart := start; sinceStart < end; sinceStart += time.Millisecond {
+		unixNano := testStart.Add(sinceStart).UnixNano()
+		recorder.Tick(unixNano, 20*time.Millisecond)
+		recorder.RecordLeader(groupID, leaderNodeID, uint64(leaderNodeID), unixNano)
 	}
 	recorder.EndPeriod()
 }
@@ -68,7 +72,7 @@ func TestCrashOfALeaderInItsNodesFirstPeriodIsAnOutage(t *testing.T) {
 	c := startCluster(t, 2, 0)
 	crashed := usage.Recorder{OnPeriod: c.nodes[1].AddPeriod}
 	crashed.Tick(testStart.Add(21*time.Second).UnixNano(), 20*time.Millisecond)
-	crashed.RecordLeader(2)
+	crashed.RecordLeader(1, 2, 2, testStart.Add(21*time.Second).UnixNano())
 	c.nodes[2].leadGroup(0, 22*time.Second)
 	c.nodes[2].observeLeader(1, 22*time.Second, 24*time.Second)
 	c.nodes[2].leadGroup(28*time.Second, time.Minute)
@@ -87,17 +91,58 @@ func TestCrashOfALeaderBeforeItsFirstFileIsAnOutage(t *testing.T) {
 	if len(rows) != 1 || !rows[0].Incomplete {
 		t.Fatalf("rows = %v, expected one that is incomplete", rows)
 	}
-	knownissue.ExpectFailure(t, "crash-in-first-period-hides-outage", rows[0].UnavailableMs == 0, "unavailable_ms = 0, expected at least 4000")
+	c.expectOutages(false, "14:00 4000 true; ")
 }
 
-// Node 1 leads for two minutes, and no node has a file of the first.
-func TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete(t *testing.T) {
-	c := startCluster(t, 1, 0)
-	c.nodes[1].leadGroup(time.Minute, 2*time.Minute)
-	c.nodes[1].observeLeader(1, time.Minute, 2*time.Minute)
+// Node 1 leads group 2 throughout, and no file of it remains. Group 1 has no leader from 40 s to 45 s.
+func TestLostFilesOfAnotherGroupsLeaderHideNoOutage(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	observeGroup(c.nodes[2].AddPeriod, 2, 1, 0, time.Minute)
+	c.nodes[2].leadGroup(0, 40*time.Second)
+	c.nodes[2].leadGroup(45*time.Second, time.Minute)
 	c.flushNodes()
-	query, err := NewQuery(&fairlogv1.GetUsageHistoryRequest{From: timestamppb.New(testStart), Summary: true}, 7, testStart.Add(2*time.Minute))
-	c.requireNoError(err)
-	row := query.CollectPage(t.Context(), []uint32{1}, c.readNodeRecords).Rows[0]
-	knownissue.ExpectFailure(t, "lost-first-minutes-leave-summary-complete", !row.Incomplete, "incomplete = false, expected true")
+	c.expectOutages(false, "14:00 5000 true; ")
+}
+
+// Node 1 leads from 10 s to 49.5 s, and no file of it remains. The only other witness is down from 20 s to 45 s.
+func TestTermOfALostLeaderIsNoOutageWhileItsObserverIsDown(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	c.nodes[2].leadGroup(0, 10*time.Second)
+	c.nodes[2].observeLeader(1, 10*time.Second, 20*time.Second)
+	c.nodes[2].observeLeader(1, 45*time.Second, 49500*time.Millisecond)
+	c.nodes[2].leadGroup(50*time.Second, time.Minute)
+	c.flushNodes()
+	c.expectOutages(false, "14:00 0 false; ")
+}
+
+// All nodes are paused from 10 s to 55 s, and the term continues.
+func TestPauseWithinOneTermIsAnOutage(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	for _, running := range [][2]time.Duration{{0, 10 * time.Second}, {55 * time.Second, time.Minute}} {
+		c.nodes[1].leadGroup(running[0], running[1])
+		c.nodes[1].observeLeader(1, running[0], running[1])
+	}
+	c.flushNodes()
+	c.expectOutages(false, "14:00 45000 true; ")
+}
+
+// Node 1 leads until the end of the second minute, and no node has a file of the first.
+func TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete(t *testing.T) {
+	// A leader that starts in the second minute is that of a new group.
+	for start, expected := range map[time.Duration]bool{0: true, 59 * time.Second: true, 61 * time.Second: false} {
+		c := startCluster(t, 1, 0)
+		c.nodes[1].leadGroup(time.Minute, 2*time.Minute)
+		observeGroup(func(period usage.Period) {
+			if period.StartUnixNano >= testStart.Add(time.Minute).UnixNano() {
+				c.nodes[1].AddPeriod(period)
+			}
+		}, 1, 1, start, 2*time.Minute)
+		c.flushNodes()
+		query, err := NewQuery(&fairlogv1.GetUsageHistoryRequest{From: timestamppb.New(testStart), Summary: true}, 7, testStart.Add(2*time.Minute))
+		c.requireNoError(err)
+		page := query.CollectPage(t.Context(), []uint32{1}, c.readNodeRecords)
+		if row := page.Rows[0]; row.Incomplete != expected || len(page.IncompleteIntervals) > 0 != expected || row.UnavailableMs != 0 {
+			t.Errorf("start=%v: page = %v, expected incomplete=%t and no outage", start, page, expected)
+		}
+	}
 }

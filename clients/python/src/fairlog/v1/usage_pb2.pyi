@@ -139,7 +139,7 @@ class GetNodeUsageResponse(_message.Message):
     def __init__(self, records: _Optional[_Iterable[_Union[UsageRecord, _Mapping]]] = ..., truncated: bool = ..., incomplete: bool = ..., source: _Optional[_Union[UsageSource, _Mapping]] = ..., copied_sources: _Optional[_Iterable[_Union[UsageSource, _Mapping]]] = ..., unreadable_block_ids: _Optional[_Iterable[int]] = ..., coverage: _Optional[_Union[UsageCoverage, _Mapping]] = ...) -> None: ...
 
 class UsageCoverage(_message.Message):
-    __slots__ = ("intervals", "ended_terms", "replaced_terms", "moves", "leading_nodes", "recording_nodes")
+    __slots__ = ("intervals", "ended_terms", "replaced_terms", "moves", "recording_nodes", "observed_terms")
     class Interval(_message.Message):
         __slots__ = ("group_id", "start_time_ms", "end_time_ms")
         GROUP_ID_FIELD_NUMBER: _ClassVar[int]
@@ -178,19 +178,28 @@ class UsageCoverage(_message.Message):
         start_time_ms: int
         end_time_ms: int
         def __init__(self, node_id: _Optional[int] = ..., start_time_ms: _Optional[int] = ..., end_time_ms: _Optional[int] = ...) -> None: ...
+    class ObservedTerm(_message.Message):
+        __slots__ = ("group_id", "term", "leader")
+        GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+        TERM_FIELD_NUMBER: _ClassVar[int]
+        LEADER_FIELD_NUMBER: _ClassVar[int]
+        group_id: int
+        term: int
+        leader: UsageCoverage.NodeInterval
+        def __init__(self, group_id: _Optional[int] = ..., term: _Optional[int] = ..., leader: _Optional[_Union[UsageCoverage.NodeInterval, _Mapping]] = ...) -> None: ...
     INTERVALS_FIELD_NUMBER: _ClassVar[int]
     ENDED_TERMS_FIELD_NUMBER: _ClassVar[int]
     REPLACED_TERMS_FIELD_NUMBER: _ClassVar[int]
     MOVES_FIELD_NUMBER: _ClassVar[int]
-    LEADING_NODES_FIELD_NUMBER: _ClassVar[int]
     RECORDING_NODES_FIELD_NUMBER: _ClassVar[int]
+    OBSERVED_TERMS_FIELD_NUMBER: _ClassVar[int]
     intervals: _containers.RepeatedCompositeFieldContainer[UsageCoverage.Interval]
     ended_terms: _containers.RepeatedCompositeFieldContainer[UsageCoverage.TermEvent]
     replaced_terms: _containers.RepeatedCompositeFieldContainer[UsageCoverage.TermEvent]
     moves: _containers.RepeatedCompositeFieldContainer[UsageCoverage.MoveEvent]
-    leading_nodes: _containers.RepeatedCompositeFieldContainer[UsageCoverage.NodeInterval]
     recording_nodes: _containers.RepeatedCompositeFieldContainer[UsageCoverage.NodeInterval]
-    def __init__(self, intervals: _Optional[_Iterable[_Union[UsageCoverage.Interval, _Mapping]]] = ..., ended_terms: _Optional[_Iterable[_Union[UsageCoverage.TermEvent, _Mapping]]] = ..., replaced_terms: _Optional[_Iterable[_Union[UsageCoverage.TermEvent, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[UsageCoverage.MoveEvent, _Mapping]]] = ..., leading_nodes: _Optional[_Iterable[_Union[UsageCoverage.NodeInterval, _Mapping]]] = ..., recording_nodes: _Optional[_Iterable[_Union[UsageCoverage.NodeInterval, _Mapping]]] = ...) -> None: ...
+    observed_terms: _containers.RepeatedCompositeFieldContainer[UsageCoverage.ObservedTerm]
+    def __init__(self, intervals: _Optional[_Iterable[_Union[UsageCoverage.Interval, _Mapping]]] = ..., ended_terms: _Optional[_Iterable[_Union[UsageCoverage.TermEvent, _Mapping]]] = ..., replaced_terms: _Optional[_Iterable[_Union[UsageCoverage.TermEvent, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[UsageCoverage.MoveEvent, _Mapping]]] = ..., recording_nodes: _Optional[_Iterable[_Union[UsageCoverage.NodeInterval, _Mapping]]] = ..., observed_terms: _Optional[_Iterable[_Union[UsageCoverage.ObservedTerm, _Mapping]]] = ...) -> None: ...
 
 class UsageSource(_message.Message):
     __slots__ = ("node_id", "disk_id", "blocks")
