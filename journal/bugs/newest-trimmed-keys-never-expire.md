@@ -22,3 +22,4 @@ No command or format changes. `TestTrimmedAppendInTheEntryOfARetainedOneLeavesTh
 
 **Expected to fail.** `TestTrimmedAppendWithTheCommitTimeOfARetainedOneLeavesTheBucket`, for appends from before format version 3.
 A horizon is a commit time, so their keys stay, and a restore derives those keys from the appends. They would need an offset in the horizon, in the replicated state and in the archive's format, which was not built.
+The cause is in the data of earlier releases, and ends with the next trim beyond that entry. Dropping those keys by their time would drop the retained append's too, and moving the trim to the entry's bound would keep or delete other records than requested.

@@ -27,9 +27,14 @@ On three nodes, with a `retention_age` of 60 s and two nodes down for 40 s, a re
 - A report from every replica in every term ("Correct ages by the time that a surviving replica has counted"). Only full disks needed it. Its messages changed the simulator's random sequence, so that
   `TestRetentionWaitsForTheOperatorAfterAMetadataRecovery` and `TestMoveOnEquallySlowDisksCausesOneHandoff` failed. They fail at 4 and 2 of the script seeds 1 to 16, both with that version and without any fix. That was not investigated.
 
-**Open.** The count is only in memory, so a restart or a snapshot of that replica loses it. It does not cover commits that the replica had not applied, nor up to a second before them. An ignored observation adds nothing.
-`TestAgesIncludeAnOutageWhoseLastReplicaRestarts` is expected to fail.
+**Second fix.** The count was only in memory, so a restart of that replica lost it. Each checkpoint now has it, and a restarted replica continues it like one whose clock was paused.
+An idle node writes no checkpoint, so it requests one every 5 s once a count exceeds 70 s, which no working group reaches. The rules above already make a repeated report harmless.
 
-**Tests.** `TestAgesIncludeAnOutageThatOneReplicaOutlasts`, `TestAgesIncludeAPeriodOfFullDisks`, and `age_correction_test.go` in the leader, whose randomized test disables the bound by dates.
+**Inherent.** No monotonic clock has measured the time in which no replica ran, or the age of commits that no running replica had. A wall clock that is ahead for good looks the same as that time.
+
+**Open.** A full disk gets no extra checkpoint, because votes and trims need its space. A snapshot replaces the count, and an ignored observation adds nothing. Each only delays an expiry.
+`TestAgesIncludeAPeriodOfFullDisksWhoseReplicasRestart` is expected to fail.
+
+**Tests.** `TestAgesIncludeAnOutageThatOneReplicaOutlasts`, `TestAgesIncludeAPeriodOfFullDisks`, `TestAgesIncludeAnOutageWhoseLastReplicaRestarts`, `TestAgesIncludeAnOutageOnceWhoseLastReplicaRestartsAsAFollower`, and `age_correction_test.go` in the leader, whose randomized test disables the bound by dates.
 
 **Cost.** A command and a peer method. Each correction visits all logs of its group, and a lagging replica sends up to one report a second. With full disks, a term takes a few more small entries from the reserve.

@@ -202,8 +202,11 @@ type Group struct {
 	// The flag of the replica's create record.
 	MayBeRecreated   bool   `protobuf:"varint,3,opt,name=may_be_recreated,json=mayBeRecreated,proto3" json:"may_be_recreated,omitempty"`
 	RecoveryProgress []byte `protobuf:"bytes,4,opt,name=recovery_progress,json=recoveryProgress,proto3" json:"recovery_progress,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica had applied this value of the elapsed clock, and has since counted at least that many nanoseconds.
+	ObservedElapsed int64 `protobuf:"varint,5,opt,name=observed_elapsed,json=observedElapsed,proto3" json:"observed_elapsed,omitempty"`
+	CountedTime     int64 `protobuf:"varint,6,opt,name=counted_time,json=countedTime,proto3" json:"counted_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -262,6 +265,20 @@ func (x *Group) GetRecoveryProgress() []byte {
 		return x.RecoveryProgress
 	}
 	return nil
+}
+
+func (x *Group) GetObservedElapsed() int64 {
+	if x != nil {
+		return x.ObservedElapsed
+	}
+	return 0
+}
+
+func (x *Group) GetCountedTime() int64 {
+	if x != nil {
+		return x.CountedTime
+	}
+	return 0
 }
 
 // Shard is the section that one shard writes and reads.
@@ -465,13 +482,15 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\romitted_trims\x18\t \x03(\v2\x1f.fairlog.checkpoint.OmittedTrimR\fomittedTrims\"B\n" +
 	"\vOmittedTrim\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xdd\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
 	"shardIndex\x12(\n" +
 	"\x10may_be_recreated\x18\x03 \x01(\bR\x0emayBeRecreated\x12+\n" +
-	"\x11recovery_progress\x18\x04 \x01(\fR\x10recoveryProgress\"\x8f\x01\n" +
+	"\x11recovery_progress\x18\x04 \x01(\fR\x10recoveryProgress\x12)\n" +
+	"\x10observed_elapsed\x18\x05 \x01(\x03R\x0fobservedElapsed\x12!\n" +
+	"\fcounted_time\x18\x06 \x01(\x03R\vcountedTime\"\x8f\x01\n" +
 	"\x05Shard\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.fairlog.checkpoint.ReplicaR\breplicas\x12#\n" +
 	"\rretained_logs\x18\x02 \x01(\fR\fretainedLogs\x12(\n" +

@@ -98,6 +98,8 @@ func (m *Group) CloneVT() *Group {
 	r.Id = m.Id
 	r.ShardIndex = m.ShardIndex
 	r.MayBeRecreated = m.MayBeRecreated
+	r.ObservedElapsed = m.ObservedElapsed
+	r.CountedTime = m.CountedTime
 	if rhs := m.RecoveryProgress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -381,6 +383,16 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CountedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedTime))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ObservedElapsed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedElapsed))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.RecoveryProgress) > 0 {
 		i -= len(m.RecoveryProgress)
@@ -722,6 +734,12 @@ func (m *Group) SizeVT() (n int) {
 	l = len(m.RecoveryProgress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ObservedElapsed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedElapsed))
+	}
+	if m.CountedTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1320,6 +1338,44 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				m.RecoveryProgress = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedElapsed", wireType)
+			}
+			m.ObservedElapsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedElapsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedTime", wireType)
+			}
+			m.CountedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2553,6 +2609,44 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecoveryProgress = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedElapsed", wireType)
+			}
+			m.ObservedElapsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedElapsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedTime", wireType)
+			}
+			m.CountedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

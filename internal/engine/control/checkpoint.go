@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/checkpointpb"
+	"github.com/hollowmere/fairlog/internal/engine/groupstate"
+	"github.com/hollowmere/fairlog/internal/engine/leader"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/shard"
 	"github.com/hollowmere/fairlog/internal/lifecycle/recovery"
 	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage"
@@ -15,6 +19,12 @@ import (
 
 // stateVersion is the format version of the engine state that CaptureState writes. It precedes a checkpointpb.Checkpoint.
 const stateVersion = 2
+
+const (
+	// maxUnsavedCountedTime exceeds the time between the clock entries of an idle group.
+	maxUnsavedCountedTime = leader.IdleClockInterval + 10*time.Second
+	countedTimeTickCount  = 5 * shard.TicksPerSecond
+)
 
 // CaptureState implements storage.Source. All shards are captured at one WAL position.
 func (n *Node) CaptureState() storage.Capture {
@@ -25,9 +35,13 @@ func (n *Node) CaptureState() storage.Capture {
 		MaxDeletedReplicaId: n.membership.maxDeletedReplicaID, SingleVoterIdLimit: n.membership.singleVoterIDLimit,
 	}
 	for _, g := range n.groups {
-		checkpoint.Groups = append(checkpoint.Groups, &checkpointpb.Group{
+		row := &checkpointpb.Group{
 			Id: g.ID, ShardIndex: uint32(n.GetShardIndex(g.ID)), MayBeRecreated: g.mayBeRecreated, RecoveryProgress: g.findRecoveryProgress().Encode(nil),
-		})
+		}
+		if observation := g.State.GetOldestObservation(); observation.Elapsed != 0 {
+			row.ObservedElapsed, row.CountedTime = observation.Elapsed, int64(n.loop.Now()-observation.ObservedAt)
+		}
+		checkpoint.Groups = append(checkpoint.Groups, row)
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(n.retainingShards)) {
 		if shardIndex := n.retainingShards[groupID]; shardIndex < capture.ShardCount { // A later shard is empty.
@@ -58,6 +72,22 @@ func (n *Node) CaptureState() storage.Capture {
 		capture.Metadata = func() []byte { return codec.MustMarshal(buildCluster()) }
 	}
 	return capture
+}
+
+// saveCountedTime keeps a restart from losing the time in which a group commits no clock. Nothing else causes a checkpoint
+// then. On a full disk, the votes and trims need the space.
+func (n *Node) saveCountedTime(now time.Duration) {
+	p := &n.persistence
+	if p.isSavingCountedTime || !n.isTickDue(countedTimeTickCount, n.id) || n.store.GetSpace().Level == storage.SpaceFull {
+		return
+	}
+	p.isSavingCountedTime = slices.ContainsFunc(n.groups, func(g *group) bool {
+		observation := g.State.GetOldestObservation()
+		return len(g.State.Logs) > 0 && observation.Elapsed != 0 && now-observation.ObservedAt > maxUnsavedCountedTime
+	})
+	if p.isSavingCountedTime {
+		n.store.RequestCheckpoint(func() { p.isSavingCountedTime = false })
+	}
 }
 
 // endCaptures lets a recovery change the logs of any group without applying an entry.
@@ -113,6 +143,10 @@ func (n *Node) restoreSections(checkpoint *checkpointpb.Checkpoint) error {
 		if err := n.shards[index].RestoreSection(section); err != nil {
 			return fmt.Errorf("shard %d: %w", index, err)
 		}
+	}
+	for _, row := range checkpoint.Groups {
+		observation := groupstate.ClockObservation{Elapsed: row.ObservedElapsed, ObservedAt: n.loop.Now() - time.Duration(row.CountedTime)}
+		n.groupsByID[row.Id].State.RestoreObservation(observation)
 	}
 	for _, row := range checkpoint.RemovedGroups {
 		if int(row.ShardIndex) >= len(checkpoint.Shards) {

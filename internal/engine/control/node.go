@@ -210,6 +210,7 @@ func (n *Node) runTick() {
 	n.tickBalance(now)
 	n.tickPeers(now)
 	n.tickPersistence()
+	n.saveCountedTime(now)
 	n.loop.SetSerial(n.serialWorkCount > 0)
 }
 

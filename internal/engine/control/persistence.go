@@ -17,6 +17,7 @@ type persistence struct {
 	metadataVersion      uint64        // Of the last checkpoint.
 	savedMetadataVersion atomic.Uint64 // A durable checkpoint holds at least this version.
 	isSavingMetadata     bool
+	isSavingCountedTime  bool
 	// savedNextID is the ID counter of metadata that a checkpoint has made durable.
 	savedNextID uint64
 	// unsavedSnapshots has the groups whose RecordSnapshotCopied the replay has met after its checkpoint.

@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -29,6 +30,14 @@ func (s *State) MarkObservationReported(observation ClockObservation) {
 		s.unreportedObservation = ClockObservation{}
 	}
 }
+
+// GetOldestObservation returns the observation that a checkpoint keeps, or the zero value.
+func (s *State) GetOldestObservation() ClockObservation {
+	return cmp.Or(s.unreportedObservation, s.observation)
+}
+
+// RestoreObservation continues a result of GetOldestObservation after a restart. The time in between does not count.
+func (s *State) RestoreObservation(observation ClockObservation) { s.observation = observation }
 
 // GetMinCorrectableElapsed returns the lowest ClockObservation.Elapsed that holds for the current timelines. Ages that
 // were corrected or imported after an observation may already include the time that it would add.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// idleClockInterval is the most of an idle group's elapsed time that a restart of all its replicas loses.
-	idleClockInterval = time.Minute
+	// IdleClockInterval is the most of an idle group's elapsed time that a restart of all its replicas loses.
+	IdleClockInterval = time.Minute
 	// slewDivisor sets how much slower commit times advance while they are ahead of the cluster's time.
 	slewDivisor = 64
 	// maxSlewedTime is the lead that slower commit times correct, within about an hour. A larger one is cut out.
@@ -95,9 +95,9 @@ func (leadership *Leadership) RequestClockEntry() {
 	}
 }
 
-// recordIdleTime commits the elapsed clock if no append has done so for idleClockInterval.
+// recordIdleTime commits the elapsed clock if no append has done so for IdleClockInterval.
 func (leadership *Leadership) recordIdleTime() {
-	if len(leadership.state.Logs) > 0 && (leadership.clock.isDue || leadership.getElapsed()-leadership.clock.elapsed >= int64(idleClockInterval)) {
+	if len(leadership.state.Logs) > 0 && (leadership.clock.isDue || leadership.getElapsed()-leadership.clock.elapsed >= int64(IdleClockInterval)) {
 		leadership.takeReading()
 		leadership.clock.isCurrent = false
 	}

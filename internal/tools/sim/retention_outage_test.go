@@ -44,18 +44,32 @@ func TestAgesIncludeAnOutageThatOneReplicaOutlasts(t *testing.T) {
 	})
 }
 
-func TestAgesIncludeAPeriodOfFullDisks(t *testing.T) {
-	runWithExpiringRecord(t, func(s *script) {
-		keepDisksFull := func(duration time.Duration) {
-			for deadline := s.now + duration; s.now < deadline; s.advance(100 * time.Millisecond) {
-				for _, m := range s.machines {
-					if m.process.store.GetSpace().Level != storage.SpaceFull {
-						m.disk.setFreeBytes(0)
-					}
-				}
+func (s *script) keepDisksFull(duration time.Duration) {
+	for deadline := s.now + duration; s.now < deadline; s.advance(100 * time.Millisecond) {
+		for _, m := range s.machines {
+			if m.process.store.GetSpace().Level != storage.SpaceFull {
+				m.disk.setFreeBytes(0)
 			}
 		}
-		keepDisksFull(90 * time.Second)
+	}
+}
+
+func TestAgesIncludeAPeriodOfFullDisksWhoseReplicasRestart(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
+		s.keepDisksFull(90 * time.Second)
+		for _, m := range s.machines {
+			m.stopNode(false)
+		}
+		s.healFaults()
+		s.advance(30 * time.Second)
+		startOffset := s.getAppliedLog().Start.Offset
+		knownissue.ExpectFailure(t, "uncommitted-clock-delays-retention", startOffset == 0, "start offset = %d, expected 1", startOffset)
+	})
+}
+
+func TestAgesIncludeAPeriodOfFullDisks(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
+		s.keepDisksFull(90 * time.Second)
 		s.restartUntilReady(s.b)
 		for _, m := range s.machines {
 			s.assertTrue(m.process.store.GetSpace().Level == storage.SpaceFull, "the disk of node %d is not full", m.id)
@@ -77,9 +91,31 @@ func TestAgesIncludeAnOutageWhoseLastReplicaRestarts(t *testing.T) {
 		for _, m := range s.machines {
 			m.restartNode()
 		}
+		s.advance(10 * time.Second)
+		s.expectStartOffset(0)
+		s.advance(20 * time.Second)
+		s.expectStartOffset(1)
+	})
+}
+
+func TestAgesIncludeAnOutageOnceWhoseLastReplicaRestartsAsAFollower(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
+		s.b.stopNode(false)
+		s.c.stopNode(false)
+		s.advance(80 * time.Second)
+		s.a.stopNode(false)
+		s.b.restartNode()
+		s.c.restartNode()
+		s.a.setIsolated(true)
+		s.a.restartNode()
+		s.advance(2 * time.Second)
+		for range 2 { // The second restart reports the same count again.
+			s.a.setIsolated(false)
+			s.advance(4 * time.Second)
+			s.restartUntilReady(s.a)
+		}
+		s.expectStartOffset(0)
 		s.advance(30 * time.Second)
-		record := s.metadata.GetTenant(s.tenant.id)
-		startOffset := s.getTenantLeader().findLog(record.GroupId, record.LogId).Start.Offset
-		knownissue.ExpectFailure(t, "uncommitted-clock-delays-retention", startOffset == 0, "start offset = %d, expected 1", startOffset)
+		s.expectStartOffset(1)
 	})
 }
