@@ -9,6 +9,8 @@
 **Fix.** The leader exports all keys. The segment that ends the export has a *bypass*: the link of the last segment below the gap, and the gap's last sequence number. Later manifests inherit it, and each search
 replaces the links in that range by that one. A bucket that lacks the export also lacks the bypass, so its restore still fails, and a leader exports again.
 
+A first version also bypassed a lost segment of the running export, and a restore then succeeded without its fences. `first_sequence` had the same flaw. An export now replaces only segments from before its start: `TestExportOfKeysDoesNotReplaceItsOwnLostSegment`.
+
 | Rejected | Why |
 |---|---|
 | An empty segment under the missing name | A copy of the bucket with it but without the export restores without the fences, and no listing shows that |

@@ -93,9 +93,11 @@ func (p *part) markKeyExport() {
 		return
 	}
 	p.continuation.FirstSequence = 1
-	if gap := p.tracker.chain.gap; gap != nil && gap.EndOffset <= p.log.Start.Offset {
+	switch gap := p.tracker.chain.gap; {
+	case gap == nil || gap.GetRange().Last > p.log.GetArchive().Head.Sequence: // It has a part of this export, so another one follows.
+	case gap.EndOffset <= p.log.Start.Offset:
 		p.continuation.FirstSequence = gap.GetRange().Last + 1
-	} else if gap != nil && gap.PlanBypass() != nil {
+	case gap.PlanBypass() != nil:
 		p.continuation.Bypasses = []*archivepb.Bypass{gap.PlanBypass()}
 	}
 }

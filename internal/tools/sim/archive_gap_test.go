@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
@@ -127,4 +128,33 @@ func TestLeaderReplacesALostSegmentThatHasOnlyKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestExportOfKeysDoesNotReplaceItsOwnLostSegment(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveSegments(1)
+		s.waitForArchive()
+		recordSegmentCount, leader := len(s.listSegments(s.tenant)), s.getTenantLeader()
+		for range objectBytes / 4 { // Their export takes several segments.
+			s.sendKeyQuery(routeTo(leader), s.tenant, s.newPayment().key, true, func(*fairlogv1.KeyResponse, *fairlogv1.Failure) {})
+			s.advance(2 * time.Millisecond)
+		}
+		s.advance(260 * archiveInterval)
+		s.damageObject(s.getSegmentName(len(s.listSegments(s.tenant))-recordSegmentCount-1), true)
+		s.bucket.putDelay, s.bucket.delayedNamePart = 10*archiveInterval, "/tenants/" // Audits of the gap run between the segments.
+		expectedSequence := s.getAppliedLog().GetArchive().Head.Sequence + 2
+		s.waitUntil(checkScript, 300*archiveInterval, func() string {
+			if s.getAppliedLog().GetArchive().Head.Sequence < expectedSequence {
+				return "the export has no second segment"
+			}
+			return ""
+		})
+		for len(s.listSegments(s.tenant)) > recordSegmentCount+1 {
+			s.damageObject(s.getSegmentName(1), true)
+		}
+		s.advance(260 * archiveInterval)
+		s.bucket.putDelay = 0
+		s.expectCompleteRestore()
+		s.compareArchive()
+	})
 }
