@@ -9,11 +9,14 @@ import "time"
 // schedulePoints puts the tenant in the queues that its point appends wait in.
 func (t *Tenant) schedulePoints() {
 	g, s := t.group, t.group.scheduler
-	switch {
-	case t.points.IsEmpty():
+	if t.points.IsEmpty() {
 		t.unscheduleEmptyFlows()
+		return
+	}
+	switch t.scheduleSteady(); {
 	case t.isOverLimit():
 		t.pointEntry.leaveQueue()
+		t.steadyEntry.leaveQueue()
 		t.points.limitedUntil = s.now + t.estimateLimitDelay(0) + time.Microsecond
 		t.shareEntry.moveTo(&g.limitedTenants, float64(t.points.limitedUntil))
 	case !t.IsBacklogged():
@@ -69,6 +72,7 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 func (t *Tenant) unscheduleEmptyFlows() {
 	if t.points.IsEmpty() {
 		t.shareEntry.leaveQueue()
+		t.steadyEntry.leaveQueue()
 		t.pointEntry.leaveQueue()
 	}
 	if t.chunks.IsEmpty() {

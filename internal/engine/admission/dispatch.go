@@ -50,6 +50,9 @@ func (s *Scheduler) refreshPaths(elapsed time.Duration) {
 	for _, p := range s.paths {
 		p.startRound(s, elapsed)
 	}
+	for _, g := range s.groups {
+		g.holdsSteadyTenants = !g.path.isNoisy || g.getAgeAfter(s.now, g.committedCount-1) > g.path.getMaxSteadyLag(s.now)
+	}
 }
 
 func (s *Scheduler) advanceClocks(elapsed time.Duration) {
@@ -76,10 +79,12 @@ func (s *Scheduler) DequeueItem() *Item {
 	if item := s.dequeueArrival(); item != nil {
 		return item
 	}
-	for kind := inShareQueue; kind <= promotionQueue; kind++ {
+	for kind := steadyQueue; kind <= promotionQueue; kind++ {
 		if t := s.findNextTenant(kind); t != nil {
 			if t.mayUseInShareBand(kind) {
-				return t.dequeueWaitingPoint(InShare)
+				item := t.dequeueWaitingPoint(InShare)
+				item.isSteady = item.isSteady || kind == steadyQueue
+				return item
 			}
 			item := t.dequeueWaitingPoint(t.group.chooseWindow(kind))
 			if t.group.path.inShare.hasOverloadedDisk {
@@ -115,11 +120,11 @@ func (s *Scheduler) dequeueInFairOrder() *Item {
 // FindPacingDeadline returns when pacing may release a queued item, or 0 if it holds none. The caller starts a round then.
 func (s *Scheduler) FindPacingDeadline() (deadline time.Duration) {
 	for _, g := range s.groups {
-		if g.path == nil || g.isBlocked || g.isStalled {
+		if g.path == nil || g.isBlocked {
 			continue
 		}
 		for kind, queue := range g.queues[:firstUploadQueue] {
-			if len(queue) == 0 {
+			if len(queue) == 0 || g.isStalled && queueKind(kind) != steadyQueue {
 				continue
 			}
 			if releaseTime := g.getReleaseTime(queueKind(kind)); releaseTime > s.now {

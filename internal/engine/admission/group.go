@@ -66,13 +66,14 @@ type Group struct {
 	committedCount int            // Those that the leader has also applied.
 
 	// As of the last Scheduler.StartRound.
-	members           []Member
-	path              *path
-	isBlocked         bool
-	needsSlowDisk     bool // Every majority has a slow disk.
-	starvesBackground bool // A reachable member has Window.IsBackgroundStarved.
-	stallsCatchUp     bool // Likewise for Window.IsCatchUpStalled.
-	isStalled         bool // Its oldest uncommitted entry has reached stallTime.
+	members            []Member
+	path               *path
+	isBlocked          bool
+	needsSlowDisk      bool // Every majority has a slow disk.
+	starvesBackground  bool // A reachable member has Window.IsBackgroundStarved.
+	stallsCatchUp      bool // Likewise for Window.IsCatchUpStalled.
+	isStalled          bool // Its oldest uncommitted entry has reached stallTime.
+	holdsSteadyTenants bool // The path is not noisy, or that entry has reached path.getMaxSteadyLag.
 	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
 	memberLag, unusualMemberLag time.Duration
 }
@@ -89,9 +90,13 @@ func (g *Group) RecordAdmission(item *Item) {
 	if item.band == Bulk {
 		g.path.bulkBandRate.Add(g.scheduler.now, item.Cost)
 	}
-	if item.band == InShare {
+	switch {
+	case item.band == InShare && item.isSteady:
+		g.path.inShare.steadyBytes += float64(item.Cost)
+	case item.band == InShare:
 		g.path.inShare.tokens -= float64(item.Cost)
-	} else {
+	default:
+		g.path.windowRate.Add(g.scheduler.now, item.Cost)
 		g.path.windows[item.band].recordAdmission(g.scheduler, item.Cost)
 	}
 }
@@ -147,7 +152,10 @@ func (g *Group) RecordProgress(now time.Duration, window *Window, previousIndex,
 			g.members[index].DurableIndex = durableIndex
 		}
 	}
-	g.releaseCredit(now, g.findMajorityIndex())
+	flushedCount := g.flushedCount
+	if g.releaseCredit(now, g.findMajorityIndex()); window.Slow && g.flushedCount > flushedCount {
+		g.detectSecondSlowReplica(now)
+	}
 }
 
 // findMajorityIndex returns the highest index that is durable on a majority of the voters.
@@ -263,6 +271,8 @@ func (g *Group) canServe(kind queueKind) bool {
 		return false
 	case g.scheduler.policy == None || kind >= firstUploadQueue:
 		return true
+	case kind == steadyQueue:
+		return !g.holdsSteadyTenants && queue[0].tag <= float64(g.scheduler.now)
 	case queue[0].tenant.mayUseInShareBand(kind):
 		return true
 	default:
@@ -345,6 +355,9 @@ func (g *Group) getProbeWindowBytes(kind queueKind) float64 {
 
 // getReleaseTime returns the time until which pacing holds the first tenant of the queue of kind.
 func (g *Group) getReleaseTime(kind queueKind) time.Duration {
+	if kind == steadyQueue {
+		return time.Duration(g.queues[kind][0].tag)
+	}
 	if kind == inShareQueue {
 		return g.path.inShare.getRefillTime(g.queues[kind][0].tenant.points.GetFirst().Cost)
 	}

@@ -33,6 +33,8 @@ type inSharePacer struct {
 	// As of the last refillTokens.
 	rate, tokens float64
 	refilledAt   time.Duration
+	// steadyBytes is the cost of steady tenants that the tokens have not paid. Those tenants do not wait for them.
+	steadyBytes float64
 }
 
 func (p *inSharePacer) getProvenDelay(t timing) time.Duration {
@@ -91,7 +93,9 @@ func (p *inSharePacer) refillTokens(s *Scheduler, commitLag time.Duration, isPro
 	p.rate = max(gain*p.usualRate, leastRate)
 	// The bucket also holds the tokens of a pause between rounds, whose appends arrive together.
 	elapsed := min(s.now-p.refilledAt, s.getTime(stallTime)).Seconds()
-	p.tokens = min(p.tokens+p.rate*elapsed, p.rate*s.getSeconds(shortDelay)+p.usualRate*elapsed)
+	paidBytes := min(p.steadyBytes, maxSteadyFraction*p.rate*elapsed)
+	p.steadyBytes = min(p.steadyBytes-paidBytes, p.rate*s.getSeconds(shortDelay))
+	p.tokens = min(p.tokens+p.rate*elapsed-paidBytes, p.rate*s.getSeconds(shortDelay)+p.usualRate*elapsed)
 	p.refilledAt = s.now
 }
 

@@ -58,12 +58,13 @@ func (s *Scheduler) GetAnnouncedShareRate(tenantID uint64) uint64 {
 func (t *Tenant) inheritShare() {
 	s := t.group.scheduler
 	t.groupInterruptedTime, t.groupOutageTime = t.group.interruptedTime, t.group.outageTime
+	t.steadyBucket.updatedAt = s.now
 	share := s.announcedShares[t.id]
 	age := max(s.now-share.recordedAt, 0)
 	t.retainShare(share.rate, age+announcementPeriod) // The tenant's last append can precede the announcement by a period.
 	t.recoveringUntil = t.retained.endTime
 	if age < memoryTime && share.rate > t.guaranteedRate {
-		t.keptShareRate, t.isAnnounced = share.rate, true
+		t.keptShareRate, t.isAnnounced, t.steadyRate = share.rate, true, share.rate/establishedRateFactor
 		cost := int(share.rate / establishedRateFactor * rateTimeConstant.Seconds())
 		t.establishedRate.Add(s.now, cost)
 		t.group.path.inShare.commitRate.Add(s.now, cost)

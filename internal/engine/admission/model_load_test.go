@@ -19,6 +19,8 @@ const (
 	paymentCost = 1272
 	// guaranteedRatePerWeight is that of the default point_capacity and a total weight of 3,000.
 	guaranteedRatePerWeight = 21_000
+	// maxClientWait is the time after which the SDK refuses an append that waits for its window.
+	maxClientWait = 5 * time.Second
 )
 
 // load describes a population. Its tenants are spread over the groups, from firstGroup on.
@@ -34,6 +36,7 @@ type load struct {
 	burstCount              int     // Appends that each tenant sends every 300 ms.
 	concurrency             int     // Of each tenant's closed loop, if rate is 0.
 	windowCount             int     // If it is not 0, a client buffers the appends beyond this many unanswered ones.
+	hasGrantedWindow        bool    // The results change that count, as they do in the SDK.
 }
 
 type population struct {
@@ -62,12 +65,16 @@ type tenant struct {
 	queuedBytes      int
 	outstandingCount int
 	buffered         []*request // In the client.
+	windowCount      float64
 }
 
 type request struct {
 	item   admission.Item
 	tenant *tenant
 	sentAt time.Duration
+	// unansweredCount is that of the tenant when the client sent the request, and queueTime the wait for admission.
+	unansweredCount int
+	queueTime       time.Duration
 }
 
 func (c *cluster) addPopulation(description load) *population {
@@ -79,7 +86,7 @@ func (c *cluster) addPopulation(description load) *population {
 	totalWeight := 0.0
 	for index := range p.tenantCount {
 		c.tenantCount++
-		t := &tenant{id: c.tenantCount, population: p}
+		t := &tenant{id: c.tenantCount, population: p, windowCount: float64(p.windowCount)}
 		if p.isOneGroup {
 			t.joinGroup(c.groups[p.firstGroup])
 		} else {
@@ -149,11 +156,35 @@ func (p *population) generateArrivals() {
 	}
 	if p.windowCount > 0 && !p.isPaused {
 		for _, t := range p.tenants {
-			for ; len(t.buffered) > 0 && t.outstandingCount-len(t.buffered) < p.windowCount; t.buffered = t.buffered[1:] {
-				t.buffered[0].send()
-			}
+			t.fillWindow()
 		}
 	}
+}
+
+func (t *tenant) fillWindow() {
+	p := t.population
+	for ; len(t.buffered) > 0 && float64(t.outstandingCount-len(t.buffered)) < t.windowCount; t.buffered = t.buffered[1:] {
+		r := t.buffered[0]
+		if r.unansweredCount = t.outstandingCount - len(t.buffered) + 1; p.hasGrantedWindow && p.cluster.now-r.sentAt > maxClientWait {
+			r.refuse()
+		} else {
+			r.send()
+		}
+	}
+}
+
+// applyGrantedWindow follows tenantlimit.Append.ComputeWindow and the SDK, which at most doubles a window in a round trip.
+func (r *request) applyGrantedWindow() {
+	t := r.tenant
+	latency := max(t.group.leader.getTime()-r.item.ArrivedAt, 1)
+	count := float64(r.unansweredCount) * float64(latency-r.queueTime+50*time.Millisecond) / float64(latency)
+	if r.queueTime < 20*time.Millisecond {
+		count = max(count, float64(t.population.windowCount))
+	}
+	if rate, isExceeded := t.GetLastShare(); !isExceeded {
+		count = max(count, float64(rate)/4/float64(r.item.Cost))
+	}
+	t.windowCount = max(min(count, t.windowCount+1), 1)
 }
 
 func (t *tenant) submit() {
@@ -197,6 +228,7 @@ func (r *request) leaveQueue() {
 	if t.queued[0] != r {
 		panic("a tenant's appends were not dequeued in order")
 	}
+	r.queueTime = t.group.leader.getTime() - r.item.ArrivedAt
 	if t.queued = t.queued[1:]; !t.population.isBulk {
 		t.queuedBytes -= r.item.Cost
 		t.group.leader.queuedBytes -= r.item.Cost
@@ -218,6 +250,9 @@ func (r *request) complete() {
 	}
 	m.latencies[second] = append(m.latencies[second], now-r.sentAt)
 	m.storedBytes += r.item.Cost
+	if t.population.hasGrantedWindow {
+		r.applyGrantedWindow()
+	}
 	t.outstandingCount--
 	t.fillClosedLoop()
 }

@@ -13,12 +13,16 @@ type path struct {
 	replicas []*Window
 
 	inShare  inSharePacer
+	noise    pathNoise
 	windows  [bandCount]window // Of OverShare and Bulk.
 	floor    windowFloor
 	siblings siblingPaths
 	uses     [bandCount]windowUse // As of the last ExchangeWindowUse.
 	// bulkBandRate is the cost that the bulk window admits, and displacedRate that of the point appends in it.
 	bulkBandRate, displacedRate Rate
+	windowRate                  Rate // The cost that both windows admit.
+	// steadyRate is the cost per second that the in-share band has been committing since before any current backlog.
+	steadyRate float64
 	// longestPause is the longest time between two of the scheduler's rounds in this round trip.
 	longestPause time.Duration
 	// Since the last probe: the delays of all commits, and the calls of resizeWindows.
@@ -31,6 +35,7 @@ type path struct {
 	// isCatchingUp covers all groups, since those that have caught up would take the capacity that the others leave.
 	isCatchingUp    bool
 	hasQueuedChunks bool
+	isNoisy         bool // See pathNoise.
 	unappliedBytes  int  // Over-share and bulk cost that a majority has flushed, and the leader has not applied.
 	lacksDiskCredit bool // unappliedBytes or a replica's laggingBytes has reached diskCreditBytes.
 }
@@ -108,11 +113,18 @@ func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
 		replica.sizeBytes = int(max(p.windows[OverShare].sizeBytes, p.windows[Bulk].sizeBytes))
 	}
 	p.inShare.refillTokens(s, p.commitLag, s.now < p.probeEnd)
+	timeConstant := memoryTime
+	if s.lowestFairRate < unlimitedRate { // The first tenants of a step in load must not hold the others back.
+		timeConstant = 2 * maxNoiseTime
+	}
+	p.steadyRate += (p.inShare.commitRate.Get(s.now) - p.steadyRate) * divideDurations(elapsed, elapsed+timeConstant)
+	p.updateNoise(s.now, elapsed)
 }
 
 // recordCommit adds the sample of one entry, and resizes the windows once per round trip.
 func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry) {
 	p.inShare.commitRate.Add(now, entry.inShareBytes)
+	p.detectStall(s.timing, now, entry.proposedAt)
 	isProbeRound, wasSampling := p.roundStart < p.probeEnd, p.isSampling
 	roundTime := p.recordDelay(now, entry.proposedAt)
 	p.periodDelays.addSample(now - entry.proposedAt)
@@ -180,12 +192,26 @@ func (p *path) adjustBounds(s *Scheduler, delay, roundTime time.Duration) {
 	}
 }
 
+// isLoadedByShares reports whether the shares use so much of the path that a probe drains only a part of the windows'
+// queue, or cannot tell it from noise. The baseline then includes that queue, and the windows must not follow it.
+func (p *path) isLoadedByShares(s *Scheduler) bool {
+	hasLongBaseline := s.hasLastingBacklog() && p.lowestBaseline > s.getTime(shortDelay)
+	return (p.isNoisy || hasLongBaseline) && p.steadyRate > max(p.windowRate.Get(s.now)/2, s.pointCapacity/leadersPerDisk/float64(s.shardCount)/2)
+}
+
 func (p *path) resizeWindows(s *Scheduler) {
 	overShare, bulk := &p.windows[OverShare], &p.windows[Bulk]
 	hasFloods := s.hasLastingBacklog()
 	p.floor.recordRoundTrip(&p.rounds[0], hasFloods && overShare.isAtMinimum() || bulk.isAtMinimum())
+	maxBaseline, maxLeastTime := time.Hour, s.getTime(maxLagTime)
+	if p.isLoadedByShares(s) {
+		maxBaseline = max(p.lowestBaseline, s.getTime(minBaseline))
+		if maxLeastTime = min(maxLeastTime, maxBaseline); hasFloods { // The least sizes alone must not be a queue.
+			maxLeastTime = s.getTime(minBaseline)
+		}
+	}
 	// However noisy the delay, tenants whose load fits must be able to grow.
-	minBytes := p.inShare.getGrowthRate(s) * min(max(p.baseline, s.getTime(minBaseline)), s.getTime(maxLagTime)).Seconds()
+	minBytes := p.inShare.getGrowthRate(s) * min(max(p.baseline, s.getTime(minBaseline)), maxLeastTime).Seconds()
 	minBulkBytes := bulkToOverShareRatio * max(float64(overShare.peakBytes), p.floor.fraction*minBytes)
 	bulk.floorReduction, overShare.floorReduction = 1-p.floor.fraction*p.siblings.getFraction(Bulk), 0
 	if hasFloods {
@@ -202,16 +228,16 @@ func (p *path) resizeWindows(s *Scheduler) {
 	if !hasFloods && bulk.maxBytes < maxWindowBytes { // After a late commit, the allowance does not count from minBaseline.
 		bulkLimit -= max(s.getTime(minBaseline)-p.baseline, 0)
 	}
-	bulk.resize(s.timing, &p.PathDelay, bulkLimit, minBulkBytes)
+	bulk.resize(s.timing, &p.PathDelay, min(bulkLimit, maxBaseline+s.getTime(allowance)), minBulkBytes)
 	// The baseline takes three probes to follow a step. Until then the backlogs get what the in-share band leaves of its rate.
 	// They get no more than that band commits, since on a slow disk its rate is not capacity, and the delay may be a queue.
 	// Beside floods it is one, and they would take that rate too.
 	if delay := min(p.inShare.provenDelay, p.getStandingDelay()); delay > s.latencyTarget && !hasFloods {
-		minBytes = max(minBytes, min(p.inShare.rate-p.inShare.usualRate, p.inShare.usualRate)*delay.Seconds())
+		minBytes = max(minBytes, min(p.inShare.rate-p.inShare.usualRate, p.inShare.usualRate)*min(delay, maxBaseline).Seconds())
 	}
-	// The delay of busy processors is far above the baseline, at which they are idle. A step in load keeps its least rate.
-	if s.hasBusyProcessors && !hasFloods && s.now >= p.inShare.queuedUntil {
-		minBytes = max(minBytes, p.inShare.getGrowthRate(s)*min(p.getHighestMean(), s.getTime(maxLagTime)).Seconds())
+	// The delay of busy processors or a noisy path is far above the baseline. A step in load keeps its least rate.
+	if !hasFloods && (p.isNoisy || s.hasBusyProcessors && s.now >= p.inShare.queuedUntil) {
+		minBytes = max(minBytes, p.inShare.getGrowthRate(s)*min(p.getHighestMean(), maxLeastTime).Seconds())
 	}
 	// Where the shares use most of a path, a probe drains only a part of the floods' queue. If their allowance grew
 	// with the baseline without bound, each would raise the other.
@@ -219,6 +245,7 @@ func (p *path) resizeWindows(s *Scheduler) {
 	if hasFloods {
 		scaledBaseline = min(scaledBaseline, s.getTime(lateCommitTime))
 	}
-	delayLimit := s.getDelayLimit(scaledBaseline, overShareDelay*s.getNeighborFactor()) + p.baseline - scaledBaseline
-	overShare.resize(s.timing, &p.PathDelay, delayLimit, minBytes)
+	allowance = overShareDelay * s.getNeighborFactor()
+	delayLimit := s.getDelayLimit(scaledBaseline, allowance) + p.baseline - scaledBaseline
+	overShare.resize(s.timing, &p.PathDelay, min(delayLimit, maxBaseline+s.getTime(allowance)), minBytes)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type PathDelay struct {
 	sampleStartLag                    time.Duration             // The age of the oldest uncommitted entry at sampleStart; 0 once the queue has drained.
 	finishedProbeCount                int                       // Up to probeCount.
 	baseline                          time.Duration
+	lowestBaseline                    time.Duration // The lowest delay of the probes. It rises too slowly to follow a queue.
 }
 
 type delaySamples struct {
@@ -140,4 +142,5 @@ func (p *PathDelay) recordProbeSample(delay time.Duration, isAfterProbe bool) {
 	sorted := p.probeDelays
 	slices.Sort(sorted[:p.finishedProbeCount])
 	p.baseline = min(sorted[(p.finishedProbeCount-1)/2], 2*p.probeDelays[0]) // A stall can only lengthen a probe.
+	p.lowestBaseline = min(cmp.Or(scaleDuration(p.lowestBaseline, lowestBaselineFactor), p.baseline), p.baseline, p.probeDelays[0])
 }

@@ -21,6 +21,7 @@ type Item struct {
 	band        Band
 	grantBand   Band // Whose grant pays for it, unless it is InShare.
 	isInShare   bool // It is a point append within its share, in any band.
+	isSteady    bool // Its tenant's steady rate covers it.
 	isOverShare bool
 	isOverLimit bool
 }
@@ -68,9 +69,12 @@ func (f *flow) pop() *Item {
 type queueKind uint8
 
 const (
+	// steadyQueue has the waiting tenants of a noisy path, by the time from which their steady rate covers their oldest
+	// append. They are in the following queues too.
+	steadyQueue queueKind = iota
 	// inShareQueue has the tenants whose point appends wait within their share, by the time at which the share
 	// will have covered all that they have sent. So bursts and closed loops wait behind steady writers.
-	inShareQueue queueKind = iota
+	inShareQueue
 	// promotionQueue has the backlogged tenants, by the time at which their share covers their next append.
 	promotionQueue
 	// pointQueue has the same tenants in start-time fair order.

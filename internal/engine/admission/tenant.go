@@ -34,6 +34,10 @@ type Tenant struct {
 	isAnnounced     bool    // Its last EstablishedShare exceeded the guaranteed rate.
 	shareBucket     Bucket
 
+	steadyRate   float64 // See refillSteadyBucket.
+	steadyBucket Bucket
+	steadyEntry  queueEntry
+
 	retained             retainedShare
 	resumingUntil        time.Duration // At most MaxQueueTime after the end of its last idle time.
 	recoveringUntil      time.Duration // The time by which the backlog of its last outage has drained.
@@ -61,6 +65,7 @@ func (g *Group) AddTenant(share Share) *Tenant {
 	t := &Tenant{id: share.TenantID, group: g}
 	t.points.tenant, t.chunks.tenant, t.uploads.tenant = t, t, t
 	t.shareEntry.tenant, t.pointEntry.tenant, t.chunkEntry.tenant, t.uploadEntry.tenant = t, t, t, t
+	t.steadyEntry.tenant = t
 	t.chunks.TotalBytes = &g.queuedChunkBytes
 	t.SetShare(share)
 	return t
@@ -128,6 +133,7 @@ func (t *Tenant) refillBuckets() {
 	if t.limitRate > 0 {
 		t.pointLimit.refill(now, t.limitRate)
 	}
+	t.refillSteadyBucket()
 	t.restoreShare()
 	if s := t.group.scheduler; (t.shareRate > t.guaranteedRate || t.isAnnounced) && !t.isEstablished && t.id != 0 {
 		s.establishedTenants, t.isEstablished = append(s.establishedTenants, t), true
@@ -151,7 +157,7 @@ func (t *Tenant) getLeadBytes() float64 {
 
 // IsBacklogged reports whether the tenant's queued point appends exceed its share or its limit_rate.
 func (t *Tenant) IsBacklogged() bool {
-	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes() || t.isOverLimit())
+	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes() && !t.isSteady() || t.isOverLimit())
 }
 
 func (t *Tenant) isOverLimit() bool {
@@ -160,7 +166,7 @@ func (t *Tenant) isOverLimit() bool {
 
 // canPassOnArrival reports whether the oldest point append need not wait in any queue.
 func (t *Tenant) canPassOnArrival() bool {
-	if t.group.scheduler.policy == None {
+	if t.group.scheduler.policy == None || t.isSteady() && !t.group.holdsSteadyTenants {
 		return !t.isOverLimit() && !t.group.isBlocked
 	}
 	return len(t.group.scheduler.candidates[inShareQueue]) == 0 && !t.IsBacklogged() && t.hasInShareRoom()
@@ -175,24 +181,25 @@ func (t *Tenant) hasInShareRoom() bool {
 
 // mayUseInShareBand reports whether that band may serve the tenant from the queue of kind.
 func (t *Tenant) mayUseInShareBand(kind queueKind) bool {
-	return (kind == inShareQueue || kind == promotionQueue && t.isRecovering()) && t.hasInShareRoom()
+	return kind == steadyQueue || (kind == inShareQueue || kind == promotionQueue && t.isRecovering()) && t.hasInShareRoom()
 }
 
 func (t *Tenant) getRatePerWeight() float64 { return t.establishedRate.perSecond / t.weight }
 
 // dequeuePoint removes and charges the oldest point append. The buckets must have been refilled in this round.
 func (t *Tenant) dequeuePoint(band Band) *Item {
-	isOverShare := t.IsBacklogged()
+	isOverShare, isSteady := t.IsBacklogged(), t.isSteady()
 	s, item := t.group.scheduler, t.points.pop()
 	item.band, item.isInShare, item.isOverShare, t.wasBacklogged = band, !isOverShare, isOverShare, isOverShare
 	if band == Bulk {
 		t.group.path.displacedRate.Add(s.now, item.Cost)
 	}
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
+	item.isSteady, t.steadyBucket.spent = isSteady, min(t.steadyBucket.spent+float64(item.Cost), t.getSteadyBurstBytes())
 	if t.limitRate > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if s.now-item.ArrivedAt <= s.getShortWait() {
+	if isSteady || s.now-item.ArrivedAt <= s.getShortWait() {
 		t.establishedRate.Add(s.now, item.Cost)
 		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}

@@ -47,6 +47,15 @@ const (
 	memoryTime = 5 * time.Second
 	// announcementPeriod is the time between two calls of TakeEstablishedShares.
 	announcementPeriod = time.Second
+	// maxNoiseTime is the longest time for which stalls make a path noisy, and the time in which a steady rate falls.
+	maxNoiseTime = 10 * time.Second
+	// noiseTimeFactor is that time as a multiple of a stall. Stalls for a hundredth of the time set the 99th percentile.
+	noiseTimeFactor = 100
+	// overloadedNoiseFactor: see path.updateNoise.
+	overloadedNoiseFactor = 3
+	// A steady rate follows a higher one in steadyRateTimeConstant, up to steadyGrowthFactor times itself.
+	steadyRateTimeConstant = time.Second
+	steadyGrowthFactor     = 3
 	// maxInterruptionTime is the time without an append after which a tenant counts as idle, and its share is forgotten.
 	maxInterruptionTime = time.Minute
 	// backlogDrainFactor is the time for which a share is retained, as a multiple of the interruption. A backlog drains in
@@ -62,6 +71,8 @@ const (
 	standingRoundCount = 3
 	// probeCount is the number of probes whose median is the baseline.
 	probeCount = 5
+	// lowestBaselineFactor is what one probe can raise PathDelay.lowestBaseline by.
+	lowestBaselineFactor = 1.05
 	// lateFactor is the multiple of the highest delay in the recent probes from which a commit can be late.
 	lateFactor = 1.5
 	// maxPeakFactor bounds what one probe adds to that delay, so that a stall which meets it excuses no later ones.
@@ -71,6 +82,8 @@ const (
 
 	// inShareGain is the rate of the in-share band, as a multiple of its usual rate.
 	inShareGain = 1.5
+	// maxSteadyFraction is the part of that rate that the appends of steady tenants can take from the others.
+	maxSteadyFraction = 0.75
 	// decreaseFactor is inShareGain while the band drains its queue, and the decrease of a window after a late commit.
 	decreaseFactor = 0.9
 	// windowGain is the rate of the other bands in windows per round trip, and bounds the error of one round trip.

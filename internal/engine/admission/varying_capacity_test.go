@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/admission"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // As on noisy machines with a slow zone: the capacity varies between 1.2 and 2.2 times the payments, and stalls every 6 s.
@@ -41,6 +40,7 @@ func TestPaymentsAreNotRefusedBesideFloodsWhileTheCapacityVaries(t *testing.T) {
 	if floodRate < 10e6 {
 		t.Errorf("goodput of the floods = %.1f MB/s, expected at least 10", floodRate/1e6)
 	}
-	knownissue.ExpectFailure(t, "separate-machines-miss-latency", refusalCount > 0,
-		"%d payments were refused while floods got %.0f MB/s, expected none", refusalCount, floodRate/1e6)
+	if refusalCount > 0 {
+		t.Errorf("%d payments were refused while floods got %.0f MB/s, expected none", refusalCount, floodRate/1e6)
+	}
 }

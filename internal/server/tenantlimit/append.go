@@ -13,7 +13,7 @@ import (
 const (
 	// appendOverheadBytes is the memory of an unanswered append beyond its cost, in the server and the engine.
 	appendOverheadBytes = 512
-	// shareBurstTime is what a tenant may hold of a scarce pool, in time at its share.
+	// shareBurstTime is what a tenant may hold of a scarce pool, and its least window within its share, in time at its share.
 	shareBurstTime = 250 * time.Millisecond
 	// firstAppendWindowBytes is the amount of appends over which Limiter.firstAppendBytes is averaged.
 	firstAppendWindowBytes = 1 << 20
@@ -210,6 +210,7 @@ func (r *Append) startThrottle(failure *fairlogv1.Failure, now time.Duration) {
 //
 // Those appends were all served within its latency, which by Little's law gives the stream's rate.
 // The window is what that rate keeps in replication, plus the stream's part of the tenant's queue.
+// The node does not see the appends that are in transit, so a tenant within its share gets at least a burst of that.
 func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) uint32 {
 	isBacklogged, isScarce := queueTime >= minBacklogTime, r.account.limiter.pools[AppendBytes].IsScarce()
 	limitedBytes := float64(cmp.Or(r.account.limitRate.Load(), math.MaxUint64)) * maxLimitedWindowTime.Seconds()
@@ -218,13 +219,18 @@ func (r *Append) ComputeWindow(streamBytes int, queueTime, now time.Duration) ui
 		r.account.backlogDeadline.Store(int64(now + overShareTime))
 	}
 	isAtLimit := isLimitLow && int64(now) < r.account.backlogDeadline.Load()
-	if !isBacklogged && !isScarce && r.accountBytes < fairlogv1.InitialWindowBytes/4 && !isAtLimit {
+	shareBytes := 0.0
+	if !r.IsOverShare {
+		shareBytes = float64(r.ShareRate) * shareBurstTime.Seconds()
+	}
+	isInitialEnough := r.accountBytes < fairlogv1.InitialWindowBytes/4 && shareBytes <= fairlogv1.InitialWindowBytes
+	if !isBacklogged && !isScarce && isInitialEnough && !isAtLimit {
 		return 0
 	}
 	latency := max(now-r.arrivalTime, queueTime, 1)
 	rate, streamPart := float64(streamBytes)/float64(latency), min(float64(streamBytes)/float64(r.accountBytes), 1)
 	window := rate*float64(latency-queueTime) + min(rate*float64(targetQueueTime), streamPart*maxQueuedBytes)
-	if !isBacklogged {
+	if window = max(window, streamPart*shareBytes); !isBacklogged {
 		window = max(window, fairlogv1.InitialWindowBytes)
 	}
 	limitBytes := float64(r.account.holders[AppendBytes].GetLimit())

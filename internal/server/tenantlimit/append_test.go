@@ -95,3 +95,22 @@ func TestWindowFitsTheQueueOfALimitedTenant(t *testing.T) {
 		}
 	}
 }
+
+// At a round trip of 200 ms to its client, a tenant of 5 MB/s has 1 MB in transit and 25 KB at the node.
+func TestWindowCoversABurstOfTheShareUnlessTheTenantExceedsIt(t *testing.T) {
+	for _, c := range []struct {
+		shareRate   uint64
+		isOverShare bool
+		queueTime   time.Duration
+		expected    uint32
+	}{
+		{10e6, false, 0, 2_500_000}, {10e6, false, minBacklogTime, 2_500_000}, {10e6, true, 0, 0}, {1e6, false, 0, 0},
+	} {
+		l, _, _ := newTestGate()
+		request := submitAppends(l, 1, 1, 0)
+		request.ShareRate, request.IsOverShare = c.shareRate, c.isOverShare
+		if actual := request.ComputeWindow(request.accountBytes, c.queueTime, c.queueTime+time.Millisecond); actual != c.expected {
+			t.Errorf("%+v: window = %d", c, actual)
+		}
+	}
+}
