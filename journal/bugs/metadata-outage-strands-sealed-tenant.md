@@ -29,4 +29,4 @@ Only a sealed source is activated, so the two groups never both accept appends. 
 that delays `CompleteMove` by up to 7 s: 1,000 seeds of the simulator and 1,500 of `TestRecoveryUnderLoad`.
 
 **Open, and inherent.** If the target group loses its quorum in the last round, the tenant waits for it. At some commit the target may start to serve. A source that cannot reach the target
-does not know whether that commit has happened, so it cannot serve either. Its leader reports `move_stalled` after 3 s. The last round [starts with the redirection](redirection-stops-unsealed-source.md). `TestTenantWritesWithoutAQuorumOfItsTargetInItsLastRound` is expected to fail.
+does not know whether that commit has happened, so it cannot serve either. Its leader reports `move_stalled` after 3 s. Before the seal, [the tenant returns to its source](redirection-stops-unsealed-source.md). `TestTenantWritesWithoutAQuorumOfItsTargetInItsLastRound` is expected to fail.

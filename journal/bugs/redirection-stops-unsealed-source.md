@@ -8,9 +8,24 @@
 
 **Fix.** It starts at the redirection too.
 
-**Not changed.** The tenant waits for its target from the proposal of the redirection, which is one metadata commit before the seal. That widens the window of the known issue by that commit.
-To serve until its seal, the source would need a second route beside the metadata's. To end the redirection, it would first have to commit that it refuses the seal. Neither was built.
-In 20 simulated moves, the seal followed the committed redirection after 2 ms on average, and the activation after 10 ms more, which no fix removes. A source that wrongly took itself for unsealed,
-as after the loss of its seal in a recovery, would discard the target's acknowledged appends. That risk outweighs the gain.
+**The outage.** The tenant waited for its target from the proposal of the redirection, one metadata commit before the seal. In 20 simulated moves, the seal followed the committed redirection after 2 ms on average,
+and the activation after 10 ms more, which no fix removes.
 
-**Tests.** `TestStatusReportsARedirectionWithoutASeal`. `TestUnsealedSourceWritesWithoutAQuorumOfItsTarget` is expected to fail.
+From format version 5, the leader of a source that is still unsealed after 1 s returns the tenant to it:
+
+1. A metadata command forbids the seal, and records its own version.
+2. After another second, the leader commits that version in its group. No later leader acts on older metadata, so a log that is unsealed then stays so.
+3. A second command ends the redirection, if it names the recorded version.
+
+The target's next commit of the move permits the seal again, and redirects the tenant. The move stays uncancelable, because a delayed request could otherwise seal the source of a canceled move.
+
+| Tried or rejected | Why |
+|---|---|
+| One command, while the leader refuses the seal in memory (on paper) | Its successor could seal before that command commits. The target would then acknowledge appends that a recovery drops |
+| A command of the source's group that refuses the seal (on paper) | It needs a field in every log. The required metadata version already has that effect |
+| Answering a forbidden seal with the unsealed log (the first build) | By reading, on slow disks the target then runs a whole round, during which the source reverses the redirection again. A refusal is repeated after 200 ms |
+
+**Cost.** None in a move that seals within 1 s. The tenant is down for about 2 s, or for as long as the metadata group has no quorum either.
+A source that has lost its seal through a false `confirm-disk`, while its active target is unreachable, now serves appends that the end of the move drops.
+
+**Tests.** `TestUnsealedSourceWritesWithoutAQuorumOfItsTarget`, `TestLateSealOfAReversedRedirectionLeavesOneServingLog`, `TestReversedMoveEndsOnSlowDisks`, `TestStatusReportsARedirectionWithoutASeal`.

@@ -185,6 +185,10 @@ func (leadership *Leadership) PrepareExport(record *metadatapb.Tenant, seal bool
 	t := leadership.getTenant(record, record.LogId)
 	t.ensureLog()
 	if seal && t.phase == groupstate.Active {
+		if record.Move.GetSealForbiddenVersion() != 0 {
+			done(nil, fairlogv1.NewRefusal(fairlogv1.Reason_UNAVAILABLE, "the move of tenant %q must be committed again before its seal", record.Name))
+			return
+		}
 		t.close(t.refuseAsMoving())
 		t.recordMove()
 		t.phase = groupstate.Sealed

@@ -104,7 +104,7 @@ func (s *State) startMoves(request *metadatapb.StartMoves) *fairlogv1.Failure {
 	return nil
 }
 
-func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
+func (s *State) updateMove(request *metadatapb.UpdateMove, version uint64) *fairlogv1.Failure {
 	tenant := s.tenantsByLog[request.TargetLogId]
 	if tenant.GetTargetLogId() != request.TargetLogId || tenant.GetMove() == nil {
 		return newPreconditionFailure("no tenant is moving to log %d", request.TargetLogId)
@@ -112,7 +112,8 @@ func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
 	if request.GetCancel() {
 		return s.cancelMove(tenant.Name)
 	}
-	if request.GetEndRedirection() {
+	forbiddenVersion := tenant.Move.SealForbiddenVersion
+	if request.GetEndRedirection() || forbiddenVersion != 0 && request.GetReverseRedirection() == forbiddenVersion {
 		s.endRedirection(tenant)
 		return nil
 	}
@@ -120,8 +121,11 @@ func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
 	if request.GetCommit() {
 		// A recovery relies on no redirection starting after it.
 		isRecovering := s.groups[tenant.GroupId].Recovery != nil || s.groups[tenant.TargetGroupId].Recovery != nil
-		updated.Move.Cancelable = false
+		updated.Move.Cancelable, updated.Move.SealForbiddenVersion = false, 0
 		updated.Move.Redirected = tenant.Move.Redirected || !isRecovering && s.hasRule(ruleRedirections)
+	}
+	if request.GetForbidSeal() && IsRedirected(tenant) && s.HasFormatVersion(FormatVersion5) {
+		updated.Move.SealForbiddenVersion = cmp.Or(forbiddenVersion, version)
 	}
 	updated.Move.LimitRate = cmp.Or(request.GetLimitRate(), tenant.Move.LimitRate)
 	if progress := request.GetKeyProgress(); progress != nil && s.hasRule(ruleKeyProgress) {
@@ -131,7 +135,7 @@ func (s *State) updateMove(request *metadatapb.UpdateMove) *fairlogv1.Failure {
 	return nil
 }
 
-// endRedirection returns the tenant to its source during the recovery of either group of its move.
+// endRedirection returns the tenant to its source, if that is unsealed or during the recovery of either group of its move.
 func (s *State) endRedirection(tenant *metadatapb.Tenant) {
 	if !IsRedirected(tenant) {
 		return

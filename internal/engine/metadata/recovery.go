@@ -98,6 +98,7 @@ func (s *State) recoverGroups(request *metadatapb.RecoverGroups, version uint64)
 		s.nextID += skippedIDCount + version%skippedIDCount
 		s.skipLostFirstIDs()
 		s.startRenumberedEpochs()
+		s.forgetFirstBoots()
 		s.mayHaveLostTenants = true
 		s.suspendTokens(request.TokenSuspension)
 		s.recoverRetirements(request.RetiredKeyIds, version)

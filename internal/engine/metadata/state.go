@@ -182,7 +182,7 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_StartMoves:
 		return s.startMoves(operation.StartMoves)
 	case *metadatapb.Command_UpdateMove:
-		return s.updateMove(operation.UpdateMove)
+		return s.updateMove(operation.UpdateMove, version)
 	case *metadatapb.Command_CancelMove:
 		return s.cancelMove(operation.CancelMove.Name)
 	case *metadatapb.Command_CompleteMove:
@@ -198,7 +198,9 @@ func (s *State) Apply(version uint64, command *metadatapb.Command) *fairlogv1.Fa
 	case *metadatapb.Command_SettleGroup:
 		return s.settleGroup(operation.SettleGroup)
 	case *metadatapb.Command_AddGroups:
-		return s.addGroups(int(operation.AddGroups.Count))
+		return s.addUnstartedGroups(int(operation.AddGroups.Count))
+	case *metadatapb.Command_RecordFirstBoot:
+		return s.recordFirstBoot(operation.RecordFirstBoot)
 	case *metadatapb.Command_RecordToken:
 		return s.recordToken(operation.RecordToken)
 	case *metadatapb.Command_ActivateKey:

@@ -98,7 +98,7 @@ func (s *State) buildGroups(layout *placement.Layout) []*metadatapb.Group {
 			MemberReplicas: slices.Concat(previous.GetMemberReplicas(), added),
 		}
 		if previous != nil {
-			group.InitialReplicas, group.Recovery = previous.InitialReplicas, previous.Recovery
+			group.InitialReplicas, group.FirstBootIds, group.Recovery = previous.InitialReplicas, previous.FirstBootIds, previous.Recovery
 		}
 		groups[groupID] = group
 	}
@@ -304,7 +304,7 @@ func (s *State) settleGroup(request *metadatapb.SettleGroup) *fairlogv1.Failure 
 	}
 	s.groups = slices.Clone(s.groups)
 	s.groups[group.Id] = &metadatapb.Group{
-		Id: group.Id, InitialReplicas: group.InitialReplicas,
+		Id: group.Id, InitialReplicas: group.InitialReplicas, FirstBootIds: group.FirstBootIds,
 		DesiredReplicas: group.DesiredReplicas, MemberReplicas: group.DesiredReplicas,
 	}
 	s.topologyVersion.Add(1)

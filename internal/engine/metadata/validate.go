@@ -61,6 +61,8 @@ func ValidateCommand(command *metadatapb.Command) *fairlogv1.Failure {
 		return validateRange("move count", len(operation.StartMoves.GetMoves()), 1, MaxTenantCount)
 	case *metadatapb.Command_UpdateMove:
 		return validateNonzero("target_log_id", operation.UpdateMove.GetTargetLogId())
+	case *metadatapb.Command_RecordFirstBoot:
+		return validateNonzero("boot_id", operation.RecordFirstBoot.GetBootId())
 	case *metadatapb.Command_CancelMove:
 		return validateName("tenant name", operation.CancelMove.GetName())
 	case *metadatapb.Command_CompleteMove:

@@ -10,6 +10,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/replica"
 )
@@ -24,6 +25,8 @@ type ClearanceHost interface {
 	IsMetadataCurrent() bool
 	// SyncMetadata calls done with nil once the metadata includes all that was committed before the call.
 	SyncMetadata(done func(*fairlogv1.Failure))
+	// ProposeMetadata calls done with the result of command.
+	ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure))
 	// WaitUntilDurable calls done once the witnessed marks and the replicas' writes so far are durable,
 	// and the continuity mark covers them.
 	WaitUntilDurable(done func())
@@ -61,13 +64,15 @@ type Clearance struct {
 	ClearanceConfig
 	members []*member
 
-	isDiskConfirmed   bool
-	acceptsDataLoss   bool
-	isSyncingMetadata bool
-	firstNewReplicaID uint64          // The replica IDs from this one on were allocated during this boot. 0 if unknown.
-	questionNumber    uint64          // Of the last questions.
-	isAnswering       map[uint32]bool // By the ID of the node that asked.
-	nextLogTime       time.Duration   // 0 while there is no problem.
+	isDiskConfirmed      bool
+	acceptsDataLoss      bool
+	isSyncingMetadata    bool
+	isRecordingFirstBoot bool
+	firstBootFailure     *fairlogv1.Failure // Of the last proposal of recordFirstBoot.
+	firstNewReplicaID    uint64             // The replica IDs from this one on were allocated during this boot. 0 if unknown.
+	questionNumber       uint64             // Of the last questions.
+	isAnswering          map[uint32]bool    // By the ID of the node that asked.
+	nextLogTime          time.Duration      // 0 while there is no problem.
 
 	// lostMarks has the last refutation by each node. It stays in the observation when that node's disk is replaced,
 	// but says nothing about the replicas that were allocated after it.
@@ -137,6 +142,7 @@ func (s *Clearance) AreAllCleared() bool {
 // Tick advances the replicas, and repeats the open questions.
 func (s *Clearance) Tick(now time.Duration) {
 	s.coverNewReplicas()
+	s.recordFirstBoot()
 	s.AdvanceReplicas(now)
 	s.sendQuestions()
 	s.logProblems(now)

@@ -66,6 +66,12 @@ func (s *Clearance) describeWait(m *member) (kind, cause string) {
 			"The version rises once a node of this release leads the metadata group: stop any node of an earlier release, and start it with this one",
 			s.Metadata.GetFormatVersion(), metadata.MinFormatVersion)
 	}
+	if s.awaitsFirstBoot(m) {
+		if s.firstBootFailure == nil {
+			return "", ""
+		}
+		return KindUnconfirmed, "the first start of a replica in an added group waits for a quorum of the metadata group"
+	}
 	diskState := s.getDiskState(m)
 	silent := slices.DeleteFunc(slices.Clone(s.Metadata.GetGroup(m.groupID).GetMemberReplicas()), s.hasReturnedMark)
 	lacksWitnesses := diskState == Current && m.quorumSince != 0 && !s.hasWitnesses(m)

@@ -17,7 +17,7 @@ func (s *Clearance) AdvanceReplicas(now time.Duration) {
 		s.assessEarlierReplicas()
 	}
 	for _, m := range s.members {
-		if m.stage == waiting && s.Host.IsMetadataCurrent() && !s.awaitsUpgrade(m) {
+		if m.stage == waiting && s.Host.IsMetadataCurrent() && !s.awaitsUpgrade(m) && !s.awaitsFirstBoot(m) {
 			s.startIfCleared(now, m)
 		}
 		if m.stage == catchingUp {
@@ -33,7 +33,9 @@ func (s *Clearance) awaitsUpgrade(m *member) bool {
 
 func (s *Clearance) startIfCleared(now time.Duration, m *member) {
 	others := s.listOtherMembers(m)
-	s.evaluateObservations(m, others)
+	if s.evaluateObservations(m, others); s.isFirstBoot(m) {
+		s.setDiskState(m, Current)
+	}
 	if m.quorumSince == 0 && s.hasQuorum(m, s.hasReturnedMark) {
 		m.quorumSince = max(now, 1)
 	}
@@ -143,9 +145,9 @@ func (s *Clearance) mayHaveOriginal(m *member) bool {
 	return s.MarkLocation.IsMoved && m.stage == waiting && s.getDiskState(m) != Current && len(s.listOtherMembers(m)) > 0
 }
 
-// isNew reports whether the replica's ID was allocated during this boot, so that no copy of the disk can have used it.
+// isNew reports whether the replica's ID was allocated during this boot, or isFirstBoot, so that no copy of the disk can have used it.
 func (s *Clearance) isNew(m *member) bool {
-	return s.firstNewReplicaID != 0 && m.replica.GetID() >= s.firstNewReplicaID
+	return s.firstNewReplicaID != 0 && m.replica.GetID() >= s.firstNewReplicaID || s.isFirstBoot(m)
 }
 
 // hasWitnesses reports whether the returned marks would show the use of a copy of this disk on another machine.

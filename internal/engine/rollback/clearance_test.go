@@ -35,6 +35,7 @@ type fixture struct {
 	peerMetadataVersion uint64
 	durableWaiters      []func()
 	finishSync          func(*fairlogv1.Failure) // Of the last SyncMetadata.
+	proposals           []*metadatapb.Command
 	sentAnswerCount     int
 	lastQuestionNumber  uint64
 	// peerStates has the state with which each replica answers the questions of expectStarted.
@@ -76,6 +77,10 @@ func (f *fixture) HandleStart(uint32)                                          {
 func (f *fixture) GetOwnMark() WitnessMark                                     { return WitnessMark{BootID: ownBootID} }
 func (f *fixture) GetObservation(nodeID uint32) PeerObservation {
 	return f.observations[nodeID]
+}
+func (f *fixture) ProposeMetadata(command *metadatapb.Command, done func(*fairlogv1.Failure)) {
+	f.proposals = append(f.proposals, command)
+	done(nil)
 }
 func (f *fixture) IsAdmitted(_ uint32, bootID uint64) bool { return bootID == 1 }
 

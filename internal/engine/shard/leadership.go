@@ -30,6 +30,7 @@ type Leadership struct {
 	// verifiedTopologyVersion is the last one for which verifyLogs has found nothing to do.
 	verifiedTopologyVersion uint64
 	nextVerificationAt      time.Duration
+	isReversing             bool // A step of reverseRedirection is running.
 	// sealedAt has, by log ID, when this leadership first saw the sealed or redirected source of each running move.
 	sealedAt          map[uint64]time.Duration
 	liveFollowerCount int // At the last tick.

@@ -8,6 +8,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/engine/peers"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/lifecycle/logcopy"
@@ -37,8 +38,12 @@ func (l *Leadership) servePrepareMove(request *peerpb.Request, respond peers.Res
 	})
 }
 
-// maxSealedTime is the time after which the last round of a move is a problem.
-const maxSealedTime = 3 * time.Second
+const (
+	// maxSealedTime is the time after which the last round of a move is a problem.
+	maxSealedTime = 3 * time.Second
+	// maxUnsealedTime precedes each step of reverseRedirection. It exceeds an election.
+	maxUnsealedTime = time.Second
+)
 
 func (l *Leadership) trackSealedLogs(now time.Duration) {
 	previous := l.sealedAt
@@ -49,9 +54,43 @@ func (l *Leadership) trackSealedLogs(now time.Duration) {
 			if l.sealedAt == nil {
 				l.sealedAt = map[uint64]time.Duration{}
 			}
-			l.sealedAt[record.LogId] = cmp.Or(previous[record.LogId], now)
+			if l.sealedAt[record.LogId] = cmp.Or(previous[record.LogId], now); now-l.sealedAt[record.LogId] > maxUnsealedTime {
+				l.reverseRedirection(record)
+			}
 		}
 	}
+}
+
+// reverseRedirection takes the next step that returns a redirected tenant to its unsealed source. The metadata first forbids
+// the seal. Once this group has committed that version, no leader seals the log until the target commits the move again.
+func (l *Leadership) reverseRedirection(record *metadatapb.Tenant) {
+	s := l.shard
+	isUnsealed := func() bool {
+		log := l.group.State.Logs[record.LogId]
+		return log != nil && log.Phase == groupstate.Active
+	}
+	if l.isReversing || !isUnsealed() || record.SurvivingVersion != 0 || !s.metadata.HasFormatVersion(metadata.FormatVersion5) {
+		return
+	}
+	l.isReversing = true
+	update := &metadatapb.UpdateMove{TargetLogId: record.TargetLogId, Change: &metadatapb.UpdateMove_ForbidSeal{ForbidSeal: true}}
+	propose := func() {
+		s.ProposeMetadata(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: update}}, func(failure *fairlogv1.Failure) {
+			if l.isReversing = false; failure == nil { // A target that commits the move again needs time for the seal.
+				delete(l.sealedAt, record.LogId)
+			}
+		})
+	}
+	if record.Move.SealForbiddenVersion == 0 {
+		propose()
+		return
+	}
+	update.Change = &metadatapb.UpdateMove_ReverseRedirection{ReverseRedirection: record.Move.SealForbiddenVersion}
+	l.CommitMetadata(func(failure *fairlogv1.Failure) {
+		if l.isReversing = failure == nil && isUnsealed(); l.isReversing {
+			propose()
+		}
+	})
 }
 
 // ListMoveProblems names no tenant, because a readiness check shows a node's problems without a token.

@@ -138,6 +138,9 @@ func (m *move) runRound() {
 		}
 		m.seal = true
 	}
+	if current.Move.GetSealForbiddenVersion() != 0 { // The next commit of the move permits it again.
+		m.seal = false
+	}
 	request := &peerpb.Request{
 		Method: peerpb.Request_PREPARE_MOVE, GroupId: m.source.GroupId, TenantId: m.source.Id, LogId: m.source.LogId, Seal: m.seal,
 		Version: current.SurvivingVersion,

@@ -223,7 +223,11 @@ func TestStatusReportsARedirectionWithoutASeal(t *testing.T) {
 		s.waitFor("the move", func() bool { return s.getRecord(s.tenant).Move != nil })
 		commit := &metadatapb.UpdateMove{TargetLogId: s.getRecord(s.tenant).TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
 		s.proposeCommand(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: commit}}, nil)
-		s.advance(4 * time.Second)
+		s.advance(500 * time.Millisecond)
+		for _, m := range s.listMemberMachines(metadata.GroupID) { // No reversal is committed.
+			s.dropGroupMessages(m, metadata.GroupID)
+		}
+		s.advance(3500 * time.Millisecond)
 		source := s.waitForLeader()
 		s.assertTrue(source.findLog(scriptGroupID, s.getRecord(s.tenant).LogId).Phase == groupstate.Active, "the source is sealed")
 		s.expectProblem(source, "move_stalled", "last round")
@@ -296,22 +300,76 @@ func TestTenantWritesWithoutAQuorumOfItsTargetInItsLastRound(t *testing.T) {
 	})
 }
 
+// redirectWithoutSeal commits a move whose target's requests to the source are lost.
+func (s *script) redirectWithoutSeal() {
+	s.moveTenant(s.tenant, moveTargetID)
+	s.waitFor("the move", func() bool { return s.getRecord(s.tenant).Move != nil })
+	s.dropTargetRequests(peerpb.Request_PREPARE_MOVE)
+	commit := &metadatapb.UpdateMove{TargetLogId: s.getRecord(s.tenant).TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
+	s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: commit}},
+		func() bool { return metadata.IsRedirected(s.getRecord(s.tenant)) }, nil)
+}
+
 func TestUnsealedSourceWritesWithoutAQuorumOfItsTarget(t *testing.T) {
 	runTwoCellScript(t, func(s *script) {
-		s.moveTenant(s.tenant, moveTargetID)
-		s.waitFor("the move", func() bool { return s.getRecord(s.tenant).Move != nil })
+		s.redirectWithoutSeal()
 		for _, m := range s.listMemberMachines(moveTargetID) {
 			m.stopNode(false)
 		}
-		commit := &metadatapb.UpdateMove{TargetLogId: s.getRecord(s.tenant).TargetLogId, Change: &metadatapb.UpdateMove_Commit{Commit: true}}
-		s.proposeUntil(&metadatapb.Command{Operation: &metadatapb.Command_UpdateMove{UpdateMove: commit}},
-			func() bool { return metadata.IsRedirected(s.getRecord(s.tenant)) }, nil)
-		s.advance(10 * time.Second)
-		source := s.waitForLeader()
-		s.assertTrue(source.findLog(scriptGroupID, s.getRecord(s.tenant).LogId).Phase == groupstate.Active, "the source is sealed")
-		s.assertTrue(metadata.IsRedirected(s.getRecord(s.tenant)), "tenant = %v, expected a redirection", s.getRecord(s.tenant))
-		result := s.submitTo(source, s.newPayment())
-		s.waitFor("an answer", func() bool { return result.isDone })
-		knownissue.ExpectFailure(t, "redirection-stops-unsealed-source", result.failure != nil, "failure at the source = %v, expected none", result.failure)
+		s.advance(3 * time.Second)
+		s.submitTo(s.waitForLeader(), s.newPayment()).expectSuccess()
+		s.healNetwork()
+		for _, m := range s.listMemberMachines(moveTargetID) {
+			m.restartNode()
+		}
+		s.waitForCompletion()
+		s.repeatAppends(nil)
+	})
+}
+
+// The target has no later metadata than the redirection, and its request for the seal arrives at each stage of the reversal.
+// It would serve a sealed source's log, so the tenant must stay redirected then.
+func TestLateSealOfAReversedRedirectionLeavesOneServingLog(t *testing.T) {
+	t.Parallel()
+	for delay := 700 * time.Millisecond; delay < 2500*time.Millisecond; delay += 150 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			runTwoCellScript(t, func(s *script) {
+				s.redirectWithoutSeal()
+				s.advance(100 * time.Millisecond)
+				targets, record := s.listMemberMachines(moveTargetID), s.getRecord(s.tenant)
+				s.dropRequests(targets, peerpb.Request_PREPARE_MOVE, peerpb.Request_GET_METADATA, peerpb.Request_CHANGE_METADATA)
+				for _, m := range s.listMemberMachines(scriptGroupID) {
+					m.disk.syncDelay = 40 * time.Millisecond
+				}
+				s.advance(delay)
+				s.dropRequests(targets, peerpb.Request_GET_METADATA, peerpb.Request_CHANGE_METADATA)
+				p := s.findLeader(moveTargetID).process
+				seal := &peerpb.Request{Method: peerpb.Request_PREPARE_MOVE, GroupId: record.GroupId, TenantId: record.Id, LogId: record.LogId, Seal: true}
+				p.Post(func() { p.engine.GetPeers(0).CallLeader(seal, p.Now()+time.Second, func(uint32, *peerpb.Response) {}) })
+				s.advance(5 * time.Second)
+				isSealed := s.waitForLeader().findLog(record.GroupId, record.LogId).Phase == groupstate.Sealed
+				actual := metadata.IsRedirected(s.getRecord(s.tenant))
+				t.Logf("isSealed = %t", isSealed)
+				s.assertTrue(actual == isSealed, "IsRedirected = %t, expected %t like the seal", actual, isSealed)
+				s.appendRecords(1)
+				s.healNetwork()
+				s.waitForCompletion()
+				s.repeatAppends(nil)
+			})
+		})
+	}
+}
+
+// A round takes longer than the source waits for the request for the seal.
+func TestReversedMoveEndsOnSlowDisks(t *testing.T) {
+	runTwoCellScript(t, func(s *script) {
+		s.redirectWithoutSeal()
+		s.waitFor("the reversal", func() bool { return !metadata.IsRedirected(s.getRecord(s.tenant)) })
+		s.healNetwork()
+		for _, m := range s.listMemberMachines(scriptGroupID) {
+			m.disk.syncDelay = 300 * time.Millisecond
+		}
+		s.waitForCompletion()
+		s.repeatAppends(nil)
 	})
 }

@@ -787,7 +787,10 @@ type Group struct {
 	// Every replica that was desired since the last SettleGroup. Nodes keep these, and delete the others.
 	MemberReplicas []uint64 `protobuf:"varint,4,rep,packed,name=member_replicas,json=memberReplicas,proto3" json:"member_replicas,omitempty"`
 	// Set from RecoverGroups until FinishRecovery. A data group serves nothing meanwhile.
-	Recovery      *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// For each of initial_replicas, the boot that may start it first, or 0 while none may. Empty for a group that was not
+	// added at format version 5, and after a recovery of this group or the metadata.
+	FirstBootIds  []uint64 `protobuf:"varint,6,rep,packed,name=first_boot_ids,json=firstBootIds,proto3" json:"first_boot_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +856,13 @@ func (x *Group) GetMemberReplicas() []uint64 {
 func (x *Group) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Group) GetFirstBootIds() []uint64 {
+	if x != nil {
+		return x.FirstBootIds
 	}
 	return nil
 }
@@ -1470,9 +1480,11 @@ type MoveState struct {
 	LimitRate   uint64       `protobuf:"varint,3,opt,name=limit_rate,json=limitRate,proto3" json:"limit_rate,omitempty"`
 	KeyProgress *KeyProgress `protobuf:"bytes,4,opt,name=key_progress,json=keyProgress,proto3" json:"key_progress,omitempty"`
 	// The tenant's requests go to the target, which serves them once it is active. Needs format version 3.
-	Redirected    bool `protobuf:"varint,5,opt,name=redirected,proto3" json:"redirected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Redirected bool `protobuf:"varint,5,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	// If not 0, the source's leader does not seal it. It is the version of the command that forbade that. Needs format version 5.
+	SealForbiddenVersion uint64 `protobuf:"varint,6,opt,name=seal_forbidden_version,json=sealForbiddenVersion,proto3" json:"seal_forbidden_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MoveState) Reset() {
@@ -1538,6 +1550,13 @@ func (x *MoveState) GetRedirected() bool {
 		return x.Redirected
 	}
 	return false
+}
+
+func (x *MoveState) GetSealForbiddenVersion() uint64 {
+	if x != nil {
+		return x.SealForbiddenVersion
+	}
+	return 0
 }
 
 // KeyProgress states that the log target_log_id has its source's keys below cursor, up to commit_time.
@@ -1841,6 +1860,7 @@ type Command struct {
 	//	*Command_ReportUnlistedGroups
 	//	*Command_RegisterLostTenants
 	//	*Command_AdoptEpochs
+	//	*Command_RecordFirstBoot
 	//	*Command_StartArchive
 	//	*Command_StartRestore
 	//	*Command_FinishRestore
@@ -2119,6 +2139,15 @@ func (x *Command) GetAdoptEpochs() *AdoptEpochs {
 	return nil
 }
 
+func (x *Command) GetRecordFirstBoot() *RecordFirstBoot {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordFirstBoot); ok {
+			return x.RecordFirstBoot
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartArchive() *StartArchive {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_StartArchive); ok {
@@ -2356,6 +2385,11 @@ type Command_AdoptEpochs struct {
 	AdoptEpochs *AdoptEpochs `protobuf:"bytes,64,opt,name=adopt_epochs,json=adoptEpochs,proto3,oneof"`
 }
 
+type Command_RecordFirstBoot struct {
+	// Needs format version 5.
+	RecordFirstBoot *RecordFirstBoot `protobuf:"bytes,65,opt,name=record_first_boot,json=recordFirstBoot,proto3,oneof"`
+}
+
 type Command_StartArchive struct {
 	StartArchive *StartArchive `protobuf:"bytes,40,opt,name=start_archive,json=startArchive,proto3,oneof"`
 }
@@ -2454,6 +2488,8 @@ func (*Command_RegisterLostTenants) isCommand_Operation() {}
 
 func (*Command_AdoptEpochs) isCommand_Operation() {}
 
+func (*Command_RecordFirstBoot) isCommand_Operation() {}
+
 func (*Command_StartArchive) isCommand_Operation() {}
 
 func (*Command_StartRestore) isCommand_Operation() {}
@@ -2478,6 +2514,59 @@ func (*Command_ActivateKey) isCommand_Operation() {}
 
 func (*Command_RetireKey) isCommand_Operation() {}
 
+// RecordFirstBoot sets the first_boot_ids of replicas, unless they have one.
+type RecordFirstBoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	ReplicaIds    []uint64               `protobuf:"varint,2,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordFirstBoot) Reset() {
+	*x = RecordFirstBoot{}
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordFirstBoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordFirstBoot) ProtoMessage() {}
+
+func (x *RecordFirstBoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordFirstBoot.ProtoReflect.Descriptor instead.
+func (*RecordFirstBoot) Descriptor() ([]byte, []int) {
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecordFirstBoot) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *RecordFirstBoot) GetReplicaIds() []uint64 {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
+}
+
 // CompleteMove makes the target of a move the tenant's group, if target_log_id still matches.
 type CompleteMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2489,7 +2578,7 @@ type CompleteMove struct {
 
 func (x *CompleteMove) Reset() {
 	*x = CompleteMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2590,7 @@ func (x *CompleteMove) String() string {
 func (*CompleteMove) ProtoMessage() {}
 
 func (x *CompleteMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2603,7 @@ func (x *CompleteMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMove.ProtoReflect.Descriptor instead.
 func (*CompleteMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompleteMove) GetTenantId() uint64 {
@@ -2541,7 +2630,7 @@ type StartMoves struct {
 
 func (x *StartMoves) Reset() {
 	*x = StartMoves{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2642,7 @@ func (x *StartMoves) String() string {
 func (*StartMoves) ProtoMessage() {}
 
 func (x *StartMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2655,7 @@ func (x *StartMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves.ProtoReflect.Descriptor instead.
 func (*StartMoves) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StartMoves) GetMoves() []*StartMoves_Move {
@@ -2587,6 +2676,8 @@ type UpdateMove struct {
 	//	*UpdateMove_LimitRate
 	//	*UpdateMove_KeyProgress
 	//	*UpdateMove_EndRedirection
+	//	*UpdateMove_ForbidSeal
+	//	*UpdateMove_ReverseRedirection
 	Change        isUpdateMove_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2594,7 +2685,7 @@ type UpdateMove struct {
 
 func (x *UpdateMove) Reset() {
 	*x = UpdateMove{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2697,7 @@ func (x *UpdateMove) String() string {
 func (*UpdateMove) ProtoMessage() {}
 
 func (x *UpdateMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2710,7 @@ func (x *UpdateMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMove.ProtoReflect.Descriptor instead.
 func (*UpdateMove) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateMove) GetTargetLogId() uint64 {
@@ -2681,6 +2772,24 @@ func (x *UpdateMove) GetEndRedirection() bool {
 	return false
 }
 
+func (x *UpdateMove) GetForbidSeal() bool {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateMove_ForbidSeal); ok {
+			return x.ForbidSeal
+		}
+	}
+	return false
+}
+
+func (x *UpdateMove) GetReverseRedirection() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateMove_ReverseRedirection); ok {
+			return x.ReverseRedirection
+		}
+	}
+	return 0
+}
+
 type isUpdateMove_Change interface {
 	isUpdateMove_Change()
 }
@@ -2708,6 +2817,16 @@ type UpdateMove_EndRedirection struct {
 	EndRedirection bool `protobuf:"varint,6,opt,name=end_redirection,json=endRedirection,proto3,oneof"`
 }
 
+type UpdateMove_ForbidSeal struct {
+	// Sets seal_forbidden_version of a redirected move, until its next commit. Needs format version 5.
+	ForbidSeal bool `protobuf:"varint,7,opt,name=forbid_seal,json=forbidSeal,proto3,oneof"`
+}
+
+type UpdateMove_ReverseRedirection struct {
+	// Clears redirected if seal_forbidden_version still has this value. The source's group has committed that version unsealed.
+	ReverseRedirection uint64 `protobuf:"varint,8,opt,name=reverse_redirection,json=reverseRedirection,proto3,oneof"`
+}
+
 func (*UpdateMove_Commit) isUpdateMove_Change() {}
 
 func (*UpdateMove_Cancel) isUpdateMove_Change() {}
@@ -2717,6 +2836,10 @@ func (*UpdateMove_LimitRate) isUpdateMove_Change() {}
 func (*UpdateMove_KeyProgress) isUpdateMove_Change() {}
 
 func (*UpdateMove_EndRedirection) isUpdateMove_Change() {}
+
+func (*UpdateMove_ForbidSeal) isUpdateMove_Change() {}
+
+func (*UpdateMove_ReverseRedirection) isUpdateMove_Change() {}
 
 // CompleteDeletions removes tombstones. Their group has committed a metadata version that lacks the tenants.
 type CompleteDeletions struct {
@@ -2730,7 +2853,7 @@ type CompleteDeletions struct {
 
 func (x *CompleteDeletions) Reset() {
 	*x = CompleteDeletions{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2865,7 @@ func (x *CompleteDeletions) String() string {
 func (*CompleteDeletions) ProtoMessage() {}
 
 func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2878,7 @@ func (x *CompleteDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteDeletions.ProtoReflect.Descriptor instead.
 func (*CompleteDeletions) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CompleteDeletions) GetTenantIds() []uint64 {
@@ -2785,7 +2908,7 @@ type RegisterDisk struct {
 
 func (x *RegisterDisk) Reset() {
 	*x = RegisterDisk{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2920,7 @@ func (x *RegisterDisk) String() string {
 func (*RegisterDisk) ProtoMessage() {}
 
 func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2933,7 @@ func (x *RegisterDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterDisk.ProtoReflect.Descriptor instead.
 func (*RegisterDisk) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegisterDisk) GetNodeId() uint32 {
@@ -2845,7 +2968,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2980,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2993,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -2899,7 +3022,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3034,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[24]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3047,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaiseFormatVersion) GetFormatVersion() uint32 {
@@ -2968,7 +3091,7 @@ type RecoverGroups struct {
 
 func (x *RecoverGroups) Reset() {
 	*x = RecoverGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3103,7 @@ func (x *RecoverGroups) String() string {
 func (*RecoverGroups) ProtoMessage() {}
 
 func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[25]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3116,7 @@ func (x *RecoverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups.ProtoReflect.Descriptor instead.
 func (*RecoverGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverGroups) GetNodeId() uint32 {
@@ -3081,7 +3204,7 @@ type VerifyLogs struct {
 
 func (x *VerifyLogs) Reset() {
 	*x = VerifyLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3216,7 @@ func (x *VerifyLogs) String() string {
 func (*VerifyLogs) ProtoMessage() {}
 
 func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[26]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3229,7 @@ func (x *VerifyLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs.ProtoReflect.Descriptor instead.
 func (*VerifyLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyLogs) GetGroupId() uint32 {
@@ -3143,7 +3266,7 @@ type ReportUnlistedLogs struct {
 
 func (x *ReportUnlistedLogs) Reset() {
 	*x = ReportUnlistedLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3278,7 @@ func (x *ReportUnlistedLogs) String() string {
 func (*ReportUnlistedLogs) ProtoMessage() {}
 
 func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[27]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3291,7 @@ func (x *ReportUnlistedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUnlistedLogs.ProtoReflect.Descriptor instead.
 func (*ReportUnlistedLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportUnlistedLogs) GetGroupId() uint32 {
@@ -3205,7 +3328,7 @@ type ReportUnlistedGroups struct {
 
 func (x *ReportUnlistedGroups) Reset() {
 	*x = ReportUnlistedGroups{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3340,7 @@ func (x *ReportUnlistedGroups) String() string {
 func (*ReportUnlistedGroups) ProtoMessage() {}
 
 func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[28]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3353,7 @@ func (x *ReportUnlistedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUnlistedGroups.ProtoReflect.Descriptor instead.
 func (*ReportUnlistedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportUnlistedGroups) GetNodeId() uint32 {
@@ -3265,7 +3388,7 @@ type UnlistedGroup struct {
 
 func (x *UnlistedGroup) Reset() {
 	*x = UnlistedGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3400,7 @@ func (x *UnlistedGroup) String() string {
 func (*UnlistedGroup) ProtoMessage() {}
 
 func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[29]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3413,7 @@ func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedGroup.ProtoReflect.Descriptor instead.
 func (*UnlistedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UnlistedGroup) GetId() uint32 {
@@ -3317,7 +3440,7 @@ type RegisterLostTenants struct {
 
 func (x *RegisterLostTenants) Reset() {
 	*x = RegisterLostTenants{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3452,7 @@ func (x *RegisterLostTenants) String() string {
 func (*RegisterLostTenants) ProtoMessage() {}
 
 func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[30]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3465,7 @@ func (x *RegisterLostTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterLostTenants.ProtoReflect.Descriptor instead.
 func (*RegisterLostTenants) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegisterLostTenants) GetLogs() []*FoundLog {
@@ -3363,7 +3486,7 @@ type AdoptLogs struct {
 
 func (x *AdoptLogs) Reset() {
 	*x = AdoptLogs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3498,7 @@ func (x *AdoptLogs) String() string {
 func (*AdoptLogs) ProtoMessage() {}
 
 func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[31]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3511,7 @@ func (x *AdoptLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs.ProtoReflect.Descriptor instead.
 func (*AdoptLogs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdoptLogs) GetAdoptions() []*AdoptLogs_Adoption {
@@ -3409,7 +3532,7 @@ type AdoptEpochs struct {
 
 func (x *AdoptEpochs) Reset() {
 	*x = AdoptEpochs{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3544,7 @@ func (x *AdoptEpochs) String() string {
 func (*AdoptEpochs) ProtoMessage() {}
 
 func (x *AdoptEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[32]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3557,7 @@ func (x *AdoptEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptEpochs.ProtoReflect.Descriptor instead.
 func (*AdoptEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AdoptEpochs) GetEntries() []*Tenant {
@@ -3462,7 +3585,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3597,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[33]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3610,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{33}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FinishRecovery) GetGroupId() uint32 {
@@ -3548,7 +3671,7 @@ type StartArchive struct {
 
 func (x *StartArchive) Reset() {
 	*x = StartArchive{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3683,7 @@ func (x *StartArchive) String() string {
 func (*StartArchive) ProtoMessage() {}
 
 func (x *StartArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[34]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3696,7 @@ func (x *StartArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartArchive.ProtoReflect.Descriptor instead.
 func (*StartArchive) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{34}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StartArchive) GetArchiveId() string {
@@ -3634,7 +3757,7 @@ type ArchiveLocation struct {
 
 func (x *ArchiveLocation) Reset() {
 	*x = ArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3769,7 @@ func (x *ArchiveLocation) String() string {
 func (*ArchiveLocation) ProtoMessage() {}
 
 func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[35]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3782,7 @@ func (x *ArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveLocation.ProtoReflect.Descriptor instead.
 func (*ArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{35}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ArchiveLocation) GetUrlHash() uint64 {
@@ -3725,7 +3848,7 @@ type UpdateArchiveLocation struct {
 
 func (x *UpdateArchiveLocation) Reset() {
 	*x = UpdateArchiveLocation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3860,7 @@ func (x *UpdateArchiveLocation) String() string {
 func (*UpdateArchiveLocation) ProtoMessage() {}
 
 func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[36]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3873,7 @@ func (x *UpdateArchiveLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateArchiveLocation.ProtoReflect.Descriptor instead.
 func (*UpdateArchiveLocation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{36}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateArchiveLocation) GetNonce() uint64 {
@@ -3797,7 +3920,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3932,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[37]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3945,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{37}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Origin) GetArchiveId() string {
@@ -3901,7 +4024,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4036,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[38]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4049,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{38}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogState) GetStartOffset() uint64 {
@@ -3961,7 +4084,7 @@ type IDRange struct {
 
 func (x *IDRange) Reset() {
 	*x = IDRange{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4096,7 @@ func (x *IDRange) String() string {
 func (*IDRange) ProtoMessage() {}
 
 func (x *IDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[39]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4109,7 @@ func (x *IDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
 func (*IDRange) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{39}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IDRange) GetFirstId() uint64 {
@@ -4023,7 +4146,7 @@ type RestoreClusterState struct {
 
 func (x *RestoreClusterState) Reset() {
 	*x = RestoreClusterState{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4158,7 @@ func (x *RestoreClusterState) String() string {
 func (*RestoreClusterState) ProtoMessage() {}
 
 func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[40]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4171,7 @@ func (x *RestoreClusterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClusterState.ProtoReflect.Descriptor instead.
 func (*RestoreClusterState) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{40}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RestoreClusterState) GetRevokedTokenIds() []string {
@@ -4114,7 +4237,7 @@ type IDReservation struct {
 
 func (x *IDReservation) Reset() {
 	*x = IDReservation{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4249,7 @@ func (x *IDReservation) String() string {
 func (*IDReservation) ProtoMessage() {}
 
 func (x *IDReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[41]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4262,7 @@ func (x *IDReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
 func (*IDReservation) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{41}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *IDReservation) GetArchiveId() string {
@@ -4183,7 +4306,7 @@ type StartRestore struct {
 
 func (x *StartRestore) Reset() {
 	*x = StartRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4318,7 @@ func (x *StartRestore) String() string {
 func (*StartRestore) ProtoMessage() {}
 
 func (x *StartRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[42]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4331,7 @@ func (x *StartRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRestore.ProtoReflect.Descriptor instead.
 func (*StartRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{42}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StartRestore) GetTenant() *Tenant {
@@ -4239,7 +4362,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4374,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[43]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4387,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{43}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FinishRestore) GetTenantId() uint64 {
@@ -4309,7 +4432,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4444,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[44]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4457,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Erasures) GetCompleted() []*Erasures_Deletion {
@@ -4370,7 +4493,7 @@ type ConfirmErasure struct {
 
 func (x *ConfirmErasure) Reset() {
 	*x = ConfirmErasure{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4505,7 @@ func (x *ConfirmErasure) String() string {
 func (*ConfirmErasure) ProtoMessage() {}
 
 func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[45]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4518,7 @@ func (x *ConfirmErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmErasure.ProtoReflect.Descriptor instead.
 func (*ConfirmErasure) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{45}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConfirmErasure) GetNodeId() uint32 {
@@ -4424,7 +4547,7 @@ type StartMoves_Move struct {
 
 func (x *StartMoves_Move) Reset() {
 	*x = StartMoves_Move{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4559,7 @@ func (x *StartMoves_Move) String() string {
 func (*StartMoves_Move) ProtoMessage() {}
 
 func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[46]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4572,7 @@ func (x *StartMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoves_Move.ProtoReflect.Descriptor instead.
 func (*StartMoves_Move) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *StartMoves_Move) GetLogId() uint64 {
@@ -4484,7 +4607,7 @@ type RecoverGroups_LostNode struct {
 
 func (x *RecoverGroups_LostNode) Reset() {
 	*x = RecoverGroups_LostNode{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4619,7 @@ func (x *RecoverGroups_LostNode) String() string {
 func (*RecoverGroups_LostNode) ProtoMessage() {}
 
 func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[47]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4632,7 @@ func (x *RecoverGroups_LostNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostNode.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostNode) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *RecoverGroups_LostNode) GetId() uint32 {
@@ -4540,7 +4663,7 @@ type RecoverGroups_LostGroup struct {
 
 func (x *RecoverGroups_LostGroup) Reset() {
 	*x = RecoverGroups_LostGroup{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4675,7 @@ func (x *RecoverGroups_LostGroup) String() string {
 func (*RecoverGroups_LostGroup) ProtoMessage() {}
 
 func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[48]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4688,7 @@ func (x *RecoverGroups_LostGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroups_LostGroup.ProtoReflect.Descriptor instead.
 func (*RecoverGroups_LostGroup) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{25, 1}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26, 1}
 }
 
 func (x *RecoverGroups_LostGroup) GetId() uint32 {
@@ -4609,7 +4732,7 @@ type VerifyLogs_EndedLog struct {
 
 func (x *VerifyLogs_EndedLog) Reset() {
 	*x = VerifyLogs_EndedLog{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4744,7 @@ func (x *VerifyLogs_EndedLog) String() string {
 func (*VerifyLogs_EndedLog) ProtoMessage() {}
 
 func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[49]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4757,7 @@ func (x *VerifyLogs_EndedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyLogs_EndedLog.ProtoReflect.Descriptor instead.
 func (*VerifyLogs_EndedLog) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *VerifyLogs_EndedLog) GetId() uint64 {
@@ -4676,7 +4799,7 @@ type AdoptLogs_Adoption struct {
 
 func (x *AdoptLogs_Adoption) Reset() {
 	*x = AdoptLogs_Adoption{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4811,7 @@ func (x *AdoptLogs_Adoption) String() string {
 func (*AdoptLogs_Adoption) ProtoMessage() {}
 
 func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[50]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4824,7 @@ func (x *AdoptLogs_Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptLogs_Adoption.ProtoReflect.Descriptor instead.
 func (*AdoptLogs_Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *AdoptLogs_Adoption) GetCurrentLogId() uint64 {
@@ -4740,7 +4863,7 @@ type Erasures_Deletion struct {
 
 func (x *Erasures_Deletion) Reset() {
 	*x = Erasures_Deletion{}
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[51]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4752,7 +4875,7 @@ func (x *Erasures_Deletion) String() string {
 func (*Erasures_Deletion) ProtoMessage() {}
 
 func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[51]
+	mi := &file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4765,7 +4888,7 @@ func (x *Erasures_Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Deletion.ProtoReflect.Descriptor instead.
 func (*Erasures_Deletion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *Erasures_Deletion) GetTenantId() uint64 {
@@ -4890,13 +5013,14 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\"\xce\x01\n" +
+	"\aREMOVED\x10\x02\"\xf4\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10initial_replicas\x18\x02 \x03(\x04R\x0finitialReplicas\x12)\n" +
 	"\x10desired_replicas\x18\x03 \x03(\x04R\x0fdesiredReplicas\x12'\n" +
 	"\x0fmember_replicas\x18\x04 \x03(\x04R\x0ememberReplicas\x126\n" +
-	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\"\xc1\x01\n" +
+	"\brecovery\x18\x05 \x01(\v2\x1a.fairlog.metadata.RecoveryR\brecovery\x12$\n" +
+	"\x0efirst_boot_ids\x18\x06 \x03(\x04R\ffirstBootIds\"\xc1\x01\n" +
 	"\bRecovery\x12*\n" +
 	"\x11source_replica_id\x18\x01 \x01(\x04R\x0fsourceReplicaId\x12\x1d\n" +
 	"\n" +
@@ -4962,7 +5086,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ehash_tenant_id\x18\b \x01(\x04R\fhashTenantId\x12\x16\n" +
 	"\x06active\x18\t \x01(\bR\x06active\x12*\n" +
 	"\x11first_epoch_alias\x18\n" +
-	" \x01(\x04R\x0ffirstEpochAlias\"\xc2\x01\n" +
+	" \x01(\x04R\x0ffirstEpochAlias\"\xf8\x01\n" +
 	"\tMoveState\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +
@@ -4973,7 +5097,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\fkey_progress\x18\x04 \x01(\v2\x1d.fairlog.metadata.KeyProgressR\vkeyProgress\x12\x1e\n" +
 	"\n" +
 	"redirected\x18\x05 \x01(\bR\n" +
-	"redirected\"j\n" +
+	"redirected\x124\n" +
+	"\x16seal_forbidden_version\x18\x06 \x01(\x04R\x14sealForbiddenVersion\"j\n" +
 	"\vKeyProgress\x12\"\n" +
 	"\rtarget_log_id\x18\x01 \x01(\x04R\vtargetLogId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
@@ -4994,7 +5119,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12&\n" +
 	"\x0flost_fence_time\x18\x05 \x01(\x03R\rlostFenceTime\x12)\n" +
 	"\x10metadata_version\x18\x06 \x01(\x04R\x0fmetadataVersion\x12#\n" +
-	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xd5\x15\n" +
+	"\rneeds_segment\x18\a \x01(\bR\fneedsSegment\"\xa6\x16\n" +
 	"\aCommand\x12I\n" +
 	"\x0ecreate_tenants\x18\x01 \x01(\v2 .fairlog.v1.CreateTenantsRequestH\x00R\rcreateTenants\x12F\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x1f.fairlog.v1.UpdateTenantRequestH\x00R\fupdateTenant\x12F\n" +
@@ -5027,7 +5152,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x14report_unlisted_logs\x18= \x01(\v2$.fairlog.metadata.ReportUnlistedLogsH\x00R\x12reportUnlistedLogs\x12^\n" +
 	"\x16report_unlisted_groups\x18> \x01(\v2&.fairlog.metadata.ReportUnlistedGroupsH\x00R\x14reportUnlistedGroups\x12[\n" +
 	"\x15register_lost_tenants\x18? \x01(\v2%.fairlog.metadata.RegisterLostTenantsH\x00R\x13registerLostTenants\x12B\n" +
-	"\fadopt_epochs\x18@ \x01(\v2\x1d.fairlog.metadata.AdoptEpochsH\x00R\vadoptEpochs\x12E\n" +
+	"\fadopt_epochs\x18@ \x01(\v2\x1d.fairlog.metadata.AdoptEpochsH\x00R\vadoptEpochs\x12O\n" +
+	"\x11record_first_boot\x18A \x01(\v2!.fairlog.metadata.RecordFirstBootH\x00R\x0frecordFirstBoot\x12E\n" +
 	"\rstart_archive\x18( \x01(\v2\x1e.fairlog.metadata.StartArchiveH\x00R\fstartArchive\x12E\n" +
 	"\rstart_restore\x18) \x01(\v2\x1e.fairlog.metadata.StartRestoreH\x00R\fstartRestore\x12H\n" +
 	"\x0efinish_restore\x18* \x01(\v2\x1f.fairlog.metadata.FinishRestoreH\x00R\rfinishRestore\x12K\n" +
@@ -5048,7 +5174,11 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\aentropy\x18e \x01(\x06R\aentropy\x12!\n" +
 	"\fcatalog_time\x18f \x01(\x03R\vcatalogTime\x12,\n" +
 	"\x12store_commit_index\x18g \x01(\bR\x10storeCommitIndexB\v\n" +
-	"\toperation\"O\n" +
+	"\toperation\"K\n" +
+	"\x0fRecordFirstBoot\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1f\n" +
+	"\vreplica_ids\x18\x02 \x03(\x04R\n" +
+	"replicaIds\"O\n" +
 	"\fCompleteMove\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\"\n" +
 	"\rtarget_log_id\x18\x02 \x01(\x04R\vtargetLogId\"\x95\x01\n" +
@@ -5058,7 +5188,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x04Move\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xfe\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xd4\x02\n" +
 	"\n" +
 	"UpdateMove\x12\"\n" +
 	"\rtarget_log_id\x18\x01 \x01(\x04R\vtargetLogId\x12\x18\n" +
@@ -5067,7 +5197,10 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"limit_rate\x18\x04 \x01(\x04H\x00R\tlimitRate\x12B\n" +
 	"\fkey_progress\x18\x05 \x01(\v2\x1d.fairlog.metadata.KeyProgressH\x00R\vkeyProgress\x12)\n" +
-	"\x0fend_redirection\x18\x06 \x01(\bH\x00R\x0eendRedirectionB\b\n" +
+	"\x0fend_redirection\x18\x06 \x01(\bH\x00R\x0eendRedirection\x12!\n" +
+	"\vforbid_seal\x18\a \x01(\bH\x00R\n" +
+	"forbidSeal\x121\n" +
+	"\x13reverse_redirection\x18\b \x01(\x04H\x00R\x12reverseRedirectionB\b\n" +
 	"\x06change\"S\n" +
 	"\x11CompleteDeletions\x12\x1d\n" +
 	"\n" +
@@ -5243,7 +5376,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_rawDescGZIP() []byt
 }
 
 var file_internal_engine_metadata_metadatapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(Node_Lifecycle)(0),             // 0: fairlog.metadata.Node.Lifecycle
 	(*Cluster)(nil),                 // 1: fairlog.metadata.Cluster
@@ -5264,52 +5397,53 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_goTypes = []any{
 	(*DeletedName)(nil),             // 16: fairlog.metadata.DeletedName
 	(*LogEpoch)(nil),                // 17: fairlog.metadata.LogEpoch
 	(*Command)(nil),                 // 18: fairlog.metadata.Command
-	(*CompleteMove)(nil),            // 19: fairlog.metadata.CompleteMove
-	(*StartMoves)(nil),              // 20: fairlog.metadata.StartMoves
-	(*UpdateMove)(nil),              // 21: fairlog.metadata.UpdateMove
-	(*CompleteDeletions)(nil),       // 22: fairlog.metadata.CompleteDeletions
-	(*RegisterDisk)(nil),            // 23: fairlog.metadata.RegisterDisk
-	(*SettleGroup)(nil),             // 24: fairlog.metadata.SettleGroup
-	(*RaiseFormatVersion)(nil),      // 25: fairlog.metadata.RaiseFormatVersion
-	(*RecoverGroups)(nil),           // 26: fairlog.metadata.RecoverGroups
-	(*VerifyLogs)(nil),              // 27: fairlog.metadata.VerifyLogs
-	(*ReportUnlistedLogs)(nil),      // 28: fairlog.metadata.ReportUnlistedLogs
-	(*ReportUnlistedGroups)(nil),    // 29: fairlog.metadata.ReportUnlistedGroups
-	(*UnlistedGroup)(nil),           // 30: fairlog.metadata.UnlistedGroup
-	(*RegisterLostTenants)(nil),     // 31: fairlog.metadata.RegisterLostTenants
-	(*AdoptLogs)(nil),               // 32: fairlog.metadata.AdoptLogs
-	(*AdoptEpochs)(nil),             // 33: fairlog.metadata.AdoptEpochs
-	(*FinishRecovery)(nil),          // 34: fairlog.metadata.FinishRecovery
-	(*StartArchive)(nil),            // 35: fairlog.metadata.StartArchive
-	(*ArchiveLocation)(nil),         // 36: fairlog.metadata.ArchiveLocation
-	(*UpdateArchiveLocation)(nil),   // 37: fairlog.metadata.UpdateArchiveLocation
-	(*Origin)(nil),                  // 38: fairlog.metadata.Origin
-	(*LogState)(nil),                // 39: fairlog.metadata.LogState
-	(*IDRange)(nil),                 // 40: fairlog.metadata.IDRange
-	(*RestoreClusterState)(nil),     // 41: fairlog.metadata.RestoreClusterState
-	(*IDReservation)(nil),           // 42: fairlog.metadata.IDReservation
-	(*StartRestore)(nil),            // 43: fairlog.metadata.StartRestore
-	(*FinishRestore)(nil),           // 44: fairlog.metadata.FinishRestore
-	(*Erasures)(nil),                // 45: fairlog.metadata.Erasures
-	(*ConfirmErasure)(nil),          // 46: fairlog.metadata.ConfirmErasure
-	(*StartMoves_Move)(nil),         // 47: fairlog.metadata.StartMoves.Move
-	(*RecoverGroups_LostNode)(nil),  // 48: fairlog.metadata.RecoverGroups.LostNode
-	(*RecoverGroups_LostGroup)(nil), // 49: fairlog.metadata.RecoverGroups.LostGroup
-	(*VerifyLogs_EndedLog)(nil),     // 50: fairlog.metadata.VerifyLogs.EndedLog
-	(*AdoptLogs_Adoption)(nil),      // 51: fairlog.metadata.AdoptLogs.Adoption
-	(*Erasures_Deletion)(nil),       // 52: fairlog.metadata.Erasures.Deletion
-	(*v1.OmittedChange)(nil),        // 53: fairlog.v1.OmittedChange
-	(*v1.CreateTenantsRequest)(nil), // 54: fairlog.v1.CreateTenantsRequest
-	(*v1.UpdateTenantRequest)(nil),  // 55: fairlog.v1.UpdateTenantRequest
-	(*v1.DeleteTenantRequest)(nil),  // 56: fairlog.v1.DeleteTenantRequest
-	(*v1.MoveTenantRequest)(nil),    // 57: fairlog.v1.MoveTenantRequest
-	(*v1.AddNodeRequest)(nil),       // 58: fairlog.v1.AddNodeRequest
-	(*v1.NodeRequest)(nil),          // 59: fairlog.v1.NodeRequest
-	(*v1.AddGroupsRequest)(nil),     // 60: fairlog.v1.AddGroupsRequest
-	(*v1.RevokeTokenRequest)(nil),   // 61: fairlog.v1.RevokeTokenRequest
-	(*v1.UpdateClusterRequest)(nil), // 62: fairlog.v1.UpdateClusterRequest
-	(*v1.UpdateNodeRequest)(nil),    // 63: fairlog.v1.UpdateNodeRequest
-	(*v1.CancelMoveRequest)(nil),    // 64: fairlog.v1.CancelMoveRequest
+	(*RecordFirstBoot)(nil),         // 19: fairlog.metadata.RecordFirstBoot
+	(*CompleteMove)(nil),            // 20: fairlog.metadata.CompleteMove
+	(*StartMoves)(nil),              // 21: fairlog.metadata.StartMoves
+	(*UpdateMove)(nil),              // 22: fairlog.metadata.UpdateMove
+	(*CompleteDeletions)(nil),       // 23: fairlog.metadata.CompleteDeletions
+	(*RegisterDisk)(nil),            // 24: fairlog.metadata.RegisterDisk
+	(*SettleGroup)(nil),             // 25: fairlog.metadata.SettleGroup
+	(*RaiseFormatVersion)(nil),      // 26: fairlog.metadata.RaiseFormatVersion
+	(*RecoverGroups)(nil),           // 27: fairlog.metadata.RecoverGroups
+	(*VerifyLogs)(nil),              // 28: fairlog.metadata.VerifyLogs
+	(*ReportUnlistedLogs)(nil),      // 29: fairlog.metadata.ReportUnlistedLogs
+	(*ReportUnlistedGroups)(nil),    // 30: fairlog.metadata.ReportUnlistedGroups
+	(*UnlistedGroup)(nil),           // 31: fairlog.metadata.UnlistedGroup
+	(*RegisterLostTenants)(nil),     // 32: fairlog.metadata.RegisterLostTenants
+	(*AdoptLogs)(nil),               // 33: fairlog.metadata.AdoptLogs
+	(*AdoptEpochs)(nil),             // 34: fairlog.metadata.AdoptEpochs
+	(*FinishRecovery)(nil),          // 35: fairlog.metadata.FinishRecovery
+	(*StartArchive)(nil),            // 36: fairlog.metadata.StartArchive
+	(*ArchiveLocation)(nil),         // 37: fairlog.metadata.ArchiveLocation
+	(*UpdateArchiveLocation)(nil),   // 38: fairlog.metadata.UpdateArchiveLocation
+	(*Origin)(nil),                  // 39: fairlog.metadata.Origin
+	(*LogState)(nil),                // 40: fairlog.metadata.LogState
+	(*IDRange)(nil),                 // 41: fairlog.metadata.IDRange
+	(*RestoreClusterState)(nil),     // 42: fairlog.metadata.RestoreClusterState
+	(*IDReservation)(nil),           // 43: fairlog.metadata.IDReservation
+	(*StartRestore)(nil),            // 44: fairlog.metadata.StartRestore
+	(*FinishRestore)(nil),           // 45: fairlog.metadata.FinishRestore
+	(*Erasures)(nil),                // 46: fairlog.metadata.Erasures
+	(*ConfirmErasure)(nil),          // 47: fairlog.metadata.ConfirmErasure
+	(*StartMoves_Move)(nil),         // 48: fairlog.metadata.StartMoves.Move
+	(*RecoverGroups_LostNode)(nil),  // 49: fairlog.metadata.RecoverGroups.LostNode
+	(*RecoverGroups_LostGroup)(nil), // 50: fairlog.metadata.RecoverGroups.LostGroup
+	(*VerifyLogs_EndedLog)(nil),     // 51: fairlog.metadata.VerifyLogs.EndedLog
+	(*AdoptLogs_Adoption)(nil),      // 52: fairlog.metadata.AdoptLogs.Adoption
+	(*Erasures_Deletion)(nil),       // 53: fairlog.metadata.Erasures.Deletion
+	(*v1.OmittedChange)(nil),        // 54: fairlog.v1.OmittedChange
+	(*v1.CreateTenantsRequest)(nil), // 55: fairlog.v1.CreateTenantsRequest
+	(*v1.UpdateTenantRequest)(nil),  // 56: fairlog.v1.UpdateTenantRequest
+	(*v1.DeleteTenantRequest)(nil),  // 57: fairlog.v1.DeleteTenantRequest
+	(*v1.MoveTenantRequest)(nil),    // 58: fairlog.v1.MoveTenantRequest
+	(*v1.AddNodeRequest)(nil),       // 59: fairlog.v1.AddNodeRequest
+	(*v1.NodeRequest)(nil),          // 60: fairlog.v1.NodeRequest
+	(*v1.AddGroupsRequest)(nil),     // 61: fairlog.v1.AddGroupsRequest
+	(*v1.RevokeTokenRequest)(nil),   // 62: fairlog.v1.RevokeTokenRequest
+	(*v1.UpdateClusterRequest)(nil), // 63: fairlog.v1.UpdateClusterRequest
+	(*v1.UpdateNodeRequest)(nil),    // 64: fairlog.v1.UpdateNodeRequest
+	(*v1.CancelMoveRequest)(nil),    // 65: fairlog.v1.CancelMoveRequest
 }
 var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	6,  // 0: fairlog.metadata.Cluster.nodes:type_name -> fairlog.metadata.Node
@@ -5318,88 +5452,89 @@ var file_internal_engine_metadata_metadatapb_metadata_proto_depIdxs = []int32{
 	4,  // 3: fairlog.metadata.Cluster.issued_tokens:type_name -> fairlog.metadata.IssuedToken
 	15, // 4: fairlog.metadata.Cluster.tombstones:type_name -> fairlog.metadata.Tombstone
 	16, // 5: fairlog.metadata.Cluster.deleted_names:type_name -> fairlog.metadata.DeletedName
-	42, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
-	45, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
-	40, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
-	36, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
+	43, // 6: fairlog.metadata.Cluster.id_reservation:type_name -> fairlog.metadata.IDReservation
+	46, // 7: fairlog.metadata.Cluster.erasures:type_name -> fairlog.metadata.Erasures
+	41, // 8: fairlog.metadata.Cluster.skipped_ids:type_name -> fairlog.metadata.IDRange
+	37, // 9: fairlog.metadata.Cluster.archive_location:type_name -> fairlog.metadata.ArchiveLocation
 	5,  // 10: fairlog.metadata.Cluster.token_suspension:type_name -> fairlog.metadata.TokenSuspension
 	2,  // 11: fairlog.metadata.Cluster.key_states:type_name -> fairlog.metadata.KeyStates
-	53, // 12: fairlog.metadata.TokenSuspension.omitted_changes:type_name -> fairlog.v1.OmittedChange
+	54, // 12: fairlog.metadata.TokenSuspension.omitted_changes:type_name -> fairlog.v1.OmittedChange
 	0,  // 13: fairlog.metadata.Node.lifecycle:type_name -> fairlog.metadata.Node.Lifecycle
-	30, // 14: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
+	31, // 14: fairlog.metadata.Node.unlisted_groups:type_name -> fairlog.metadata.UnlistedGroup
 	8,  // 15: fairlog.metadata.Group.recovery:type_name -> fairlog.metadata.Recovery
 	9,  // 16: fairlog.metadata.Recovery.committed_ends:type_name -> fairlog.metadata.LogEnd
 	17, // 17: fairlog.metadata.Tenant.epochs:type_name -> fairlog.metadata.LogEpoch
 	11, // 18: fairlog.metadata.Tenant.log_search:type_name -> fairlog.metadata.LogSearch
-	38, // 19: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
+	39, // 19: fairlog.metadata.Tenant.origin:type_name -> fairlog.metadata.Origin
 	13, // 20: fairlog.metadata.Tenant.move:type_name -> fairlog.metadata.MoveState
 	12, // 21: fairlog.metadata.LogSearch.newest_log:type_name -> fairlog.metadata.FoundLog
 	14, // 22: fairlog.metadata.MoveState.key_progress:type_name -> fairlog.metadata.KeyProgress
-	54, // 23: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
-	55, // 24: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
-	56, // 25: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
-	57, // 26: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
-	19, // 27: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
-	58, // 28: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
-	59, // 29: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
-	59, // 30: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
-	23, // 31: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
-	24, // 32: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
-	60, // 33: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
-	61, // 34: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
-	22, // 35: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
-	25, // 36: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
-	62, // 37: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
-	63, // 38: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
-	26, // 39: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
-	34, // 40: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
-	32, // 41: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
-	27, // 42: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
-	28, // 43: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
-	29, // 44: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
-	31, // 45: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
-	33, // 46: fairlog.metadata.Command.adopt_epochs:type_name -> fairlog.metadata.AdoptEpochs
-	35, // 47: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
-	43, // 48: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
-	44, // 49: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
-	46, // 50: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
-	41, // 51: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
-	37, // 52: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
-	64, // 53: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
-	20, // 54: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
-	21, // 55: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
-	4,  // 56: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
-	3,  // 57: fairlog.metadata.Command.activate_key:type_name -> fairlog.metadata.ChangeKey
-	3,  // 58: fairlog.metadata.Command.retire_key:type_name -> fairlog.metadata.ChangeKey
-	47, // 59: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
-	14, // 60: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
-	48, // 61: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
-	49, // 62: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
-	5,  // 63: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	12, // 64: fairlog.metadata.RecoverGroups.move_targets:type_name -> fairlog.metadata.FoundLog
-	50, // 65: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
-	12, // 66: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
-	30, // 67: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
-	12, // 68: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
-	51, // 69: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
-	10, // 70: fairlog.metadata.AdoptEpochs.entries:type_name -> fairlog.metadata.Tenant
-	12, // 71: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
-	36, // 72: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
-	36, // 73: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
-	10, // 74: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
-	39, // 75: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
-	16, // 76: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
-	5,  // 77: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
-	10, // 78: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
-	52, // 79: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
-	52, // 80: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
-	46, // 81: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
-	9,  // 82: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	55, // 23: fairlog.metadata.Command.create_tenants:type_name -> fairlog.v1.CreateTenantsRequest
+	56, // 24: fairlog.metadata.Command.update_tenant:type_name -> fairlog.v1.UpdateTenantRequest
+	57, // 25: fairlog.metadata.Command.delete_tenant:type_name -> fairlog.v1.DeleteTenantRequest
+	58, // 26: fairlog.metadata.Command.move_tenant:type_name -> fairlog.v1.MoveTenantRequest
+	20, // 27: fairlog.metadata.Command.complete_move:type_name -> fairlog.metadata.CompleteMove
+	59, // 28: fairlog.metadata.Command.add_node:type_name -> fairlog.v1.AddNodeRequest
+	60, // 29: fairlog.metadata.Command.drain_node:type_name -> fairlog.v1.NodeRequest
+	60, // 30: fairlog.metadata.Command.remove_node:type_name -> fairlog.v1.NodeRequest
+	24, // 31: fairlog.metadata.Command.register_disk:type_name -> fairlog.metadata.RegisterDisk
+	25, // 32: fairlog.metadata.Command.settle_group:type_name -> fairlog.metadata.SettleGroup
+	61, // 33: fairlog.metadata.Command.add_groups:type_name -> fairlog.v1.AddGroupsRequest
+	62, // 34: fairlog.metadata.Command.revoke_token:type_name -> fairlog.v1.RevokeTokenRequest
+	23, // 35: fairlog.metadata.Command.complete_deletions:type_name -> fairlog.metadata.CompleteDeletions
+	26, // 36: fairlog.metadata.Command.raise_format_version:type_name -> fairlog.metadata.RaiseFormatVersion
+	63, // 37: fairlog.metadata.Command.update_cluster:type_name -> fairlog.v1.UpdateClusterRequest
+	64, // 38: fairlog.metadata.Command.update_node:type_name -> fairlog.v1.UpdateNodeRequest
+	27, // 39: fairlog.metadata.Command.recover_groups:type_name -> fairlog.metadata.RecoverGroups
+	35, // 40: fairlog.metadata.Command.finish_recovery:type_name -> fairlog.metadata.FinishRecovery
+	33, // 41: fairlog.metadata.Command.adopt_logs:type_name -> fairlog.metadata.AdoptLogs
+	28, // 42: fairlog.metadata.Command.verify_logs:type_name -> fairlog.metadata.VerifyLogs
+	29, // 43: fairlog.metadata.Command.report_unlisted_logs:type_name -> fairlog.metadata.ReportUnlistedLogs
+	30, // 44: fairlog.metadata.Command.report_unlisted_groups:type_name -> fairlog.metadata.ReportUnlistedGroups
+	32, // 45: fairlog.metadata.Command.register_lost_tenants:type_name -> fairlog.metadata.RegisterLostTenants
+	34, // 46: fairlog.metadata.Command.adopt_epochs:type_name -> fairlog.metadata.AdoptEpochs
+	19, // 47: fairlog.metadata.Command.record_first_boot:type_name -> fairlog.metadata.RecordFirstBoot
+	36, // 48: fairlog.metadata.Command.start_archive:type_name -> fairlog.metadata.StartArchive
+	44, // 49: fairlog.metadata.Command.start_restore:type_name -> fairlog.metadata.StartRestore
+	45, // 50: fairlog.metadata.Command.finish_restore:type_name -> fairlog.metadata.FinishRestore
+	47, // 51: fairlog.metadata.Command.confirm_erasure:type_name -> fairlog.metadata.ConfirmErasure
+	42, // 52: fairlog.metadata.Command.restore_cluster_state:type_name -> fairlog.metadata.RestoreClusterState
+	38, // 53: fairlog.metadata.Command.update_archive_location:type_name -> fairlog.metadata.UpdateArchiveLocation
+	65, // 54: fairlog.metadata.Command.cancel_move:type_name -> fairlog.v1.CancelMoveRequest
+	21, // 55: fairlog.metadata.Command.start_moves:type_name -> fairlog.metadata.StartMoves
+	22, // 56: fairlog.metadata.Command.update_move:type_name -> fairlog.metadata.UpdateMove
+	4,  // 57: fairlog.metadata.Command.record_token:type_name -> fairlog.metadata.IssuedToken
+	3,  // 58: fairlog.metadata.Command.activate_key:type_name -> fairlog.metadata.ChangeKey
+	3,  // 59: fairlog.metadata.Command.retire_key:type_name -> fairlog.metadata.ChangeKey
+	48, // 60: fairlog.metadata.StartMoves.moves:type_name -> fairlog.metadata.StartMoves.Move
+	14, // 61: fairlog.metadata.UpdateMove.key_progress:type_name -> fairlog.metadata.KeyProgress
+	49, // 62: fairlog.metadata.RecoverGroups.lost_nodes:type_name -> fairlog.metadata.RecoverGroups.LostNode
+	50, // 63: fairlog.metadata.RecoverGroups.groups:type_name -> fairlog.metadata.RecoverGroups.LostGroup
+	5,  // 64: fairlog.metadata.RecoverGroups.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	12, // 65: fairlog.metadata.RecoverGroups.move_targets:type_name -> fairlog.metadata.FoundLog
+	51, // 66: fairlog.metadata.VerifyLogs.ended_logs:type_name -> fairlog.metadata.VerifyLogs.EndedLog
+	12, // 67: fairlog.metadata.ReportUnlistedLogs.logs:type_name -> fairlog.metadata.FoundLog
+	31, // 68: fairlog.metadata.ReportUnlistedGroups.groups:type_name -> fairlog.metadata.UnlistedGroup
+	12, // 69: fairlog.metadata.RegisterLostTenants.logs:type_name -> fairlog.metadata.FoundLog
+	52, // 70: fairlog.metadata.AdoptLogs.adoptions:type_name -> fairlog.metadata.AdoptLogs.Adoption
+	10, // 71: fairlog.metadata.AdoptEpochs.entries:type_name -> fairlog.metadata.Tenant
+	12, // 72: fairlog.metadata.FinishRecovery.lost_tenant_logs:type_name -> fairlog.metadata.FoundLog
+	37, // 73: fairlog.metadata.StartArchive.location:type_name -> fairlog.metadata.ArchiveLocation
+	37, // 74: fairlog.metadata.ArchiveLocation.previous:type_name -> fairlog.metadata.ArchiveLocation
+	10, // 75: fairlog.metadata.Origin.settings:type_name -> fairlog.metadata.Tenant
+	40, // 76: fairlog.metadata.Origin.log:type_name -> fairlog.metadata.LogState
+	16, // 77: fairlog.metadata.RestoreClusterState.deleted_names:type_name -> fairlog.metadata.DeletedName
+	5,  // 78: fairlog.metadata.RestoreClusterState.token_suspension:type_name -> fairlog.metadata.TokenSuspension
+	10, // 79: fairlog.metadata.StartRestore.tenant:type_name -> fairlog.metadata.Tenant
+	53, // 80: fairlog.metadata.Erasures.completed:type_name -> fairlog.metadata.Erasures.Deletion
+	53, // 81: fairlog.metadata.Erasures.pending:type_name -> fairlog.metadata.Erasures.Deletion
+	47, // 82: fairlog.metadata.Erasures.confirmations:type_name -> fairlog.metadata.ConfirmErasure
+	9,  // 83: fairlog.metadata.RecoverGroups.LostGroup.committed_ends:type_name -> fairlog.metadata.LogEnd
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_metadata_metadatapb_metadata_proto_init() }
@@ -5433,6 +5568,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_ReportUnlistedGroups)(nil),
 		(*Command_RegisterLostTenants)(nil),
 		(*Command_AdoptEpochs)(nil),
+		(*Command_RecordFirstBoot)(nil),
 		(*Command_StartArchive)(nil),
 		(*Command_StartRestore)(nil),
 		(*Command_FinishRestore)(nil),
@@ -5446,12 +5582,14 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 		(*Command_ActivateKey)(nil),
 		(*Command_RetireKey)(nil),
 	}
-	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_engine_metadata_metadatapb_metadata_proto_msgTypes[21].OneofWrappers = []any{
 		(*UpdateMove_Commit)(nil),
 		(*UpdateMove_Cancel)(nil),
 		(*UpdateMove_LimitRate)(nil),
 		(*UpdateMove_KeyProgress)(nil),
 		(*UpdateMove_EndRedirection)(nil),
+		(*UpdateMove_ForbidSeal)(nil),
+		(*UpdateMove_ReverseRedirection)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5459,7 +5597,7 @@ func file_internal_engine_metadata_metadatapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc), len(file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
