@@ -13,6 +13,8 @@ For a tenant that has had a recovery, the leader now accepts a lower position, g
 
 Letting the trim command lower the position was rejected: the offset index has never held a log whose positions decrease, and replicas that catch up would have to handle it too.
 
+The simulator of 77f9a9b wrote four such buckets: with packs, with segments, with a trim beyond the archive, and with a later trim. `fairlog restore` of the first failed before the change, and all four were restored to their end offsets after it.
+
 **Cost.** One lookup in the offset index for each restored tenant that has had a recovery and a trim.
 
 **Tests.** `TestSkipKeepsItsBoundaryAcrossARestart`, `TestRestoreLogAcceptsARecoveredLogThatContinuesAtByte0`.
