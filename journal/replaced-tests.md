@@ -910,6 +910,9 @@ No other model has checked these yet.
 | `TestRecoveryKeepsTheCopiedFloorsOfALogThatHasSkippedAppends`, and the expected failure beside it, in `keyindex` | Deleted with the exception that they tested. `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` is now a script, which also requires the versions of the skipped records |
 | The scripts that freed the source of a move by low space | They fill the disk, because [a node that is low on space keeps its zone's copy](bugs/recovery-after-move-loses-whole-log.md#sources-that-are-low-on-space). Their assertions are unchanged, and two gained a case with low space |
 | `TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks` | It waits for the offer instead of the copy, which a full disk does not start, and for a checkpoint before the restart |
+| The expected failure `TestLateRefutationOfAnEarlierBootDoubtsNoNewReplica` | It asked the continuity mark, which the fix does not change. `TestReplicaOfAnAddedGroupStartsWithoutAnswersOnlyInItsFirstBoot` has the same refutations, and requires the start |
+| The expected failure `TestUnsealedSourceWritesWithoutAQuorumOfItsTarget` | An assertion after 3 s instead of 10. The move must end too |
+| `TestStatusReportsARedirectionWithoutASeal` | The metadata group loses its quorum too, because the redirection would otherwise end before it is a problem |
 
 ## Rare failures in repeated runs
 
