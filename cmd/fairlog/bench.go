@@ -66,6 +66,7 @@ if the verification and every expect key hold. docs/benchmarking.md describes wo
 			if options.External == nil && os.Getenv("GOMAXPROCS") == "" {
 				// Idle Go schedulers spin, on cores that the nodes need.
 				runtime.GOMAXPROCS(max(min(runtime.GOMAXPROCS(0), 4), runtime.GOMAXPROCS(0)*3/8/w.Generators))
+				options.Local.ClientCoreCount = bench.CountReservedCores(w, runtime.GOMAXPROCS(0))
 			}
 			if err := cmp.Or(options.Validate(w), outputs.checkDirectories()); err != nil {
 				return newUsageError("%w", err)

@@ -17,6 +17,24 @@ const (
 	connectConcurrency = 8
 )
 
+// CountReservedCores returns how many of its processorCount cores a generator of w keeps from local nodes. A sender's appends
+// take about one core. Where those are most of its cores, threads would otherwise wait for the kernel's time slices.
+// See journal/append-cost.md.
+func CountReservedCores(w *workload.Workload, processorCount int) int {
+	var senderCount float64
+	for _, p := range w.Populations {
+		if p.Tokens == workload.TokensPerTenant {
+			senderCount += p.Rate / maxFanOutRate
+		} else {
+			senderCount += p.Rate / maxSenderRate
+		}
+	}
+	if 2*senderCount <= float64(processorCount*w.Generators) {
+		return 0
+	}
+	return processorCount * w.Generators
+}
+
 // clientFactory returns a client that is ready for those tenants. With per-tenant tokens, there is exactly one.
 type clientFactory func(ctx context.Context, tenantNames []string, p *workload.Population) (logClient, error)
 

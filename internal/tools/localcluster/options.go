@@ -43,6 +43,8 @@ type Options struct {
 	NodeWrapper string
 	// NodeCoreCount pins each node to that many cores of its own, with taskset. Default: no pinning.
 	NodeCoreCount int
+	// ClientCoreCount is the part of the cores that the caller keeps busy. Unpinned nodes divide the others.
+	ClientCoreCount int
 	// Admission is the nodes' --admission.
 	Admission string
 	// ArchiveURL is the nodes' --archive-url.

@@ -125,11 +125,18 @@ func (c *Cluster) makeCommandLocked(nodeSpec metadata.NodeSpec) []string {
 // hostCoreCount is read before a load generator in this process lowers its own GOMAXPROCS.
 var hostCoreCount = runtime.GOMAXPROCS(0)
 
-// getNodeProcessorCount returns the GOMAXPROCS of each of nodeCount nodes that share coreCount cores.
+// makeProcessorEnvironment returns the GOMAXPROCS and the shards of each of nodeCount nodes that share coreCount cores with a client.
 // With every core for every node, idle Go schedulers spin and one node's garbage collector delays the others.
 // With fewer than 8, a checkpoint's jobs and a collection together delay the event loop.
-func getNodeProcessorCount(coreCount, nodeCount int) int {
-	return min(coreCount, max(8, (coreCount+nodeCount-1)/nodeCount))
+func makeProcessorEnvironment(coreCount, clientCoreCount, nodeCount int) []string {
+	sharedCoreCount := max(coreCount-clientCoreCount, 0)
+	processorCount := min(coreCount, max(8, (sharedCoreCount+nodeCount-1)/nodeCount))
+	environment := []string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}
+	// The node would take processorCount for cores of its own.
+	if ownCoreCount := sharedCoreCount / nodeCount; ownCoreCount+1 < processorCount && os.Getenv("FAIRLOG_SHARDS") == "" {
+		environment = append(environment, "FAIRLOG_SHARDS="+strconv.Itoa(placement.ComputeShardCount(ownCoreCount, math.MaxUint64)))
+	}
+	return environment
 }
 
 // Restart starts a node that is down. It does not wait until the node is ready.
@@ -161,12 +168,7 @@ func (c *Cluster) Restart(nodeID uint32) error {
 	// No load balancer checks these nodes. Unlike a flag, the variable is ignored by releases without the setting.
 	command.Env = append(os.Environ(), "FAIRLOG_SHUTDOWN_DELAY=0s")
 	if os.Getenv("GOMAXPROCS") == "" && c.options.NodeCoreCount == 0 {
-		processorCount := getNodeProcessorCount(hostCoreCount, len(c.nodes))
-		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(processorCount))
-		// The node would take processorCount for cores of its own.
-		if ownCoreCount := hostCoreCount / len(c.nodes); ownCoreCount+1 < processorCount && os.Getenv("FAIRLOG_SHARDS") == "" {
-			command.Env = append(command.Env, "FAIRLOG_SHARDS="+strconv.Itoa(placement.ComputeShardCount(ownCoreCount, math.MaxUint64)))
-		}
+		command.Env = append(command.Env, makeProcessorEnvironment(hostCoreCount, c.options.ClientCoreCount, len(c.nodes))...)
 	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %d: %w", nodeID, err)
