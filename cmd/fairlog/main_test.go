@@ -59,7 +59,13 @@ func startMockCluster(t *testing.T, options mocknode.Options) (*mocknode.Node, *
 func (r *commandRunner) newProcess(commandLine string) *exec.Cmd {
 	executable, err := os.Executable()
 	r.requireNoError(err)
-	process := exec.CommandContext(r.newContext(), executable, strings.Fields(commandLine)...)
+	timeout := time.Minute
+	if strings.HasPrefix(commandLine, "check ") || strings.HasPrefix(commandLine, "bench ") {
+		timeout = 3 * time.Minute // They start a cluster and run a load, and then have their own timeouts of up to a minute.
+	}
+	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
+	r.t.Cleanup(cancel)
+	process := exec.CommandContext(ctx, executable, strings.Fields(commandLine)...)
 	process.Dir, process.Env = r.directory, r.environment
 	return process
 }

@@ -89,6 +89,7 @@ func TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost(t *testing.T) {
 	cluster, runner := startFaultyCluster(t, localcluster.Options{GroupCount: 1})
 	runner.checkCommand("tenant create payments", "", 0, "")
 	runner.checkNodeCommand("group transfer-leader 1 1", 0, "")
+	runner.transferOtherGroups(cluster, 1, 1)
 	connection, err := client.New(t.Context(), client.Config{Endpoints: cluster.GetEndpoints(), Token: cluster.GetAdminToken()})
 	runner.requireNoError(err)
 	defer func() { _ = connection.Close() }()

@@ -36,6 +36,8 @@ export class LocalCluster {
     const command = ["dev", "--data-dir", directory, "--base-port", "0", ...flags];
     const child = spawn("fairlog", command, { stdio: ["ignore", "ignore", "inherit"] });
     process.on("exit", () => child.kill());
+    // The test runner sends SIGTERM at a timeout, and would then wait for the stderr of an orphaned cluster.
+    process.on("SIGTERM", () => process.exit(1));
     while (!existsSync(join(directory, "cluster.json"))) {
       if (child.exitCode !== null) throw new Error(`fairlog ${command.join(" ")} has exited with ${child.exitCode}`);
       await sleep(50);
