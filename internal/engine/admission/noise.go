@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // pathNoise detects the delay of a path that no tenant causes. While that alone breaks the latency target, holding the
 // load that the path has been carrying protects nobody, and only turns the delay into a backlog. See journal/noisy-paths.md.
@@ -31,11 +34,15 @@ func (p *path) detectStall(t timing, now, proposedAt time.Duration) {
 	}
 }
 
-// detectSecondSlowReplica follows a commit that a slow disk has completed. If the leader's own disk is timely, the
-// load has not caused that: the third replica is slower still.
+// detectSecondSlowReplica follows a commit that a slow disk has completed. If another replica is timely under the same
+// load, that load has not caused the delay.
 func (g *Group) detectSecondSlowReplica(now time.Duration) {
-	s, leader, noise := g.scheduler, g.members[0], &g.path.noise
-	if !leader.Window.Slow && g.GetLag(now, leader.DurableIndex) <= s.latencyTarget && noise.lastDelay > s.getTime(minInterruptionTime) {
+	s, noise := g.scheduler, &g.path.noise
+	isTimely := func(member Member) bool {
+		delay, _ := member.Window.GetDelays()
+		return max(delay, g.GetLag(now, member.DurableIndex)) <= s.latencyTarget
+	}
+	if noise.lastDelay > s.getTime(minInterruptionTime) && slices.ContainsFunc(g.members, isTimely) {
 		noise.endTime = now + 2*maxNoiseTime
 	}
 }

@@ -42,6 +42,16 @@ func TestPayersAloneOnNoisyMachinesAreAsFastAsWithoutAdmission(t *testing.T) {
 	})
 }
 
+// The stall at the start of the fault makes the path noisy for only 10 s.
+func TestPayersAreNotRefusedByALeaderWithTheSecondSlowDisk(t *testing.T) {
+	t.Parallel()
+	c := newNoisyCluster(*seed, admission.Fair, machineNoise{hasSlowZone: true})
+	c.rampPayments()
+	c.nodes[2].flushLatency, c.nodes[2].isSlow = 150*time.Millisecond, true
+	c.runFor(18 * time.Second)
+	c.payments.expectLatency(t, admission.MaxQueueTime/2)
+}
+
 func TestFloodsAddLittleDelayToAPathThatPayersLoad(t *testing.T) {
 	runCases(t, map[string]machineNoise{"stalls": stallNoise, "steal time": stealNoise, "slowdowns": slowdownNoise}, func(t *testing.T, noise machineNoise) {
 		run := func(neighbors ...load) noisyResult {
