@@ -45,11 +45,16 @@ func TestPayersAloneOnNoisyMachinesAreAsFastAsWithoutAdmission(t *testing.T) {
 // The stall at the start of the fault makes the path noisy for only 10 s.
 func TestPayersAreNotRefusedByALeaderWithTheSecondSlowDisk(t *testing.T) {
 	t.Parallel()
-	c := newNoisyCluster(*seed, admission.Fair, machineNoise{hasSlowZone: true})
-	c.rampPayments()
-	c.nodes[2].flushLatency, c.nodes[2].isSlow = 150*time.Millisecond, true
-	c.runFor(18 * time.Second)
-	c.payments.expectLatency(t, admission.MaxQueueTime/2)
+	run := func(policy admission.Policy) *population {
+		c := newNoisyCluster(*seed, policy, machineNoise{hasSlowZone: true})
+		c.rampPayments()
+		c.nodes[2].flushLatency, c.nodes[2].isSlow = 150*time.Millisecond, true
+		c.runFor(18 * time.Second)
+		return c.payments
+	}
+	reference := run(admission.None).getWorstP99()
+	t.Logf("worst p99 without admission = %v", reference)
+	run(admission.Fair).expectLatency(t, reference*21/20)
 }
 
 func TestFloodsAddLittleDelayToAPathThatPayersLoad(t *testing.T) {
