@@ -18,13 +18,21 @@ const (
 	// Spare bytes may also add noiseFactor times the link's noise, which is averaged over noiseRoundCount rounds.
 	noiseFactor     = 3
 	noiseRoundCount = 8
+	// The usual excess and its deviation are means over usualRoundCount rounds. A delay within deviationFactor deviations is usual.
+	usualRoundCount = 64
+	deviationFactor = 4
+	// maxSlowStartFraction is the growth in a round without a queue on a path whose round trip exceeds the allowed queue.
+	maxSlowStartFraction = 0.5
 	// The path itself may have become longer, so that allowance moves into the baseline with the time constant noiseMemory.
 	// The next shorter delay undoes that.
 	noiseMemory = 10 * time.Second
 	// A full window would keep a queue of that allowance after the noise has ended. While the noise exceeds
-	// minNoiseFraction of the latency target, one round in each noiseProbePeriod therefore has the minimum window.
-	noiseProbePeriod = 500 * time.Millisecond
-	minNoiseFraction = 0.01
+	// minNoiseFraction of the latency target, one round in each noiseProbePeriod, and at most one of noiseProbeRoundTrips
+	// round trips, therefore has the minimum window.
+	noiseProbePeriod     = 500 * time.Millisecond
+	minNoiseFraction     = 0.01
+	noiseProbeRoundTrips = 40
+	meanDelayPingCount   = 16
 )
 
 // LinkWindow limits the spare bytes that are in the network to one peer. Spare bytes are pages, and entries for which no
@@ -36,10 +44,14 @@ type LinkWindow struct {
 	inFlightBytes int // Sent, and not followed by an answered ping.
 	unpingedBytes int // Sent after the last ping.
 	baseline      time.Duration
+	meanDelay     time.Duration // Of about the last meanDelayPingCount pings.
 	// noise is the mean delay above the limit in rounds with next to no spare bytes. A smaller window cannot lower it.
 	noise           time.Duration
 	noiseMeasuredAt time.Duration
-	suspendedBytes  int // The sizeBytes before a round that probes the noise, or 0.
+	// usualExcess is the mean delay above the baseline in rounds without spare bytes, so it outlasts a catch-up and the outage before it. On a link
+	// with jitter, most delays are far above the baseline, and would cut the window faster than it grows.
+	usualExcess, usualDeviation time.Duration
+	suspendedBytes              int // The sizeBytes before a round that probes the noise, or 0.
 
 	quorumBytes int // Sent outside the window since the last queue probe began.
 
@@ -53,6 +65,9 @@ type LinkWindow struct {
 
 // GetFreeBytes returns how many more spare bytes may be sent. It can be negative.
 func (w *LinkWindow) GetFreeBytes() int { return w.sizeBytes - w.inFlightBytes }
+
+// GetRoundTrip returns the recent mean time from sending bytes until the peer has confirmed their arrival.
+func (w *LinkWindow) GetRoundTrip() time.Duration { return w.meanDelay }
 
 // AddSentBytes counts spare bytes that have been passed to SendMessage.
 func (w *LinkWindow) AddSentBytes(sentBytes int) {
@@ -79,6 +94,7 @@ func (w *LinkWindow) needsPing() bool {
 func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 	delay := max(now-sentAt, 1)
 	w.baseline = min(cmp.Or(w.baseline, delay), delay)
+	w.meanDelay += (min(delay, w.baseline+congestionFactor*latencyTarget) - w.meanDelay) / meanDelayPingCount
 	w.roundDelay = min(cmp.Or(w.roundDelay, delay), delay)
 	w.roundPeakDelay = max(w.roundPeakDelay, delay)
 	if sentAt < w.roundStart+latencyTarget {
@@ -91,10 +107,14 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 		w.noise += (min(max(w.roundDelay-quietLimit, 0), latencyTarget) - w.noise) / noiseRoundCount
 		w.noiseMeasuredAt = now
 	}
-	delayLimit := float64(quietLimit + noiseFactor*w.noise)
+	if w.roundPeakBytes == 0 {
+		w.updateUsualExcess(latencyTarget)
+	}
+	delayLimit := float64(quietLimit + max(noiseFactor*w.noise, w.usualExcess+deviationFactor*w.usualDeviation))
 	ratio := delayLimit / float64(w.roundDelay)
 	if ratio >= 1 {
-		ratio = max(delayLimit/float64(w.roundPeakDelay), 1) + minGrowthFraction
+		headroom := (delayLimit - float64(w.roundPeakDelay)) / (delayLimit - float64(w.baseline))
+		ratio = max(delayLimit/float64(w.roundPeakDelay), 1+maxSlowStartFraction*headroom, 1) + minGrowthFraction
 	}
 	desiredBytes := int(float64(min(w.roundPeakBytes, w.sizeBytes)) * min(ratio, 2))
 	if ratio >= 1 || w.roundPeakBytes < minLinkWindowBytes {
@@ -103,10 +123,19 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 		w.sizeBytes = max(desiredBytes, minLinkWindowBytes)
 	}
 	w.sizeBytes, w.suspendedBytes = max(w.sizeBytes, w.suspendedBytes), 0
-	if float64(w.noise) > minNoiseFraction*float64(latencyTarget) && now-w.noiseMeasuredAt >= noiseProbePeriod {
+	if float64(w.noise) > minNoiseFraction*float64(latencyTarget) && now-w.noiseMeasuredAt >= max(noiseProbePeriod, noiseProbeRoundTrips*w.baseline) {
 		w.sizeBytes, w.suspendedBytes = minLinkWindowBytes, w.sizeBytes
 	}
 	w.roundStart, w.roundDelay, w.roundPeakDelay, w.roundPeakBytes = now, 0, 0, w.inFlightBytes
+}
+
+// updateUsualExcess ignores a round of a congested link or an outage.
+func (w *LinkWindow) updateUsualExcess(latencyTarget time.Duration) {
+	if excess := w.roundDelay - w.baseline; excess <= congestionFactor*latencyTarget {
+		change := min(excess, latencyTarget) - w.usualExcess
+		w.usualExcess += change / usualRoundCount
+		w.usualDeviation += (change.Abs() - w.usualDeviation) / usualRoundCount
+	}
 }
 
 // ConfirmSpareBytes sends the pings that follow spare bytes, and probes each busy link. It is called after FlushOutboxes.

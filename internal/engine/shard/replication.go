@@ -52,6 +52,16 @@ func getFreeWindowBytes(p *peers.Peer) int {
 	return p.DivideBudget(int(max(p.Status.SendWindowBytes, minCatchUpBytes))) - p.InFlightBytes
 }
 
+// getCatchUpWindowBytes returns the shard's catch-up payload that may be in flight to a healthy disk. What the network
+// holds is in no disk queue, and twice that lets the rate grow.
+func (s *Shard) getCatchUpWindowBytes(p *peers.Peer) int {
+	networkBytes := 0
+	if m := s.catchUpMeters[p.ID]; m != nil {
+		networkBytes = int(m.sentRate.Get(s.loop.Now()) * p.Link.GetRoundTrip().Seconds())
+	}
+	return max(p.DivideBudget(minCatchUpBytes), 2*p.Window.GetSize()) + p.DivideBudget(2*networkBytes)
+}
+
 // sendEntries sends each follower what its disk's send window allows, and one that no commit waits for also only
 // what its link window allows. What does not fit stays an index range,
 // and is read from the WAL later, so memory does not depend on the lag.
@@ -79,7 +89,7 @@ func (s *Shard) sendEntries() {
 		isCatchUp := !follower.IsLive()
 		isUrgent := isCatchUp && g.NeedsCatchUpForQuorum()
 		if isCatchUp && (!p.Status.Slow || follower.IsReceivingOutOfOrder()) && !isUrgent {
-			budgetBytes = min(budgetBytes, max(p.DivideBudget(minCatchUpBytes), 2*p.Window.GetSize())-p.CatchUpBytes)
+			budgetBytes = min(budgetBytes, s.getCatchUpWindowBytes(p)-p.CatchUpBytes)
 		}
 		if isCatchUp && !isUrgent {
 			budgetBytes = min(budgetBytes, batchBudgetBytes)
