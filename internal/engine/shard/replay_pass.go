@@ -123,7 +123,8 @@ func selectReplays(replays []replay, cacheStart uint64) (selected []replay, isSh
 	if urgent == nil {
 		return replays, false
 	}
-	partBytes := (cacheStart - min(findStartPosition(urgent), cacheStart)) / uint64(len(urgent))
+	onDisk := filterReplays(urgent, func(r replay) bool { return r.position != noPosition })
+	partBytes := (cacheStart - min(findStartPosition(urgent), cacheStart)) / uint64(len(onDisk))
 	if short := filterReplays(urgent, func(r replay) bool { return r.estimateSoloCost() < partBytes }); short != nil {
 		return short, true
 	}
