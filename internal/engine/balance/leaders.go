@@ -45,6 +45,8 @@ type Group struct {
 	Successors []Successor
 	IsLeaving  bool
 	Load       uint64
+	// IsSendingSnapshot keeps the group from a transfer for load, whose successor would offer another snapshot.
+	IsSendingSnapshot bool
 }
 
 // View is what one node knows at one time. Its groups point to its nodes.
@@ -244,7 +246,7 @@ func (l *Leaders) isSuitable(view *View, group Group, s Successor) bool {
 }
 
 func (l *Leaders) canTakeLoad(view *View, group Group, s Successor) bool {
-	return s.IsStable && l.isSuitable(view, group, s)
+	return s.IsStable && !group.IsSendingSnapshot && l.isSuitable(view, group, s)
 }
 
 // planByLoad plans transfers if the last call found some too. A burst therefore moves nothing, and the loads of

@@ -287,3 +287,14 @@ func TestOnlyAStallExcludesANodeThatEveryCommitNeeds(t *testing.T) {
 		t.Fatal("IsExcluded = false after a stall, expected true")
 	}
 }
+
+func TestGroupThatSendsASnapshotIsNotTransferredForLoad(t *testing.T) {
+	for sendingIndex, expected := range []Transfer{{2, 2, CauseLoad}, {1, 2, CauseLoad}} {
+		c := newCell()
+		c.removeLeadershipsOfB()
+		c.view.Groups[sendingIndex].IsSendingSnapshot = true
+		if actual := c.waitForTransfer(5 * time.Second); actual != expected {
+			t.Errorf("transfer = %+v, expected %+v", actual, expected)
+		}
+	}
+}

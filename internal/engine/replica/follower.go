@@ -198,6 +198,8 @@ func (r *Replica) recordResponse(message *Message) bool {
 }
 
 func (r *Replica) handleAcknowledgment(follower *Follower, index uint64) {
+	// An earlier leader's snapshot, and the buffered entries after it, can have brought the follower within the log.
+	hasReachedLog := follower.state == awaitingSnapshot && follower.nextIndex <= r.log.baseIndex && index >= r.log.baseIndex
 	if index > follower.matchIndex {
 		if follower.IsLive() {
 			r.host.HandleProgress(follower.ID, follower.matchIndex, index)
@@ -208,7 +210,7 @@ func (r *Replica) handleAcknowledgment(follower *Follower, index uint64) {
 		}
 	}
 	probeSucceeded := follower.state == probing && index+1 == follower.nextIndex
-	snapshotEnded := follower.snapshot != nil && index >= follower.snapshot.Index
+	snapshotEnded := hasReachedLog || follower.snapshot != nil && index >= follower.snapshot.Index
 	if probeSucceeded || snapshotEnded {
 		follower.changeState(streaming)
 		follower.nextIndex, follower.hasUsedSnapshot = follower.matchIndex+1, follower.hasUsedSnapshot || snapshotEnded

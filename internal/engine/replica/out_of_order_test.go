@@ -150,6 +150,26 @@ func TestLostOutOfOrderEntriesLeaveTheWindowAndAreReplayed(t *testing.T) {
 	cluster.checkApplied(3, "a", "b", "c", "d[body]", "lost", "e")
 }
 
+func TestSnapshotOfAnEarlierLeaderReplacesThatOfItsSuccessor(t *testing.T) {
+	cluster := startLedCluster(t)
+	cluster.members[3].isolated = true
+	cluster.propose(1, "a")
+	earlier, successor := cluster.members[1].replica.CaptureSnapshot([]byte("state")), cluster.members[2].replica
+	cluster.tickReplica(1, HeartbeatTicks)
+	successor.Compact(math.MaxUint64)
+	cluster.members[1].replica.TransferLeader(2)
+	cluster.deliverAll()
+	cluster.propose(2, "b")
+	cluster.members[3].isolated = false
+	cluster.tickReplica(2, 2*probeTicks)
+	if !successor.GetFollower(3).NeedsSnapshot() {
+		t.Fatalf("follower = %+v, expected it to need a snapshot", successor.GetFollower(3))
+	}
+	cluster.members[3].replica.StepSnapshot(2, successor.GetTerm(), earlier)
+	cluster.tickReplica(2, HeartbeatTicks)
+	cluster.checkApplied(3, "state", "b")
+}
+
 // The follower's uncommitted entries reach into the indexes that it buffers.
 func TestBufferedEntriesDoNotContinueAnUncommittedTail(t *testing.T) {
 	cluster := startCluster(t)

@@ -7,6 +7,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/balance"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/placement"
+	"github.com/hollowmere/fairlog/internal/engine/replica"
 	"github.com/hollowmere/fairlog/internal/storage"
 )
 
@@ -110,6 +111,10 @@ func (g *Group) AddToView(now time.Duration, view *balance.View, shardIndex int)
 		group.Successors = l.listSuccessors(now, view)
 		group.IsLeaving = g.isLeaving(g.Replica.GetID())
 		group.Load = uint64(l.GetPointRate(now))
+		// A follower with a full or slow disk gets no entries out of order, and can await snapshots without end.
+		group.IsSendingSnapshot = slices.ContainsFunc(g.Replica.GetFollowers(), func(f *replica.Follower) bool {
+			return f.IsAwaitingSnapshot() && f.IsReceivingOutOfOrder()
+		})
 	}
 	view.Groups = append(view.Groups, group)
 }

@@ -50,7 +50,7 @@ func (g *Group) AbandonLongReplays() {
 			maxBytes = int(g.member.GetState().CountRetainedBytes() + g.Store.WAL.GetSegmentBytes()/4)
 		}
 		if leader.AbandonLongReplay(follower, maxBytes) {
-			g.Logger.Info("a follower's lag is growing, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
+			g.Logger.Info("a follower lags by more than its group retains, so it gets a snapshot", "group", g.id, "follower", metadata.GetNodeID(follower.ID))
 		}
 	}
 }
