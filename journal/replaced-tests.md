@@ -928,3 +928,11 @@ No other model has checked these yet.
 | `TestPageShowsLiveStatusInBrowser` | A poll replaced the element between the call that found it and the call that read it | One script does both. The same texts |
 | The planted defect in `scripts/test-clients` | On a starved machine, 4 s had only 23 stored appends, and other violations than `refusal`. 28 other runs had 7 to 39 of that | 12 s. The same violation is required, in one run. **Weaker** for a checker that finds the defect only a third as often |
 | The property tests of `ioscheduler` | They drew their first seed at random, against limits of a few percent. No failure was seen | The default is 1, and `-seed` selects others. **Weaker:** CI no longer tries new seeds |
+
+## Out-of-order catch-up
+
+| Test | Why it changed | Change |
+|---|---|---|
+| `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds` | Its own assertions passed. Its closed loops are no longer slowed by [the catch-up](out-of-order-catch-up.md#cost), so they write twice as much, and the final read of every unsorted record took over the simulator's 60 s | The disks lose their limit before that read, as in `runLimitedDiskScript`. The load, the assertions and the timeout of the catch-up are unchanged |
+| The simulator's comparison of applied entries | An entry from a reorder buffer is applied without its bodies | Every entry is also compared without them. The final read still compares every record |
+| `TestCatchUpGainsOnDisksThatLackBandwidthAndOperations`, `TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards`, `TestRefillOfUnsortedAppendsSharesItsDiskReads` | They were expected failures | Assertions with the same limits. The first one's lag no longer counts what the follower has buffered |

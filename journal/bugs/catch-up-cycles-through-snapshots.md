@@ -1,6 +1,6 @@
 # From 60% of the disks' bandwidth, a restarted node copied snapshots without end
 
-Found by a model that tested real processes on modelled disks. **Fixed** for disks that lack either bandwidth or operations, and **open** if they lack both.
+Found by a model that tested real processes on modelled disks. **Fixed.** The selector below was the first fix. [Out-of-order entries](../out-of-order-catch-up.md) have replaced it, and also cover disks that lack both bandwidth and operations.
 
 **Symptom.** Three nodes have 16 groups, disks of 100 MB/s, 8,500 appends/s of 8 KB and a retention of 10 s. One is down for 10 s. 150 s after its restart it is not ready, and has copied 83 snapshots.
 
@@ -29,10 +29,10 @@ scattered, until the pass lost ground too. A pass that reads the gaps advances a
 
 **Cost.** A trial takes 1 s in each 20 s. The WAL for the groups that wait is kept longer, within the same quarter of the free space.
 
-**What remains.**
+**What the selector left.**
 
 - Appends within their shares never give way. A disk that lacks both the operations for one group's entries and the bandwidth to read its whole WAL as fast as it grows never ends a catch-up.
-  `TestCatchUpGainsOnDisksThatLackBandwidthAndOperations` is the expected failure.
+  `TestCatchUpGainsOnDisksThatLackBandwidthAndOperations` was the expected failure.
 - Only a group's leader is a source, and the balancer does not move lagging groups to the disk that has room.
 - A record of 8 KB takes a read of 12 KB, and the rate enters the exponent.
 

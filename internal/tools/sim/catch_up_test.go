@@ -10,7 +10,7 @@ import (
 )
 
 const copiedSnapshotLog = "log: copied a snapshot"
-const abandonedReplayLog = "log: a follower's lag is growing, so it gets a snapshot"
+const abandonedReplayLog = "log: a follower lags by more than its group retains, so it gets a snapshot"
 const scatteredReplayLog = "log: a follower's entries are scattered on disk, so it gets a snapshot"
 
 // startSteadyWrites sends 20 MB/s to a new tenant, until finishRun.
