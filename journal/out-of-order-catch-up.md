@@ -1,1 +1,7 @@
 # Out-of-order catch-up
+
+## A second failure
+
+## Cost
+
+## What remains

@@ -17,10 +17,10 @@ The catch-up's window also has twice its rate times the round trip.
 
 | Round trip, mean jitter | Before, s | Only the third fix, s | All, s |
 |---|---|---|---|
-| 5 ms, none | 4.5, 4.1 | 5.2, 3.9 | NET1 |
-| 5 ms, 4 ms | 29.7, 9.5 | 22.9, 9.5 | NET2 |
-| 20 to 40 ms, none | Over 30 | Over 30 | NET3 |
-| 20 to 40 ms, 4 ms | Over 30 | Over 30 | NET4 |
+| 5 ms, none | 4.5, 4.1 | 5.2, 3.9 | 3.5, 4.2 |
+| 5 ms, 4 ms | 29.7, 9.5 | 22.9, 9.5 | 4.3, 3.8 |
+| 20 to 40 ms, none | Over 30 | Over 30 | 7.1, 8.0 |
+| 20 to 40 ms, 4 ms | Over 30 | Over 30 | 5.9, 7.1 |
 
 On the long path, about 3 s go to the window's growth from 16 KiB. A catch-up that a quorum waits for has no such window: it took 1.14 to 1.26 times its limit before the fix too.
 So the 42 MB/s of that case on the 12 machines have another cause, which was not found. Their tunnels or the earlier reads of the WAL are candidates.
