@@ -6,7 +6,7 @@ func TestTenantHintsPredictIDsOfAnySize(t *testing.T) {
 	const tenantID = 0x1234_5678_9abc
 	hints := &tenantHints{}
 	// These first logs share one slot.
-	for _, firstLogID := range []uint64{tenantID + 1, tenantID + 1 + uint64(len(hints))} {
+	for _, firstLogID := range []uint64{tenantID + 1, tenantID + 1 + uint64(len(hints.slots))} {
 		if actual, expected := hints.predictTenantID(firstLogID), firstLogID-1; actual != expected {
 			t.Errorf("tenant ID of the first log %#x = %#x, expected %#x", firstLogID, actual, expected)
 		}
