@@ -31,6 +31,17 @@ type page struct {
 	parts []logstore.IngestedPart
 }
 
+// version4RangeCount is the most ranges that a source of format version 4 accepts.
+const version4RangeCount = 64
+
+// getRangeLimit returns the most ranges of one request.
+func (g *Group) getRangeLimit() int {
+	if g.Metadata.HasFormatVersion(metadata.FormatVersion5) {
+		return logstore.MaxRangeCount
+	}
+	return version4RangeCount
+}
+
 // copyInterleaved first asks for the order of the logs in the source's files, unless one request covers them all.
 func (s *incomingSnapshot) copyInterleaved() {
 	g, c := s.group, &interleavedCopy{pageWriter: pageWriter{snapshot: s}}
@@ -40,7 +51,7 @@ func (s *incomingSnapshot) copyInterleaved() {
 			c.ranges = append(c.ranges, logstore.Range{LogID: logID, Offset: offset, EndOffset: target.EndOffset})
 		}
 	}
-	if len(c.ranges) <= logstore.MaxRangeCount {
+	if len(c.ranges) <= g.getRangeLimit() {
 		c.advance()
 		return
 	}
@@ -91,7 +102,7 @@ func (c *interleavedCopy) advance() {
 
 func (c *interleavedCopy) fetchPage() {
 	s, g := c.snapshot, c.snapshot.group
-	count := min(len(c.ranges), logstore.MaxRangeCount)
+	count := min(len(c.ranges), g.getRangeLimit())
 	ranges := slices.Clone(c.ranges[:count])
 	c.ranges, c.isFetching = c.ranges[count:], true
 	request := &peerpb.Request{

@@ -68,7 +68,7 @@ func TestKeyBatchOmitsALogThatIsDroppedDuringItsRead(t *testing.T) {
 }
 
 func TestSnapshotFetchesLogsInTheOrderOfTheSourceFiles(t *testing.T) {
-	const logCount = 2 * logstore.MaxRangeCount
+	const logCount = 2 * version4RangeCount
 	f := newFixture(t, 0, 0)
 	for logID := uint64(logCount); logID > 0; logID-- {
 		f.source.addAppend(logID)

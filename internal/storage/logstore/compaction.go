@@ -36,20 +36,28 @@ type compactionLog struct {
 	groupID uint32
 	entries cursor    // At the next entry to copy.
 	output  blockList // The entries in the data file.
+	// passNumber counts the entries that precede their predecessor in the WAL, as after a catch-up out of order.
+	passNumber int
 }
+
+func (l *compactionLog) getPosition() uint64 { return l.entries.entry.pieces[0].Position }
 
 // compareLogs defines the log order of a data file.
 func compareLogs(a, b *compactionLog) int {
 	return cmp.Or(cmp.Compare(a.groupID, b.groupID), cmp.Compare(a.entries.incarnation, b.entries.incarnation))
 }
 
-// logHeap orders logs by the position of their next entry, so that a window is a narrow range.
+// logHeap orders logs by the position of their next entry, so that a window is a narrow range. A log that returns to
+// a lower position waits for the others, or it would take a pass of its own.
 type logHeap []*compactionLog
 
 func (h logHeap) Len() int      { return len(h) }
 func (h logHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h logHeap) Less(i, j int) bool {
-	return h[i].entries.entry.pieces[0].Position < h[j].entries.entry.pieces[0].Position
+	if h[i].passNumber != h[j].passNumber {
+		return h[i].passNumber < h[j].passNumber
+	}
+	return h[i].getPosition() < h[j].getPosition()
 }
 func (h *logHeap) Push(log any) { *h = append(*h, log.(*compactionLog)) }
 func (h *logHeap) Pop() any {
@@ -331,12 +339,16 @@ func (c *compaction) selectWindow() error {
 }
 
 func (c *compaction) advanceFirstLog() error {
-	found, err := c.logs[0].entries.advance()
+	first, previousPosition := c.logs[0], c.logs[0].getPosition()
+	found, err := first.entries.advance()
 	switch {
 	case err != nil || c.isRun && found:
 	case c.isRun:
 		c.logs = c.logs[1:]
 	case found:
+		if position := first.getPosition(); !isCompacted(previousPosition) && position+uint64(c.windowBytes) < previousPosition {
+			first.passNumber++
+		}
 		heap.Fix(&c.logs, 0)
 	default:
 		heap.Pop(&c.logs)

@@ -315,16 +315,24 @@ func (p *planner) chooseSparseCompaction() (maintenancePlan, bool) {
 }
 
 // chooseCompactionForReaders sorts the first table that readers have not passed, unless it is about to expire and
-// no copy waits for it.
+// no copy waits for it. It includes the next tables that share its WAL segments, as those of a catch-up do.
 func (p *planner) chooseCompactionForReaders() (maintenancePlan, bool) {
 	position := cmp.Or(p.awaitedPosition, p.readPosition)
-	index := slices.IndexFunc(p.usages, func(usage tableUsage) bool {
+	isEligible := func(usage tableUsage) bool {
 		isAhead := usage.isInWAL() && usage.walRanges[len(usage.walRanges)-1].end > position
 		return isAhead && !isExcluded(usage) && usage.liveBytes > 0 && (p.isAwaitedByCopy || !p.isWorthWaiting(&usage))
-	})
-	found := position != 0 && !p.isSpaceLow && index >= 0
+	}
+	index := slices.IndexFunc(p.usages, isEligible)
+	if position == 0 || p.isSpaceLow || index < 0 {
+		return maintenancePlan{}, false
+	}
+	end := index + 1
+	for end < min(len(p.usages), index+maxInputCount) && isEligible(p.usages[end]) && p.usages[end].retryTime+p.usages[index].retryTime == 0 &&
+		countCommonBytes(p.usages[index].walRanges, p.usages[end].walRanges) > p.segmentBytes {
+		end++
+	}
 	yieldsToSorts := p.readPosition == 0 && !p.isAwaitedByCopy
-	return maintenancePlan{first: index, end: index + 1, isCompaction: true, isForReaders: true, yieldsToSorts: yieldsToSorts}, found
+	return maintenancePlan{first: index, end: end, isCompaction: true, isForReaders: true, yieldsToSorts: yieldsToSorts}, true
 }
 
 // chooseRetiredCompaction frees the WAL segments that an overdue erasure waits for, and the data files that it cannot overwrite.

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"cmp"
+	"container/heap"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,8 +12,9 @@ import (
 )
 
 const (
-	// MaxRangeCount is the most ranges of one ReadInterleaved. Each costs a seek in the index.
-	MaxRangeCount = 64
+	// MaxRangeCount is the most ranges of one ReadInterleaved. Each costs a seek in the index, and a snapshot of
+	// unsorted appends takes a pass over the WAL for each such batch of its logs.
+	MaxRangeCount = 512
 	// maxInterleavedFragmentCount bounds the scattered pieces of a ReadInterleaved, and so its disk operations.
 	maxInterleavedFragmentCount = 4096
 )
@@ -112,8 +114,21 @@ type rangeCursor struct {
 // getOrder sorts data files before the WAL, whose appends are newer.
 func (c *rangeCursor) getOrder() uint64 { return c.entry.pieces[0].Position ^ compactedFlag }
 
-func (r *readRequest) openRangeCursors(files *fileCache) ([]*rangeCursor, error) {
-	var cursors []*rangeCursor
+// rangeHeap orders cursors by getOrder.
+type rangeHeap []*rangeCursor
+
+func (h rangeHeap) Len() int           { return len(h) }
+func (h rangeHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h rangeHeap) Less(i, j int) bool { return h[i].getOrder() < h[j].getOrder() }
+func (h *rangeHeap) Push(cursor any)   { *h = append(*h, cursor.(*rangeCursor)) }
+func (h *rangeHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func (r *readRequest) openRangeCursors(files *fileCache) (rangeHeap, error) {
+	var cursors rangeHeap
 	for index := range r.ranges {
 		next := &r.ranges[index]
 		if next.Offset < next.log.startOffset || next.Offset >= min(next.EndOffset, next.log.end.Offset) {
@@ -162,13 +177,9 @@ func (p *scanProgress) addPiece(r *readRequest, piece wal.Location) bool {
 // makeInterleavedPlan plans each range, and returns the plan of their concatenation, which has no offsets.
 func (r *readRequest) makeInterleavedPlan(files *fileCache) (plan readPlan, err error) {
 	cursors, err := r.openRangeCursors(files)
+	heap.Init(&cursors)
 	var progress scanProgress
 	for sizeBytes, pieceCount := 0, 0; err == nil && len(cursors) > 0; {
-		for index, candidate := range cursors {
-			if candidate.getOrder() < cursors[0].getOrder() {
-				cursors[0], cursors[index] = candidate, cursors[0]
-			}
-		}
 		next := cursors[0]
 		isFull := sizeBytes > 0 && sizeBytes+next.entry.getSizeBytes() > r.maxBytes || pieceCount >= maxInterleavedFragmentCount
 		if isFull || !progress.addPiece(r, next.entry.pieces[0]) {
@@ -182,8 +193,10 @@ func (r *readRequest) makeInterleavedPlan(files *fileCache) (plan readPlan, err 
 		if next.plan.end.Offset < next.EndOffset {
 			found, err = next.advance()
 		}
-		if !found {
-			cursors = cursors[1:]
+		if found {
+			heap.Fix(&cursors, 0)
+		} else {
+			heap.Pop(&cursors)
 		}
 	}
 	for index := range r.ranges {

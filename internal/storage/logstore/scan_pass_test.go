@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/storage/record"
+	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
 
 // passFixture has sibling stores whose small appends are interleaved in a WAL of 8 times the scan's memory. Each log is a group.
@@ -128,4 +129,37 @@ func TestCopyContinuesAfterATrimDuringItsWait(t *testing.T) {
 		h.trimLog(logID, log.end.Offset/2)
 	}
 	f.waitUntil(func() bool { return runningCount == 0 })
+}
+
+// A follower stores new entries before the ones that it has missed, and then applies one group after another.
+func TestCompactionAfterAnOutOfOrderCatchUpTakesFewPasses(t *testing.T) {
+	const logCount, groupCount, appendCount, gapCount = 96, 8, 200, 20
+	h, source := newHarness(t, 1, 1<<20, logCount, 0), newHarness(t, 1, 1<<20, logCount, 0)
+	h.store.options.CacheBytes, h.store.sorting.behindUntil = 16<<20, math.MaxInt64
+	h.setRetention(time.Second)
+	source.writeSteadily(appendCount, 1000)
+	var pieces [logCount][appendCount]wal.Location
+	for round := range appendCount {
+		for logID, log := range source.logs {
+			index := (round + gapCount) % appendCount
+			pieces[logID][index] = h.wal.Append(log.appends[index].stored)
+		}
+		h.wal.Flush()
+		h.loop.Advance(time.Millisecond)
+	}
+	for groupID := range groupCount {
+		for logID := groupID; logID < logCount; logID += groupCount {
+			for index, next := range source.logs[logID].appends {
+				decoded, _, err := record.Decode(next.stored)
+				h.requireNoError(err)
+				h.store.Add(uint64(logID), &decoded, pieces[logID][index:index+1])
+			}
+		}
+		h.runCheckpoint()
+	}
+	h.logs = source.logs
+	h.setRetention(0)
+	if actual := float64(h.readForUpload()) / float64(h.wal.GetEndPosition()/stepBytes); actual > 3 {
+		t.Errorf("pass count = %.1f, expected at most 3", actual)
+	}
 }

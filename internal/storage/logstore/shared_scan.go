@@ -242,7 +242,11 @@ func (s *Store) isWorthLoading(window *scanWindow, reader scanReader) bool {
 // isOverheadCostly reports whether overheadBytes has the cost of loading the window. A load shortens the later reads of
 // single logs, which is not worth it for a few operations.
 func (w *scanWindow) isOverheadCostly(reader scanReader) bool {
-	return w.overheadBytes >= int(w.Length)+ioscheduler.OperationCostBytes && (reader.member != nil || w.overheadBytes >= 4*stepBytes)
+	loadBytes := int(w.Length) + ioscheduler.OperationCostBytes
+	if reader.member != nil { // A pass gets what flushes leave, which is often most of the bytes and few of the operations.
+		return 2*w.overheadBytes >= loadBytes
+	}
+	return w.overheadBytes >= max(loadBytes, 4*stepBytes)
 }
 
 // scanAhead loads the window after used, so that the disk works while the readers are served. A pass is as fast as the
