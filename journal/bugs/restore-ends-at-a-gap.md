@@ -11,6 +11,9 @@ A gap with only keys raises nothing. The result names the start and the loss.
 
 From format version 5, a repeated restore refuses a tenant that starts above the archive's log. It would otherwise report the shortened log as complete, once the object has returned or without the option.
 
+A random seed found a flaw in the first version. Below a missing segment of an unfinished repair, the search met the superseded segments, which had records beyond the head's end, so the restore would have failed.
+It now omits those: `TestRestoreThatSkipsGapsOmitsTheSegmentsThatARepairHasSuperseded`.
+
 | Rejected | Why |
 |---|---|
 | Skip by default | Exit code 0 with a short log is a wrong answer |

@@ -23,6 +23,10 @@ type LogChain struct {
 	Archive *Archive
 	Tenant  *metadatapb.Tenant
 	Log     *groupstate.Log
+
+	// omitsSuperseded keeps a search from using a segment that ends above the missing one. A repair has superseded it,
+	// and its successors may not have reached that offset yet.
+	omitsSuperseded bool
 }
 
 func (c LogChain) getChain() Chain {
@@ -91,7 +95,9 @@ func (c LogChain) findSegment(isReached func(*archivepb.Link) bool) (segment, er
 		}
 		// Like findHeads, it can return segments that no entry names, which have only committed data too.
 		after := getSegmentBaseName(getSegmentID(s.link))[:sequencePrefixBytes] + "~"
-		older, listErr := c.Archive.findNewestSegments(chain.TenantID, after, func(s segment) bool { return !s.IsDiscarded(c.Tenant) })
+		older, listErr := c.Archive.findNewestSegments(chain.TenantID, after, func(candidate segment) bool {
+			return !candidate.IsDiscarded(c.Tenant) && (!c.omitsSuperseded || candidate.EndOffset <= s.link.End.GetOffset())
+		})
 		var previous segment
 		if len(older) > 0 && older[0].getLink().Sequence >= s.firstSequence {
 			previous = older[len(older)-1]

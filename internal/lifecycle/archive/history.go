@@ -200,7 +200,7 @@ func (h *History) iterateSegments(yield func(Part, error) bool) {
 	log := h.Log
 	log.TenantID = h.tenant.Id
 	log.Archive = &groupstate.Archive{Head: h.chain.Head, Chained: groupstate.Progress{End: DecodeBoundary(h.head.getLink().End)}}
-	chain := LogChain{Archive: h.chain.Archive, Tenant: h.tenant, Log: &log}
+	chain := LogChain{Archive: h.chain.Archive, Tenant: h.tenant, Log: &log, omitsSuperseded: true}
 	for sequence := uint64(0); sequence < h.chain.Head.Sequence; {
 		found, err := chain.findSegment(func(link *archivepb.Link) bool {
 			return link.Sequence > sequence && (sequence > 0 || isNeeded(link, &log))

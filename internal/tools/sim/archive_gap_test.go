@@ -158,3 +158,27 @@ func TestExportOfKeysDoesNotReplaceItsOwnLostSegment(t *testing.T) {
 		s.compareArchive()
 	})
 }
+
+func TestRestoreThatSkipsGapsOmitsTheSegmentsThatARepairHasSuperseded(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		s.archiveUnevictedSegments(6)
+		s.waitForArchive()
+		lastSequence := s.getAppliedLog().GetArchive().Head.Sequence
+		s.damageObject(s.getSegmentName(len(s.listSegments(s.tenant))-1), true)
+		s.bucket.putDelay, s.bucket.delayedNamePart = archiveInterval, "/tenants/"
+		s.waitUntil(checkScript, 300*archiveInterval, func() string {
+			if s.getAppliedLog().GetArchive().Head.Sequence < lastSequence+2 {
+				return "the repair has no second segment"
+			}
+			return ""
+		})
+		chained := s.getAppliedLog().GetArchive().Chained
+		s.assertTrue(chained.End.Offset < s.tenant.endOffset, "the repair has reached offset %d, expected a lower one", chained.End.Offset)
+		repair := s.damageObject(s.getSegmentName(1), true)
+		history, _ := s.restoreAboveGaps()
+		s.assertTrue(history.Loss != nil && history.Log.EndOffset >= chained.End.Offset, "a restore gives %+v with the loss %v", history.Log, history.Loss)
+		repair()
+		s.bucket.putDelay = 0
+		s.expectCompleteRestore()
+	})
+}
