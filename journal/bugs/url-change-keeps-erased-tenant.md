@@ -9,7 +9,7 @@ A catalog in `lost/` kept its name and settings, so a restore of it first blamed
 
 **Fix.** After a change of the location, each metadata leader stores the missing marks of the erasures that the metadata remembers, and sweeps at once. Those tenants do not count as lost.
 
-**Limits.** The metadata remembers the last 1,000 erasures. Earlier ones wait for the second copy and the hourly sweep, as do objects that the second copy brings back.
+**Limits.** Objects that the second copy brings back wait for the hourly sweep.
 Until the change, the cluster does not know of the copy.
 
 **Cost.** One listing of `deleted/` and one more sweep in each term of the metadata group, in a cluster whose URL has changed.
@@ -20,6 +20,7 @@ Until the change, the cluster does not know of the copy.
 
 A bucket that was rolled back brought erased tenants back too. Each metadata leader now repeats the remembered erasures whatever the URL, and again when the bucket has lost its catalog: `TestTenantThatARollbackOfTheBucketBringsBackIsErasedAgain`.
 
-Repeating all erasures instead of the last 1,000 was not built. The metadata would have to keep every deleted ID for good, because a tenant that it merely lacks can be one that a recovery has lost, whose objects must stay.
-A move copies `deleted/` from the old bucket, so the limit applies only if that is lost or rolled back, and over 1,000 tenants were erased since the copy.
-`TestTenantThatWasErasedBeforeAThousandOthersIsErasedAgainAfterARollbackOfTheBucket` is an expected failure. With 999 others the tenant is erased again.
+That covered only the last 1,000 erasures. From format version 5, the metadata keeps the ID of each earlier one: `TestTenantThatWasErasedBeforeAThousandOthersIsErasedAgainAfterARollbackOfTheBucket`.
+It costs every node 8 bytes for each tenant that was ever deleted, and up to 7 in each copy of the metadata.
+
+Erasing every tenant that the metadata lacks would cost nothing, but a recovery can have lost such a tenant, whose objects must stay. For that reason the IDs that earlier releases have forgotten stay unknown.

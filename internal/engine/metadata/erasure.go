@@ -15,7 +15,7 @@ import (
 const (
 	// ArchiveNodeID stands for the archive in a ConfirmErasure.
 	ArchiveNodeID = 0
-	// maxCompletedDeletionCount is the number of completed erasures that are remembered.
+	// maxCompletedDeletionCount is the number of completed erasures whose names and times are remembered.
 	maxCompletedDeletionCount = 1000
 )
 
@@ -35,7 +35,7 @@ func (s *State) addDeletion(tenant *metadatapb.Tenant, version uint64, unixNano 
 	}
 	s.erasures = &metadatapb.Erasures{
 		Completed: s.erasures.GetCompleted(), Pending: append(slices.Clip(s.erasures.GetPending()), added),
-		Confirmations: s.erasures.GetConfirmations(),
+		Confirmations: s.erasures.GetConfirmations(), EarlierTenantIds: s.erasures.GetEarlierTenantIds(),
 	}
 }
 
@@ -113,14 +113,25 @@ func (s *State) confirmErasure(request *metadatapb.ConfirmErasure, unixNano int6
 		confirmations[index] = request
 	}
 	completed, pending := slices.Clip(s.erasures.GetCompleted()), s.erasures.GetPending()
-	s.erasures = &metadatapb.Erasures{Pending: pending, Confirmations: confirmations}
+	s.erasures = &metadatapb.Erasures{Pending: pending, Confirmations: confirmations, EarlierTenantIds: slices.Clip(s.erasures.GetEarlierTenantIds())}
 	erasedCount := s.countErased()
 	for _, deletion := range pending[:erasedCount] {
 		erased := deletion.CloneVT()
 		erased.EraseTime = max(unixNano, deletion.DeleteTime, 1)
 		completed = append(completed, erased)
 	}
-	s.erasures.Completed, s.erasures.Pending = completed[max(len(completed)-maxCompletedDeletionCount, 0):], pending[erasedCount:]
+	excessCount := max(len(completed)-maxCompletedDeletionCount, 0)
+	s.erasures.Completed, s.erasures.Pending = completed[excessCount:], pending[erasedCount:]
+	if s.hasRule(ruleErasedIDs) {
+		s.erasures.EarlierTenantIds = appendTenantIDs(s.erasures.EarlierTenantIds, completed[:excessCount])
+	}
+}
+
+func appendTenantIDs(tenantIDs []uint64, deletions []*metadatapb.Erasures_Deletion) []uint64 {
+	for _, deletion := range deletions {
+		tenantIDs = append(tenantIDs, deletion.TenantId)
+	}
+	return tenantIDs
 }
 
 // ListUnerased returns the deletions that a node, or the archive, has not confirmed, oldest first.
@@ -138,6 +149,16 @@ func (s *State) ListErased(nodeID uint32) []*metadatapb.Erasures_Deletion {
 	pending, version := s.erasures.GetPending(), s.getErasedVersion(nodeID)
 	erasedCount := sort.Search(len(pending), func(index int) bool { return pending[index].Version > version })
 	return slices.Concat(s.erasures.GetCompleted(), pending[:erasedCount])
+}
+
+// ListErasedTenantIDs returns the sorted IDs of the tenants whose erasure the archive has confirmed. The caller may change it.
+func (s *State) ListErasedTenantIDs() []uint64 {
+	tenantIDs := appendTenantIDs(nil, s.ListErased(ArchiveNodeID))
+	s.mutex.RLock()
+	tenantIDs = append(tenantIDs, s.erasures.GetEarlierTenantIds()...)
+	s.mutex.RUnlock()
+	slices.Sort(tenantIDs)
+	return slices.Compact(tenantIDs)
 }
 
 // ListDeletions returns at most limit of the deletions after the metadata version afterVersion, and the version of

@@ -36,6 +36,7 @@ const (
 	ruleUpdateChecksID    = rule(FormatVersion3) // An update ignores tenant_id.
 
 	ruleRestoredStart = rule(FormatVersion5) // The repetition of a restore succeeds although the tenant starts above the archive's log.
+	ruleErasedIDs     = rule(FormatVersion5) // A completed erasure is forgotten after maxCompletedDeletionCount later ones.
 )
 
 func (s *State) hasRule(r rule) bool { return s.HasFormatVersion(uint32(r)) }

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -153,11 +154,12 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 // deleteCatalogs runs in a job. A catalog of another term can be from before a recovery of the metadata.
 func (c *coordinator) deleteCatalogs(a *archive.Archive, names []string) error {
 	state := c.config.Metadata
+	listErasedIDs := sync.OnceValue(state.ListErasedTenantIDs)
 	isKnown := func(entry *metadatapb.Tenant) bool { // A lost tenant that has been registered again has another name.
 		hasID := func(deletion *metadatapb.Erasures_Deletion) bool { return deletion.TenantId == entry.Id }
 		tenant := state.GetTenant(entry.Id)
 		return tenant.GetName() == entry.Name && metadata.ListsEpoch(tenant, metadata.GetLogEpoch(entry)) ||
-			slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) || slices.ContainsFunc(state.ListErased(metadata.ArchiveNodeID), hasID)
+			slices.ContainsFunc(state.ListUnerased(metadata.ArchiveNodeID), hasID) || slices.Contains(listErasedIDs(), entry.Id)
 	}
 	for _, name := range names {
 		if name == c.catalogName {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -50,16 +51,11 @@ func (c *coordinator) markDeletions(a *archive.Archive) {
 	}, func(error) { c.isMarking, c.markedVersion = false, markedVersion })
 }
 
-// markEarlierErasures repeats the erasures that the metadata remembers, because the bucket can be a copy from before them,
+// markEarlierErasures repeats all erasures, because the bucket can be a copy from before them,
 // also under the same URL.
 func (c *coordinator) markEarlierErasures(a *archive.Archive) {
 	state, nonce, nextID := c.config.Metadata, c.verifiedNonce, c.config.Metadata.GetNextID()
-	var tenantIDs []uint64
-	for _, deletion := range state.ListErased(metadata.ArchiveNodeID) {
-		if state.GetTenant(deletion.TenantId) == nil {
-			tenantIDs = append(tenantIDs, deletion.TenantId)
-		}
-	}
+	tenantIDs := slices.DeleteFunc(state.ListErasedTenantIDs(), func(tenantID uint64) bool { return state.GetTenant(tenantID) != nil })
 	if c.isMarking = len(tenantIDs) > 0; !c.isMarking {
 		c.markedNonce = nonce
 		return

@@ -4426,8 +4426,10 @@ type Erasures struct {
 	Pending   []*Erasures_Deletion `protobuf:"bytes,2,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The last one of each node and of the archive, sorted by node ID.
 	Confirmations []*ConfirmErasure `protobuf:"bytes,3,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From format version 5, the tenants of the deletions that have left completed. A copy of the bucket can bring them back.
+	EarlierTenantIds []uint64 `protobuf:"varint,4,rep,packed,name=earlier_tenant_ids,json=earlierTenantIds,proto3" json:"earlier_tenant_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Erasures) Reset() {
@@ -4477,6 +4479,13 @@ func (x *Erasures) GetPending() []*Erasures_Deletion {
 func (x *Erasures) GetConfirmations() []*ConfirmErasure {
 	if x != nil {
 		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *Erasures) GetEarlierTenantIds() []uint64 {
+	if x != nil {
+		return x.EarlierTenantIds
 	}
 	return nil
 }
@@ -5345,11 +5354,12 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12!\n" +
 	"\fstart_offset\x18\x03 \x01(\x04R\vstartOffset\x12\x1b\n" +
-	"\tlast_time\x18\x04 \x01(\x03R\blastTime\"\x87\x03\n" +
+	"\tlast_time\x18\x04 \x01(\x03R\blastTime\"\xb5\x03\n" +
 	"\bErasures\x12A\n" +
 	"\tcompleted\x18\x01 \x03(\v2#.fairlog.metadata.Erasures.DeletionR\tcompleted\x12=\n" +
 	"\apending\x18\x02 \x03(\v2#.fairlog.metadata.Erasures.DeletionR\apending\x12F\n" +
-	"\rconfirmations\x18\x03 \x03(\v2 .fairlog.metadata.ConfirmErasureR\rconfirmations\x1a\xb0\x01\n" +
+	"\rconfirmations\x18\x03 \x03(\v2 .fairlog.metadata.ConfirmErasureR\rconfirmations\x12,\n" +
+	"\x12earlier_tenant_ids\x18\x04 \x03(\x04R\x10earlierTenantIds\x1a\xb0\x01\n" +
 	"\bDeletion\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +

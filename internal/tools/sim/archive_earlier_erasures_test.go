@@ -7,7 +7,6 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // eraseUnusedTenants creates and deletes count tenants that the model does not know, and waits for all erasures.
@@ -42,6 +41,8 @@ func TestTenantThatWasErasedBeforeAThousandOthersIsErasedAgainAfterARollbackOfTh
 		s.replaceBucket(outdated)
 		s.advance(260 * archiveInterval) // The bucket is swept once in 240 intervals.
 		names := s.listSegments(s.tenant)
-		knownissue.ExpectFailure(t, "url-change-keeps-erased-tenant", len(names) > 0, "the bucket has the segments %v of an erased tenant, expected none", names)
+		lostCatalogs, err := s.openBucketView().archive.ReadLostCatalogs()
+		s.assertTrue(len(names) == 0 && len(lostCatalogs) == 0 && err == nil,
+			"the bucket has the segments %v and the lost catalogs %v with error %v, expected nothing of an erased tenant", names, lostCatalogs, err)
 	})
 }
