@@ -79,3 +79,35 @@ func TestRestoreThatSkipsGapsStartsAboveAMissingPack(t *testing.T) {
 	target.checkCommand("restore --skip-gaps --archive-url "+address, "", 0, "")
 	target.checkStdout("read payments", "second\n")
 }
+
+func TestRestoreThatSkipsGapsContinuesEachStreamAtItsHighestVersion(t *testing.T) {
+	t.Parallel()
+	source, address := startSourceWithOneRecord(t)
+	pattern := strings.TrimPrefix(address, "file://") + "/*/packs/1/*"
+	var lostPaths []string
+	for index, streams := range [][]string{{"both", "below"}, {"both", "between", "later"}, {"between"}, {"both", "below"}, {"both", "later"}} {
+		earlierPaths, _ := filepath.Glob(pattern)
+		_, err := source.sdk.Append(source.newContext(), client.AppendRequest{Tenant: "payments", Records: make([][]byte, len(streams)), Streams: streams})
+		source.requireNoError(err)
+		if source.waitForUploads(); index%2 == 1 {
+			paths, _ := filepath.Glob(pattern)
+			lostPaths = append(lostPaths, slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(earlierPaths, path) })...)
+		}
+	}
+	source.applyToNodes(source.Kill, 1)
+	for _, path := range lostPaths {
+		source.requireNoError(os.Remove(path))
+	}
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --skip-gaps --archive-url "+address, "", 0, "")
+	// The second version of "below" is lost without a trace.
+	for name, expected := range map[string]struct {
+		version     uint64
+		recordCount int
+	}{"both": {4, 1}, "later": {2, 1}, "between": {2, 0}, "below": {1, 0}} {
+		page, err := target.sdk.ReadStream(target.newContext(), client.ReadStreamRequest{Tenant: "payments", Stream: name})
+		if err != nil || page.Version != expected.version || len(page.Records) != expected.recordCount {
+			t.Errorf("stream %s = %+v with error %v, expected %+v", name, page, err, expected)
+		}
+	}
+}

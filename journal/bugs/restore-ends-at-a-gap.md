@@ -14,6 +14,9 @@ From format version 5, a repeated restore refuses a tenant that starts above the
 A random seed found a flaw in the first version. Below a missing segment of an unfinished repair, the search met the superseded segments, which had records beyond the head's end, so the restore would have failed.
 It now omits those: `TestRestoreThatSkipsGapsOmitsTheSegmentsThatARepairHasSuperseded`.
 
+A model that tested the option on real processes found a worse one. A stream's version is the last consecutive one above its floor, so the missing versions hid the restored ones above them, and stale writers repeated those.
+After a loss, the restore now reads all blocks once more, and stores a floor for each stream: its highest version below the log's start. `TestRestoreThatSkipsGapsContinuesEachStreamAtItsHighestVersion` covers it, and the random seeds audit those streams.
+
 | Rejected | Why |
 |---|---|
 | Skip by default | Exit code 0 with a short log is a wrong answer |

@@ -88,14 +88,18 @@ func (h *History) findUnreplacedParts() (parts, omittedSegments []Part, err erro
 	return parts, omittedSegments, err
 }
 
+func (h *History) newKeyHasher(hashSecret []byte) *keyindex.TenantHasher {
+	if hasher := metadata.NewKeyHasher(h.tenant); hasher != nil {
+		return hasher
+	}
+	var secret [16]byte
+	copy(secret[:], hashSecret)
+	return &keyindex.TenantHasher{Hasher: keyindex.NewHasher(secret), TenantID: h.tenant.Id}
+}
+
 // removeConflictingFences removes from fenceTimes each fence that would hide a key of an epoch after firstEpoch.
 func (h *History) removeConflictingFences(fenceTimes map[keyindex.Hash]int64, firstEpoch uint64, hashSecret []byte) error {
-	hasher := metadata.NewKeyHasher(h.tenant)
-	if hasher == nil {
-		var secret [16]byte
-		copy(secret[:], hashSecret)
-		hasher = &keyindex.TenantHasher{Hasher: keyindex.NewHasher(secret), TenantID: h.tenant.Id}
-	}
+	hasher := h.newKeyHasher(hashSecret)
 	removeFence := func(hash keyindex.Hash, value keyindex.Value) {
 		if value.RecordCount > 0 && value.CommitTime <= fenceTimes[hash] {
 			delete(fenceTimes, hash)

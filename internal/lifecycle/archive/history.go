@@ -20,6 +20,8 @@ type History struct {
 	Log groupstate.Log
 	// Loss describes the missing objects that FindHistoryAboveGaps has skipped, or is nil.
 	Loss error
+	// FloorPages has the pages of keys from AddStreamFloors, which belong to the log like those in its blocks.
+	FloorPages [][]byte
 
 	tenant *metadatapb.Tenant
 	chain  Chain

@@ -344,6 +344,11 @@ func (t *tenantRestore) sendHistory(ctx context.Context, stream logStream, histo
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	for _, page := range history.FloorPages {
+		if err := stream.sendRequest(&fairlogv1.RestoreLogRequest{KeyPage: page}); err != nil {
+			return err
+		}
+	}
 	description, ages := history.Log.Encode(formatVersion)
 	return stream.sendRequest(&fairlogv1.RestoreLogRequest{Log: description, Ages: ages})
 }

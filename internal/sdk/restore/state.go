@@ -43,7 +43,11 @@ func (s *Source) findHistory(entry *metadatapb.Tenant) (*archive.History, error)
 	if err != nil {
 		return nil, err
 	}
-	return history, history.IncludeEarlierFences(s.getCatalog().HashSecret)
+	hashSecret := s.getCatalog().HashSecret
+	if err := history.IncludeEarlierFences(hashSecret); err != nil {
+		return history, err
+	}
+	return history, history.AddStreamFloors(hashSecret)
 }
 
 // findState returns the selected state of tenant. The catalog is read after the history, so that the settings are at

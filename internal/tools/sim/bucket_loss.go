@@ -133,6 +133,9 @@ func (v *bucketView) auditIncompleteArchive(t *tenant) {
 	history, err := v.archive.FindHistoryAboveGaps(v.metadata.GetTenant(t.id), v.packed[t.id])
 	v.requireReadable(err)
 	log, keys := v.restoreHistory(t, history)
+	if v.settings.hasStreams {
+		v.compareRestoredStreams(t, history)
+	}
 	if err := v.findRestoreError(t); err != nil {
 		v.counts["refused restore"]++
 		return
@@ -141,7 +144,6 @@ func (v *bucketView) auditIncompleteArchive(t *tenant) {
 		v.fail(checkArchive, "a restore of tenant %d succeeds, although %v", t.id, history.Loss)
 	}
 	v.checkStartOffset(t, log.Start.Offset)
-	v.compareArchivedStreams(t)
 	v.checkRestoredKeys(t, keys, history.GetCompleteTime())
 }
 

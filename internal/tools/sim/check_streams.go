@@ -9,6 +9,7 @@ import (
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
+	"github.com/hollowmere/fairlog/internal/lifecycle/archive"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 	"github.com/hollowmere/fairlog/internal/storage/keyindex"
@@ -103,6 +104,7 @@ type streamAudit struct {
 	logID   uint64
 	bounds  logBounds
 	isEnded func(error) bool // Reports whether a lookup's result must be ignored.
+	hasLoss bool             // A stream without a retained record can have lost versions.
 }
 
 // auditStreams checks the version of each stream, and the location of its retained versions, from the stream at index on.
@@ -119,6 +121,9 @@ func (a *streamAudit) auditStreams(index int, done func()) {
 		}
 		// A delayed attempt can commit during the audit.
 		expected := a.tenant.streams.findVersion(name, a.bounds.endOffset)
+		if a.hasLoss && expected == a.tenant.streams.findVersion(name, a.bounds.startOffset) {
+			expected = min(expected, actual)
+		}
 		if actual < expected || actual > uint64(len(a.tenant.streams[name])) {
 			a.fail(checkStreams, "%s has version %d of stream %s of tenant %d, expected %d", a.owner, actual, name, a.tenant.id, expected)
 		}
@@ -162,13 +167,20 @@ func (r *replicaScan) scanStreams(bounds logBounds) {
 
 // compareArchivedStreams fills a key index as a restore of t would, and compares it with the model.
 func (v *bucketView) compareArchivedStreams(t *tenant) {
-	if !v.settings.hasStreams {
-		return
+	if v.settings.hasStreams {
+		v.compareRestoredStreams(t, v.findHistory(t))
 	}
+}
+
+func (v *bucketView) compareRestoredStreams(t *tenant, history *archive.History) {
 	loop := eventloop.NewManual()
 	keys, err := keyindex.Open(loop, ioscheduler.New(loop), vfs.NewMemory(newRandom(0)), "/keys", nil, keyindex.Options{MemtableKeys: 1 << 12})
 	mustSucceed(err)
-	indexes, history := groupstate.Indexes{Keys: keys, Hasher: keyindex.NewHasher(hashSecret)}, v.findHistory(t)
+	indexes := groupstate.Indexes{Keys: keys, Hasher: keyindex.NewHasher(hashSecret)}
+	v.requireReadable(history.AddStreamFloors(hashSecret[:]))
+	for _, page := range history.FloorPages {
+		v.requireReadable(keys.Import(t.id, page))
+	}
 	for block, err := range history.IterateBlocks(0) {
 		v.requireReadable(err)
 		content, err := v.archive.ReadContent(block)
@@ -183,6 +195,7 @@ func (v *bucketView) compareArchivedStreams(t *tenant) {
 	audit := &streamAudit{
 		simulation: v.simulation, tenant: t, owner: "a restore", keys: keys, logID: t.id,
 		bounds: logBounds{history.Log.Start.Offset, history.Log.EndOffset}, isEnded: func(err error) bool { return err != nil },
+		hasLoss: history.Loss != nil,
 	}
 	audit.auditStreams(0, func() { v.counts["restore of streams"]++ }) // The index has no run, so no lookup waits.
 }
