@@ -936,3 +936,14 @@ No other model has checked these yet.
 | `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds` | Its own assertions passed. Its closed loops are no longer slowed by [the catch-up](out-of-order-catch-up.md#cost), so they write twice as much, and the final read of every unsorted record took over the simulator's 60 s | The disks lose their limit before that read, as in `runLimitedDiskScript`. The load, the assertions and the timeout of the catch-up are unchanged |
 | The simulator's comparison of applied entries | An entry from a reorder buffer is applied without its bodies | Every entry is also compared without them. The final read still compares every record |
 | `TestCatchUpGainsOnDisksThatLackBandwidthAndOperations`, `TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards`, `TestRefillOfUnsortedAppendsSharesItsDiskReads` | They were expected failures | Assertions with the same limits. The first one's lag no longer counts what the follower has buffered |
+
+## Observed terms, gaps and erasures
+
+No other model has checked these changes.
+
+| Test | Change |
+|---|---|
+| `observeLeader` in the usage history's tests | It records a group, a term and milliseconds, as the nodes now do. The tests that use it expect the same rows |
+| `TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete` | The leader now runs in the first minute, whose periods are dropped. The earlier version started it afterwards, which equals a new group, and is now the control |
+| Five other expected failures | They assert the correct result, with the same faults. `TestRestoreReadsTheIntactSegmentsAboveAGap` skips gaps for that |
+| Every sixth random seed | It can also lose objects, which changes its sequence of faults. A tenant that has lost one has the audit of an incomplete archive until its gaps are closed, and then the full one |
