@@ -947,3 +947,8 @@ No other model has checked these changes.
 | `TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete` | The leader now runs in the first minute, whose periods are dropped. The earlier version started it afterwards, which equals a new group, and is now the control |
 | Five other expected failures | They assert the correct result, with the same faults. `TestRestoreReadsTheIntactSegmentsAboveAGap` skips gaps for that |
 | Every sixth random seed | It can also lose objects, which changes its sequence of faults. A tenant that has lost one has the audit of an incomplete archive until its gaps are closed, and then the full one |
+
+## A trim directly after a move
+
+`TestRedirectedTenantIsNeitherDeletedNorTrimmed` trimmed once any node had the end of the move. After an unrelated change of timing, the target's leader had not fetched it yet, and rightly answered `TENANT_MOVING`.
+The test now waits for that leader's metadata. Its three assertions are unchanged, and none is repeated.

@@ -87,7 +87,9 @@ func TestRedirectedTenantIsNeitherDeletedNorTrimmed(t *testing.T) {
 		s.trimAt(s.findLeader(moveTargetID), 1).expectReason(fairlogv1.Reason_TENANT_MOVING)
 		s.proposeDeletion().expectReason(fairlogv1.Reason_TENANT_MOVING)
 		s.healNetwork()
-		s.waitForCompletion()
+		s.waitFor("the target's leader has the end of the move", func() bool {
+			return s.findLeader(moveTargetID).process.metadata.GetTenant(s.tenant.id).GroupId == moveTargetID
+		})
 		s.trimAt(s.findLeader(moveTargetID), 1).expectSuccess()
 	})
 }
