@@ -119,6 +119,9 @@ func (r *Replica) CanDrainBuffer() bool {
 	return len(b.blocks) > 0 && b.blocks[0].previous.Index <= r.log.getLastIndex() && r.leaderID != 0 && !r.IsLeader()
 }
 
+// CountBufferedBytes returns the payload of the buffered entries.
+func (r *Replica) CountBufferedBytes() int { return r.reorder.payloadBytes }
+
 // GetNextSummaries returns the WAL record that DrainBuffer needs next. It requires CanDrainBuffer.
 func (r *Replica) GetNextSummaries() wal.Location {
 	if r.reorder.blocks[0].location.Length == 0 {

@@ -76,7 +76,7 @@ func (g *Group) drainBlock() {
 	s, r := g.Shard, g.Replica
 	location := r.GetNextSummaries()
 	if record := make([]byte, location.Length); s.wal.ReadCached(location, record) {
-		r.DrainBuffer(location, record) // In the same event, so that no entry follows the last block.
+		g.applySummaries(location, record) // In the same event, so that no entry follows the last block.
 		return
 	}
 	g.isReadingSummaries = true
@@ -86,9 +86,15 @@ func (g *Group) drainBlock() {
 			records = [][]byte{nil}
 		}
 		if !s.isStopped && s.groupsByID[g.ID] == g && g.Replica == r {
-			r.DrainBuffer(location, records[0])
+			g.applySummaries(location, records[0])
 		}
 	})
+}
+
+func (g *Group) applySummaries(location wal.Location, record []byte) {
+	previousBytes := g.Replica.CountBufferedBytes()
+	g.Replica.DrainBuffer(location, record)
+	g.Shard.Indexes.Logs.AddUnsortedBytes(previousBytes - g.Replica.CountBufferedBytes())
 }
 
 // limitBuffers discards the buffered entries that keep more of the WAL than a leader keeps for a follower.

@@ -20,6 +20,8 @@ type maintenanceState struct {
 	isPunchingRequested bool
 	writtenBytes        uint64
 	unsortedBytes       uint64 // As of the last plan.
+	// unplannedBytes is the sum of the arguments of AddUnsortedBytes that no plan has seen. The last was at unplannedChangeCount.
+	unplannedBytes, unplannedChangeCount uint64
 	// unsortedReadCount counts the disk operations of reads in the WAL since the last plan. The last one began at readPosition.
 	unsortedReadCount        int
 	readPosition             uint64
@@ -43,8 +45,16 @@ func (s *Store) HasBacklog() bool {
 	return s.sorting.isLate || s.maintenance.backlogAt != 0 && s.loop.Now() >= s.maintenance.backlogAt
 }
 
-// GetUnsortedBytes returns Stats.UnsortedBytes.
-func (s *Store) GetUnsortedBytes() uint64 { return s.maintenance.unsortedBytes }
+// GetUnsortedBytes returns Stats.UnsortedBytes, and what AddUnsortedBytes has reported since.
+func (s *Store) GetUnsortedBytes() uint64 {
+	return s.maintenance.unsortedBytes + s.maintenance.unplannedBytes
+}
+
+// AddUnsortedBytes follows the Adds of sizeBytes at old WAL positions. The next plan can be a whole compaction away.
+func (s *Store) AddUnsortedBytes(sizeBytes int) {
+	s.maintenance.unplannedBytes += uint64(sizeBytes)
+	s.maintenance.unplannedChangeCount = s.changeCount
+}
 
 // isDiskBusy reports whether WAL flushes are delayed or sorts are behind, so that the disk has no room for optional work.
 // While sorts are required, so is the compaction of the runs that they have skipped.
@@ -135,6 +145,9 @@ func (s *Store) planMaintenance() {
 	rules.siblingDensities = s.options.Siblings.listOtherDensities(s)
 	state.timerNumber, state.unsortedReadCount, state.hasOtherTask = 0, 0, false
 	s.closeOldRun(&rules)
+	if s.flushedChangeCount >= state.unplannedChangeCount { // This plan replaces the sum.
+		state.unsortedBytes, state.unplannedBytes = s.GetUnsortedBytes(), 0
+	}
 	tables := s.tables.current
 	if len(tables) == 0 {
 		state.unsortedBytes, state.backlogAt = 0, 0

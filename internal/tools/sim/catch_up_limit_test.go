@@ -180,3 +180,17 @@ func TestLagReachesZeroAtRandomLoadsAndFaults(t *testing.T) {
 		})
 	}
 }
+
+// With an archive, that size keeps the node from taking leaderships whose uploads would wait for a compaction.
+func TestDrainedEntriesCountAsUnsortedWhenTheNodeBecomesReady(t *testing.T) {
+	c := catchUpCase{
+		limitedDisks: limitedDisks{groupCount: 4, shardCount: 1, bandwidth: 20e6, readsPerSecond: 20},
+		utilization:  0.6, recordBytes: 16_000, outageDuration: 6 * time.Second,
+	}
+	runLimitedDiskScript(t, c.limitedDisks, func(s *script) {
+		elapsed, _ := c.measureCatchUp(s, 10)
+		logs, _ := s.c.process.store.GetIndexStats()
+		actual, expected := s.c.process.store.Shards[0].Logs.GetUnsortedBytes(), logs.UnsortedBytes+uint64(4e6*elapsed.Seconds())
+		s.assertTrue(actual > expected, "unsorted bytes = %d, expected over %d: those of the last plan, and most of what arrived out of order", actual, expected)
+	})
+}
