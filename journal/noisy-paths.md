@@ -45,6 +45,9 @@ Each part's gain alone:
 | The lowest probe | Floods beside stalls | 46/420, floods 53 MB/s | 13/404, 35 MB/s |
 | The least rate at the actual delay | A step at 40% steal time, seed 2 | 27/4,920; 2,679 refused | 22/125 |
 
+At six new seeds, the model's earlier tests miss 14 checks, against 21 before, and none that passed before. Caller pools, `overload.yaml`, `flood-alternating.yaml`, `flood-growing.yaml` and a quarter of `production.yaml`
+ran once on each side, on six cores of a host with a load average above 100 and up to 23% steal time. They showed no difference beyond that noise, and prove no limit.
+
 ## What failed
 
 | Tried | Result |
@@ -54,6 +57,8 @@ Each part's gain alone:
 | A full probe that stays above the target makes a path noisy | The least in-share rates do not drain a slow disk, so true overloads passed as noise |
 | Any gap beyond the last commit's delay is a stall | One flush of a long queue is such a gap, so an overload kept itself noisy |
 | Any commit by a slow disk shows two slow replicas | Saturated disks are all flagged slow |
+| Only a timely disk of the leader shows two slow replicas | On processes, with a node paused for 40% of the time beside a slow zone, slow leaders could not hand off: 14,852 refused, against 27,589 before the change. With any timely replica none, and a p99 of 303 ms against 516 without admission |
+| An overloaded volume only suspends the noise | It reports that only while it stalls. Floods that ramp past a throttled disk gave 183 ms for 10 s, against 25 for 5 s before the change and 26 now |
 | A new backlog may use the in-share band, or its waits establish a rate | Steps were faster, but floods became steady: a median of 120 ms against 36 |
 | The allowance falls gradually with the floods' part of the load | Floods beside few payers lost up to a quarter of their goodput |
 | A stall does not end a lasting backlog, and keeps the fair rate | Little gain, and established tenants kept a slower disk full |

@@ -17,6 +17,18 @@
 Two small ones have a known cause. Creating 1,000 tenants or restoring the metadata [holds the event loop](../placement.md) for 5 to 31 ms.
 A `Writer` whose keys repeat in flight at 10% [sends each append about 100 times](../pipelines.md).
 
+The variants of `isolation.yaml` later ran once each with `quick`, at half of the rates and of the throttled bandwidth, on six cores of a host with a load average of about 200. The weights were 3.0:1 in all five.
+
+| Variant | p99; worst tenant, ms | The slowest 1%: the generator, the SDK and the sockets; admission; replication and flushes |
+|---|---|---|
+| `small-records` | 20.2; 23 | 13.6; 0.5; 8.3 |
+| `large-records` | 8.8; 18 | 2.8; 0.4; 11.6 |
+| `retained` | 13.6; 27 | 5.7; 1.0; 9.2 |
+| `slow-zone` | 21.8; 28 | 10.6; 1.1; 11.3 |
+| `degraded-disk`, whose fault of 50 MiB/s takes only a fifth of that bandwidth | 31.4; 59 | 10.8; 2.2; 29.6 |
+
+So that host cannot decide the first four, and admission's own waits are no cause.
+
 **Fix.** None was tried, and only `failover` was repeated.
 
 **Tests.** None. [Performance](../../docs/performance.md) has the commands.

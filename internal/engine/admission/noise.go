@@ -52,7 +52,10 @@ func (p *path) updateNoise(now, elapsed time.Duration) {
 	if p.isNoisy && p.rounds[0].getMean() > p.getMaxSteadyLag(now)/2 {
 		p.noise.endTime -= overloadedNoiseFactor * elapsed
 	}
-	p.isNoisy = now < p.noise.endTime && !p.inShare.hasOverloadedDisk
+	if p.inShare.hasOverloadedDisk { // The load has caused the stalls.
+		p.noise.endTime = 0
+	}
+	p.isNoisy = now < p.noise.endTime
 }
 
 // getMaxSteadyLag returns the age of the oldest uncommitted entry from which steady tenants wait too. It is in

@@ -142,3 +142,19 @@ func TestCommitsAreLateSoonerOnALongBaseline(t *testing.T) {
 		}
 	}
 }
+
+// A throttled volume reports its overload only while it stalls.
+func TestStallsOfAnOverloadedVolumeLeaveNoNoise(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		s, p := newTestPath()
+		p.runRoundTrips(s, time.Second, func() time.Duration { return ms })
+		p.inShare.commitRate.Add(s.now, 1e6)
+		p.runRoundTrips(s, ms, func() time.Duration { return 80 * ms })
+		p.inShare.hasOverloadedDisk = isOverloaded
+		p.startRound(s, 0)
+		p.inShare.hasOverloadedDisk = false
+		if p.startRound(s, 0); p.isNoisy == isOverloaded {
+			t.Errorf("isNoisy after a stall with hasOverloadedDisk %t = %t, expected the opposite", isOverloaded, p.isNoisy)
+		}
+	}
+}
