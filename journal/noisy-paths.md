@@ -45,7 +45,7 @@ Each part's gain alone:
 | The lowest probe | Floods beside stalls | 46/420, floods 53 MB/s | 13/404, 35 MB/s |
 | The least rate at the actual delay | A step at 40% steal time, seed 2 | 27/4,920; 2,679 refused | 22/125 |
 
-At six new seeds, the model's earlier tests miss 14 checks, against 21 before, and none that passed before. Caller pools, `overload.yaml`, `flood-alternating.yaml`, `flood-growing.yaml` and a quarter of `production.yaml`
+At six new seeds, the model's earlier tests miss 17 checks, against 24 before, all in tests that missed before too. Caller pools, `overload.yaml`, `flood-alternating.yaml`, `flood-growing.yaml` and a quarter of `production.yaml`
 ran once on each side, on six cores of a host with a load average above 100 and up to 23% steal time. They showed no difference beyond that noise, and prove no limit.
 
 ## What failed
