@@ -18,6 +18,8 @@ type machineNoise struct {
 	// slowdownTime is the time in every 10 s for which one node has half of its bandwidth, and 40% steal time.
 	slowdownTime time.Duration
 	hasSlowZone  bool
+	// maxLinkDelay bounds the delay of the third node's link, which changes by at most a fifth of it in a noisePeriod.
+	maxLinkDelay time.Duration
 	// hasStarvedNode gives the third node, which then leads nothing, flushes of 10 to 260 ms. Both followers have 65% of the bandwidth.
 	hasStarvedNode bool
 }
@@ -112,6 +114,9 @@ func (c *noisyCluster) drawNoise() {
 				n.bandwidth, n.stealFraction = n.bandwidth/2, 0.4
 			}
 		}
+	}
+	if delay := &c.nodes[2].linkDelay; c.maxLinkDelay > 0 {
+		*delay = min(max(*delay+time.Duration((random.Float64()-0.5)*0.4*float64(c.maxLinkDelay)), time.Millisecond), c.maxLinkDelay)
 	}
 	n := c.nodes[2*random.IntN(2)]
 	if stall := drawStall(c.diskStallInterval); stall > 0 {

@@ -9,6 +9,8 @@ import (
 // load that the path has been carrying protects nobody, and only turns the delay into a backlog. See journal/noisy-paths.md.
 type pathNoise struct {
 	lastCommitAt, lastDelay time.Duration
+	overloadedUntil         time.Duration // Until then, the probes can still meet the rest of a long queue.
+	peakDelay               time.Duration // Since the last timely commit.
 	endTime                 time.Duration // The path is noisy before this time.
 }
 
@@ -19,6 +21,13 @@ func (p *path) detectStall(t timing, now, proposedAt time.Duration) {
 	gap, lastDelay := now-max(n.lastCommitAt, proposedAt), n.lastDelay
 	n.lastCommitAt, n.lastDelay = now, now-proposedAt
 	timelyDelay := p.lowestBaseline + t.getTime(maxLagTime)
+	if n.peakDelay = max(n.peakDelay, n.lastDelay); n.lastDelay <= timelyDelay {
+		// No steady tenant was held, so a delay that has ended was no overload.
+		if p.isNoisy && n.peakDelay < p.getMaxSteadyLag(now)/2 {
+			n.recordStall(t, now, n.peakDelay-timelyDelay)
+		}
+		n.peakDelay = 0
+	}
 	if gap <= t.latencyTarget || lastDelay == 0 || lastDelay > timelyDelay {
 		return
 	}
@@ -29,8 +38,21 @@ func (p *path) detectStall(t timing, now, proposedAt time.Duration) {
 	if mean := p.getHighestMean(); mean > timelyDelay { // The leaders may have released what they held for that queue.
 		queueDelay = max(queueDelay, mean)
 	}
-	if stall := gap - queueDelay; stall > t.latencyTarget {
+	n.recordStall(t, now, gap-queueDelay)
+}
+
+func (n *pathNoise) recordStall(t timing, now, stall time.Duration) {
+	if stall > t.latencyTarget {
 		n.endTime = max(n.endTime, min(max(n.endTime, now)+noiseTimeFactor*stall, now+maxNoiseTime))
+	}
+}
+
+// detectLongPath ends a probe whose fastest commit took lowestDelay. A full probe holds the load to point_capacity, which
+// the path is assumed to carry. If two probes stay above the highest provenDelay, that delay is no queue of the shares.
+func (p *path) detectLongPath(s *Scheduler, now, lowestDelay time.Duration) {
+	hasHeldLoad := p.inShare.isFullProbe && !p.isNoisy && p.inShare.usualRate+p.inShare.siblingRate > s.pointCapacity/leadersPerDisk
+	if delay := min(lowestDelay, p.probeDelays[1]); hasHeldLoad && now >= p.noise.overloadedUntil && delay > s.getTime(maxLagTime) {
+		p.noise.recordStall(s.timing, now, delay)
 	}
 }
 
@@ -48,9 +70,11 @@ func (g *Group) detectSecondSlowReplica(now time.Duration) {
 }
 
 // updateNoise starts a round. A queue that approaches getMaxSteadyLag can be an overload, so it ends the noise sooner.
-func (p *path) updateNoise(now, elapsed time.Duration) {
+func (p *path) updateNoise(t timing, now, elapsed time.Duration) {
 	if p.isNoisy && p.rounds[0].getMean() > p.getMaxSteadyLag(now)/2 {
-		p.noise.endTime -= overloadedNoiseFactor * elapsed
+		if p.noise.endTime -= overloadedNoiseFactor * elapsed; p.rounds[0].getMean() > t.getTime(stallTime) {
+			p.noise.overloadedUntil = now + maxNoiseTime
+		}
 	}
 	if p.inShare.hasOverloadedDisk { // The load has caused the stalls.
 		p.noise.endTime = 0

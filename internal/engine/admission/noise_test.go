@@ -57,6 +57,17 @@ func TestPayersAreNotRefusedByALeaderWithTheSecondSlowDisk(t *testing.T) {
 	run(admission.Fair).expectLatency(t, reference*21/20)
 }
 
+// The round trip drifts between 4 and 92 ms, without a stall.
+func TestPayersAreNotRefusedWhileALongDelayDrifts(t *testing.T) {
+	runSeeds(t, []uint64{2, 3}, func(t *testing.T, seed uint64) {
+		c := newNoisyCluster(seed, admission.Fair, machineNoise{stealFraction: 0.05, hasSlowZone: true, maxLinkDelay: 45 * time.Millisecond})
+		c.rampPayments()
+		if actual := c.runWithNoise(noisyRunTime); actual.refusalCount > 0 || actual.p99 > admission.MaxQueueTime/2 {
+			t.Errorf("p99 = %v with %d refusals, expected at most %v and none", actual.p99, actual.refusalCount, admission.MaxQueueTime/2)
+		}
+	})
+}
+
 func TestFloodsAddLittleDelayToAPathThatPayersLoad(t *testing.T) {
 	runCases(t, map[string]machineNoise{"stalls": stallNoise, "steal time": stealNoise, "slowdowns": slowdownNoise}, func(t *testing.T, noise machineNoise) {
 		run := func(neighbors ...load) noisyResult {

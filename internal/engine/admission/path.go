@@ -118,7 +118,7 @@ func (p *path) startRound(s *Scheduler, elapsed time.Duration) {
 		timeConstant = 2 * maxNoiseTime
 	}
 	p.steadyRate += (p.inShare.commitRate.Get(s.now) - p.steadyRate) * divideDurations(elapsed, elapsed+timeConstant)
-	p.updateNoise(s.now, elapsed)
+	p.updateNoise(s.timing, s.now, elapsed)
 }
 
 // recordCommit adds the sample of one entry, and resizes the windows once per round trip.
@@ -126,11 +126,13 @@ func (p *path) recordCommit(s *Scheduler, now time.Duration, entry *ledgerEntry)
 	p.inShare.commitRate.Add(now, entry.inShareBytes)
 	p.detectStall(s.timing, now, entry.proposedAt)
 	isProbeRound, wasSampling := p.roundStart < p.probeEnd, p.isSampling
+	lowestProbeDelay := p.probe.lowest
 	roundTime := p.recordDelay(now, entry.proposedAt)
 	p.periodDelays.addSample(now - entry.proposedAt)
 	if !wasSampling {
 		p.inShare.recordDelay(s.timing, now-entry.proposedAt)
 	} else if !p.isSampling {
+		p.detectLongPath(s, now, lowestProbeDelay)
 		p.inShare.finishProbe(s.timing, &p.PathDelay)
 		p.floor.finishProbe(s.timing, &p.PathDelay)
 		p.drainLongQueue(s.timing)
