@@ -48,13 +48,27 @@ Each part's gain alone:
 At six new seeds, the model's earlier tests miss 17 checks, against 24 before, all in tests that missed before too. Caller pools, `overload.yaml`, `flood-alternating.yaml`, `flood-growing.yaml` and a quarter of `production.yaml`
 ran once on each side, on six cores of a host with a load average above 100 and up to 23% steal time. They showed no difference beyond that noise, and prove no limit.
 
+## A long delay without a stall
+
+A second run on 12 machines still refused the busiest payers of two leaders, whose commits took 15 to 200 ms throughout. Its metrics do not show whether their paths counted as noisy.
+The model refuses in the same way if a link's delay drifts above 40 ms without a stall: the known delay is at most 40 ms, so every probe is a full one. Two more kinds of evidence cure that.
+
+| Evidence | Refused at six seeds |
+|---|---|
+| Stalls and slow disks only | 276,617 |
+| Also a delay that ends by itself on a noisy path | 276,189 |
+| Also two probes in a row above 40 ms, with the shares held | 0, and the p99 is within 6% of that without admission |
+
+One such probe was too few: the queue of a slower disk passed for noise, with 6,561 refusals. Three were too many: 552 refused. On processes with 70 ms between the zones and 122 MB/s of payments, the p99 fell from 170 to 78 ms, against 76 without admission.
+These two have not run on separate machines.
+
 ## What failed
 
 | Tried | Result |
 |---|---|
 | A tenant is either steady or not, and a steady one has a share of twice its long average | Whoever fell out of the class waited behind a window that the others' queue had collapsed: up to 50,000 refused. Three definitions of the class failed alike |
 | A steady rate averaged over 5 s | Half of the true rate after a ramp of 4 s |
-| A full probe that stays above the target makes a path noisy | The least in-share rates do not drain a slow disk, so true overloads passed as noise |
+| One full probe that stays above the target makes a path noisy | The least in-share rates do not drain a slow disk, so true overloads passed as noise |
 | Any gap beyond the last commit's delay is a stall | One flush of a long queue is such a gap, so an overload kept itself noisy |
 | Any commit by a slow disk shows two slow replicas | Saturated disks are all flagged slow |
 | Only a timely disk of the leader shows two slow replicas | On processes, with a node paused for 40% of the time beside a slow zone, slow leaders could not hand off: 14,852 refused, against 27,589 before the change. With any timely replica none, and a p99 of 303 ms against 516 without admission |

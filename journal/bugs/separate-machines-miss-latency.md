@@ -16,4 +16,6 @@ The [balancer](../separate-machines.md#the-balancer) now moves tenants away from
 **The last runs** were [on 5fff841c](../separate-machines.md#the-release-on-separate-machines), and none passed the paired limit. With 4 to 5% steal time on the leading nodes, no payment was refused, and the p99 beside floods was 112 ms.
 With 15 to 21% it was 2 to 2.7 s, and up to 0.12% were refused while floods were served. With 62% on one node, 31% were refused. On 12 nodes, floods still raise the median from 26 to 69 ms.
 
+With a node at half speed or two slow replicas, the model still refuses payers at about one seed in six, where `--admission none` does not.
+
 **Tests.** `TestFloodsAddLittleDelayToAPathThatPayersLoad` has the first row, `TestPaymentsAreNotRefusedBesideFloodsWhileTheCapacityVaries` the second, and `TestPayersAloneOnNoisyMachinesAreAsFastAsWithoutAdmission` the fourth. Each fails without those rules. The others need [separate machines](../../docs/performance.md#separate-machines).

@@ -16,6 +16,6 @@ In the first second of a backlog, the window now carries its least rate at the a
 Such a step looks like the surge of `cpu-overload.yaml`, which must be throttled. [The journal](../overload.md) has what was tried.
 
 On a [noisy path](../noisy-paths.md) the same least rate applies, and tenants that have become steady are not held again. `noisy-step.yaml` on four cores then refuses nothing.
-A step onto a path whose commits already take 200 ms is still refused: nobody has a steady rate yet. If all three replicas stay slow, nothing shows that the load is not the cause, so full probes hold the payers again after 10 s.
+A step onto a path whose commits already take 200 ms is still refused: nobody has a steady rate yet.
 
 **Expected to fail.** `TestStepToNearTheCapacityOfBusyProcessorsIsNotRefused` and `TestStepOntoTwoSlowReplicasIsNotRefused`.
