@@ -10,16 +10,17 @@ import (
 // networkCase is an outage of one node in a cluster whose links, and not its disks, limit the catch-up.
 type networkCase struct {
 	roundTrip, meanJitter time.Duration // The jitter is added in each direction.
+	linkBandwidth         float64       // The appends take half of it.
 	shardCount            int
 	hasSecondFailure      bool
 }
 
 func (c networkCase) expectCatchUpWithinTwiceTheLimit(t *testing.T) {
 	if testing.Short() {
-		t.Skip("simulates 2 GB of writes")
+		t.Skip("simulates saturated links")
 	}
-	const slowStartRoundTrips = 100
-	const linkBandwidth, payloadRate, outageDuration = 100e6, 50e6, 8 * time.Second
+	const slowStartRoundTrips, outageDuration = 100, 8 * time.Second
+	linkBandwidth, payloadRate := c.linkBandwidth, c.linkBandwidth/2
 	sizes := makeScriptSettings()
 	sizes.groupCount, sizes.shardCounts, sizes.networkDelay = 8, []int{c.shardCount}, c.roundTrip*2/3
 	sizes.diskBandwidth, sizes.linkBandwidth = 1e9, linkBandwidth
@@ -50,7 +51,7 @@ func (c networkCase) expectCatchUpWithinTwiceTheLimit(t *testing.T) {
 
 // Most round trips exceed the shortest one by more than the queue that spare bytes may cause.
 func TestCatchUpUsesTheBandwidthOfLinksWithJitter(t *testing.T) {
-	networkCase{roundTrip: 15 * time.Millisecond, meanJitter: 4 * time.Millisecond, shardCount: 4}.expectCatchUpWithinTwiceTheLimit(t)
+	networkCase{roundTrip: 15 * time.Millisecond, meanJitter: 4 * time.Millisecond, linkBandwidth: 30e6, shardCount: 1}.expectCatchUpWithinTwiceTheLimit(t)
 }
 
 func TestCatchUpMatrixOfNetworks(t *testing.T) {
@@ -61,7 +62,7 @@ func TestCatchUpMatrixOfNetworks(t *testing.T) {
 		for _, roundTrip := range []time.Duration{5 * time.Millisecond, 30 * time.Millisecond} {
 			for _, meanJitter := range []time.Duration{0, 4 * time.Millisecond} {
 				for _, shardCount := range []int{1, 4} {
-					c := networkCase{roundTrip, meanJitter, shardCount, hasSecondFailure}
+					c := networkCase{roundTrip, meanJitter, 100e6, shardCount, hasSecondFailure}
 					t.Run(fmt.Sprintf("%+v", c), c.expectCatchUpWithinTwiceTheLimit)
 				}
 			}
