@@ -20,7 +20,7 @@ const (
 	noiseRoundCount = 8
 	// The usual excess and its deviation are means over usualRoundCount rounds. A delay within deviationFactor deviations is usual.
 	usualRoundCount = 64
-	deviationFactor = 4
+	deviationFactor = 8
 	// maxSlowStartFraction is the growth in a round without a queue on a path whose round trip exceeds the allowed queue.
 	maxSlowStartFraction = 0.5
 	// The path itself may have become longer, so that allowance moves into the baseline with the time constant noiseMemory.
@@ -132,7 +132,7 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 // updateUsualExcess ignores a round of a congested link or an outage.
 func (w *LinkWindow) updateUsualExcess(latencyTarget time.Duration) {
 	if excess := w.roundDelay - w.baseline; excess <= congestionFactor*latencyTarget {
-		change := min(excess, latencyTarget) - w.usualExcess
+		change := excess - w.usualExcess
 		w.usualExcess += change / usualRoundCount
 		w.usualDeviation += (change.Abs() - w.usualDeviation) / usualRoundCount
 	}

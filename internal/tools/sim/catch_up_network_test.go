@@ -51,7 +51,7 @@ func (c networkCase) expectCatchUpWithinTwiceTheLimit(t *testing.T) {
 
 // Most round trips exceed the shortest one by more than the queue that spare bytes may cause.
 func TestCatchUpUsesTheBandwidthOfLinksWithJitter(t *testing.T) {
-	networkCase{roundTrip: 15 * time.Millisecond, meanJitter: 4 * time.Millisecond, linkBandwidth: 30e6, shardCount: 1}.expectCatchUpWithinTwiceTheLimit(t)
+	networkCase{roundTrip: 15 * time.Millisecond, meanJitter: 4 * time.Millisecond, linkBandwidth: 60e6, shardCount: 4}.expectCatchUpWithinTwiceTheLimit(t)
 }
 
 func TestCatchUpMatrixOfNetworks(t *testing.T) {
