@@ -19,7 +19,7 @@ func (c networkCase) expectCatchUpWithinTwiceTheLimit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates saturated links")
 	}
-	const slowStartRoundTrips, outageDuration = 100, 8 * time.Second
+	const outageDuration = 8 * time.Second
 	linkBandwidth, payloadRate := c.linkBandwidth, c.linkBandwidth/2
 	sizes := makeScriptSettings()
 	sizes.groupCount, sizes.shardCounts, sizes.networkDelay = 8, []int{c.shardCount}, c.roundTrip*2/3
@@ -45,7 +45,7 @@ func (c networkCase) expectCatchUpWithinTwiceTheLimit(t *testing.T) {
 		}
 		elapsed, limit := s.now-startTime, time.Duration(float64(outageDuration)*payloadRate/spareBandwidth)
 		s.t.Logf("%+v: limit = %v, catch-up time = %v, ratio = %.2f, snapshot count = %d", c, limit, elapsed, float64(elapsed)/float64(limit), s.counts[copiedSnapshotLog])
-		s.assertTrue(elapsed <= 2*limit+slowStartRoundTrips*c.roundTrip, "catch-up time = %v, expected at most twice %v after the slow start", elapsed, limit)
+		s.assertTrue(elapsed <= 2*limit, "catch-up time = %v, expected at most twice %v", elapsed, limit)
 	})
 }
 
