@@ -70,7 +70,7 @@ Real processes had modelled disks of 100 MB/s and 3,000 IOPS, 750 tenants and 4 
 | 76%, with declared limits | 5 | 9 | 50 | 23.3 | 34.8 | 0 |
 | 84%, with the start | 20 | 4 | 10 | 99 | 19.0 | 16 |
 
-A rolling restart at 70% beside 30 importers had catch-ups of 21, 26 and 14 s. None of 836,118 payments was refused or unknown. Their p99 was 28 to 65 ms in each 5 s, and 27 to 34 ms before the first restart.
+A rolling restart at 70% beside 30 importers had catch-ups of 21, 26 and 14 s. None of 836,118 payments was refused or unknown. After the first 5 s of the load, their p99 was 27 to 65 ms in each 5 s.
 
 ### A second failure
 
