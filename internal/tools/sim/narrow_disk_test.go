@@ -128,7 +128,6 @@ func runCongestedDiskScript(t *testing.T, rampDuration time.Duration, body func(
 		}
 		s.advance(rampDuration + 2*time.Second)
 		body(s)
-		s.removeDiskLimits()
 	})
 }
 
@@ -177,6 +176,7 @@ func TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds(t *testing.T) {
 		s.getLink(s.a.id, s.b.id).dropsFrame, s.getLink(s.b.id, s.a.id).dropsFrame = countStatus, countStatus
 		s.measureCatchUpWriteRate()
 		s.assertTrue(starvedStatusCount > 0, "no status had BackgroundStarved, expected at least one")
+		s.removeDiskLimits()
 	})
 }
 

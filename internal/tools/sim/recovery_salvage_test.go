@@ -157,7 +157,9 @@ func TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks(t *testing.T) {
 				s.a.stopForGood()
 				s.b.stopForGood()
 				s.c.disk.setFreeBytes(diskBytes)
-				s.advance(2 * time.Second) // A full disk takes no checkpoint.
+				if level == storage.SpaceFull {
+					s.advance(2 * time.Second) // A full disk takes no checkpoint.
+				}
 				s.c.stopNode(false)
 				s.c.restartNode()
 				s.healNetwork()
