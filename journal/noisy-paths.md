@@ -77,6 +77,22 @@ These two have not run on separate machines.
 | The allowance falls gradually with the floods' part of the load | Floods beside few payers lost up to a quarter of their goodput |
 | A stall does not end a lasting backlog, and keeps the fair rate | Little gain, and established tenants kept a slower disk full |
 
+## On 12 machines
+
+One run each of af7b8cfd, which lacks the long delay, slow leaders and the overloaded volume. These machines were quieter than the first, so only the first two rows compare.
+
+| Load | Result |
+|---|---|
+| Payers and a slow zone | No refusal; a p50 of 15.9 ms and a p99 of 219 |
+| The same with `--admission none` | No refusal; 15.6 and 202 |
+| Floods and imports too | **99,500 refused,** in one triple. The other triples had 17 to 19 ms |
+
+**What stands in the way of the paired limit.** That triple committed in about 200 ms for 70 s, also between the neighbors' periods, with 15% steal time on both fast nodes. It refused nothing for 48 s.
+Its windows still had 200 to 900 KB, and carried up to 5,000 appends a second beyond the shares. The likely reason is that the lowest probe rises tenfold in 24 s. A bound on it would starve imports between distant zones, and was not tried.
+The limit also allows only 0.5 points more payments over 20 ms. In the model, floods still add 4 to 25 points where the payers alone have 5 to 60%, because they get 3 ms on a path that already misses the target.
+
+`overload.yaml` at 30% of its load and disks, alternately: the payers' p99 was 16.5, 20.7 and 38.4 ms before, and 22.0, 20.2 and 21.5 now. The surge stored 39,000 to 43,000/s, and 37,000 to 41,000.
+
 ## Cost
 
 [An overload by established tenants](bugs/overload-after-a-stall-is-tolerated.md) is throttled about 10 s later on a noisy path. Floods beside many payers get a third to two thirds less there.
