@@ -899,6 +899,7 @@ Each failed once in 8 minutes, and neither showed a defect of the product. The v
 | Test | Why it was wrong | Replacement |
 |---|---|---|
 | `TestUrgentCopyHasExpiringAppendsCompacted` | It expected a whole log in one `ReadInterleaved`, which returns a prefix. A page now ends with the windows of [the shared scan](shared-scan.md) | `TestUrgentCopiesOfExpiringAppendsShareTheirDiskReads` reads each log to its end. It has the same appends, the same comparison with the model, and the same limit of disk reads |
+| `TestSnapshotFetchesLogsInTheOrderOfTheSourceFiles` | Its fixture has format version 1, whose requests keep 64 ranges, while `MaxRangeCount` is now 512 | It names `version4RangeCount`, so its 128 logs and its expected requests are the same |
 
 ## Recoveries and moves
 

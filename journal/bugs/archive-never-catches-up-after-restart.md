@@ -21,7 +21,10 @@ The highest lag is about 90 s. The compaction pauses only on a congested disk. A
 
 **Cost.** While a catch-up waits for the disk, uploads of unsorted records get little. Sorts at the higher priority can delay flushes, as the compaction does. Leaderships return later to a restarted node.
 
-**What remains.** Each shard's compaction reads the WAL again. Uploads of small records that expire within a minute still take a read for each. After a bucket outage, [a refill on disks that lack operations](refill-reads-each-unsorted-record.md) still starves the uploads.
+**Second fix.** With 4 shards on busy processors, the lag still grew without end. [Required sorts](../shared-scan.md) replaced `chooseSortPriority` and the compaction's pause, so the sources skip no run, and the lag peaks at 35 s.
+`TestCongestedDiskSortsEveryArchivedRun` and `TestUploadOfOneShardHasAllShardsCompactedInOnePass` fail without it.
+
+**What remains.** Uploads of small records that expire within a minute share their reads only within a pack, or through the scan.
 
 **Tests.** `TestUploadWaitsForTheCompactionOfScatteredAppends`, `TestUploadOfExpiringAppendsCausesNoCompaction`, `TestCongestedDiskSortsNewRunsAfterAnUploadHasWaitedUnlessItFeedsACatchUp` and
 `TestNodeLeadsNoArchivedGroupUntilItHasSortedItsCatchUp` cover the parts. No simulated test has the whole loop.

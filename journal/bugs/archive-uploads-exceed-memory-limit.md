@@ -15,6 +15,10 @@ The budget is the archive's own. With one for all background work, a silent buck
 With 1 GiB and a mock bucket of 25 MB/s for each request, one node uploaded 48 appends of 16 MiB in 42 s, where 2c5a5ba7 took 19 s and 887 MiB instead of 466 (one run each).
 An upload waits for the budget in its shard's slot. With 16 shards, a payment thus reached the bucket after up to 12 s instead of 6, at an interval of 2 s. With 4 shards it was no later.
 
+**The cost's fix.** An upload frees its read buffer before its put, and the budget is 1.5 times the archive's memory, so four such uploads run at 1 GiB. In a new script with the same bucket, the 48 appends took 14.2 s and 602 MiB,
+against 39.5 s and 534 MiB before, and 14.6 s and 745 MiB at 2c5a5ba7 (one run each). At 256 MiB it is still one at a time. `TestLargeAppendsAreUploadedConcurrentlyWithinTheirBudget` shows it.
+A pack now starts beside uploads that wait for that budget, and an append of up to 1 MiB at the end of a full pack needs no grant for its read. No test covers those two.
+
 **Not covered.** Redactions, and the copies of the objects that a new bucket lacks, hold one whole object each without this reservation.
 
 **Test.** `TestNodeUploadsOneOversizedAppendAtATime`, with 1 and 16 shards.

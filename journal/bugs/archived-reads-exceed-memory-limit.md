@@ -12,6 +12,9 @@ Each shard also downloaded and kept one block of any size.
 **Cost.** A repeated read of an append that exceeds its shard's part of the cache downloads it again. At 256 MiB a node downloads one append of 16 MiB at a time.
 From a mock bucket of 30 MB/s for each request, 32 such reads thus took 19 s, where 2c5a5ba7 took 3 to 5 s. A read that waits for over 5 s gets `THROTTLED`, and the SDK repeats it.
 
+**The cost's fix.** A large read from S3 is divided among up to 8 requests, which needs no more memory. If their ETags differ, one request repeats it. The 32 reads take 3.1 s instead of 19.1, with at most 221 MiB (one run each).
+See `TestLargeS3GetIsDividedAndReturnsOneVersion`.
+
 **Limit.** A block whose reads have all timed out stays for their retry, so each shard can keep one for 5 s.
 
 **Test.** `TestBlocksOfConcurrentReadsStayWithinTheMemoryOfTheNode`.

@@ -104,3 +104,14 @@ At 250,000 a second, payments were refused as `DISK_FULL` from 337 s on, 5.7 mil
 | **The floods did not give way** | They stored 144 MB/s in the first 260 s, and 157 afterwards. None was refused as `DISK_FULL`, because low space refuses the largest tenants, and a flood with 5 s of retention is small |
 
 `disk_used_bytes` counts the holes that a nearly full node has punched: it showed 40.6 GB for a directory of 19.8 GB. `disk_free_bytes` was right.
+
+## Starved sorts and uploads
+
+| Change | Test that fails without it |
+|---|---|
+| [Sorts of archived runs keep up](../shared-scan.md), and floods give way when one is late | `TestFloodsAndUploadsGiveWayToALateSortOfArchivedRuns` |
+| Floods give way when logs that lag by four intervals do not gain, and their uploads wait more for the node than for the bucket. A slow bucket and a first history, which gains, do not count | `TestImportsGiveWayToUploadsThatWaitForTheirNode`: the backlog grows by 81 MB in 2 s without it |
+| A pack reads its logs together, and takes one job for each instead of five | `TestPackOfManyTenantsSharesItsDiskReads` |
+| A sort's job grows with the time of a handoff | None |
+
+None of this has run on separate machines. A flood that counts as within its share still does not give way.

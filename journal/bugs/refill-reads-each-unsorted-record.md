@@ -1,4 +1,4 @@
-# A refill reads each unsorted record alone, and starves the archive (open)
+# A refill reads each unsorted record alone, and starves the archive (fixed)
 
 Found by a model that wrote none of the code, on real processes with modelled disks.
 
@@ -16,6 +16,6 @@ One run each, at 130 s:
 | With that change | 0 and about 1,340 | about 420 and 680 | 130 |
 | Failed attempt: every copy waits for the compaction, as an upload does | 535 and 1,349 | 475 and 531 | 130 |
 
-**Not tried.** One compaction for all shards, which would also shorten [urgent snapshots](urgent-snapshot-reads-each-record.md).
+**Fix.** Snapshots share [one pass over the WAL](../shared-scan.md), and the sorts of archived runs keep up with it. The refill ends 25 s after the restart, and the archive's lag is normal after 47 s.
 
-**Test.** `TestRefillOfUnsortedAppendsSharesItsDiskReads` is expected to fail. It shows the refill's reads, without an archive.
+**Tests.** `TestRefillOfUnsortedAppendsSharesItsDiskReads` covers the refill's reads, and `TestCompactionAfterAnOutOfOrderCatchUpTakesFewPasses` the refilled node's.

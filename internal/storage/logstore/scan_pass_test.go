@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/storage/record"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // passFixture has sibling stores whose small appends are interleaved in a WAL of 8 times the scan's memory. Each log is a group.
@@ -162,4 +163,9 @@ func TestCompactionAfterAnOutOfOrderCatchUpTakesFewPasses(t *testing.T) {
 	if actual := float64(h.readForUpload()) / float64(h.wal.GetEndPosition()/stepBytes); actual > 3 {
 		t.Errorf("pass count = %.1f, expected at most 3", actual)
 	}
+}
+
+func TestFourWavesOfCopiesTakeTwoPasses(t *testing.T) {
+	actual := newPassFixture(t, 4, 32, time.Second).copyAll(8)
+	knownissue.ExpectFailure(t, "urgent-snapshot-reads-each-record", actual > 2, "pass count = %.1f, expected at most 2", actual)
 }
