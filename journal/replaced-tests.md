@@ -903,8 +903,6 @@ Each failed once in 8 minutes, and neither showed a defect of the product. The v
 
 ## Recoveries and moves
 
-No other model has checked these yet.
-
 | Test | Change |
 |---|---|
 | The expected failures of `recovery-discards-move-target`, `move-saved-only-by-lost-leader`, `revived-tenant-loses-archived-epoch` and `TestRecoveryKeepsAMissedMoveWhoseSourcesWereLowOnSpace` | Assertions. The first now also loses the target, and reads the log |
@@ -927,8 +925,10 @@ No other model has checked these yet.
 | `TestRecoveryRefusesToCutOffASurvivorWithoutTheNewestKey` | The recovery was requested before the restarted node 4 was heard | It uses `checkNodeCommand`, like the other recoveries. The same exit codes and text, and no success is repeated |
 | `TestUpgradeCopiesLogsBetweenReleases` | c141ecf refuses a pack of a later version at once, but retries a segment until `--timeout`, which outlasted the test's minute | `--timeout 15s`. The same failure and text are required |
 | `TestPageShowsLiveStatusInBrowser` | A poll replaced the element between the call that found it and the call that read it | One script does both. The same texts |
-| The planted defect in `scripts/test-clients` | On a starved machine, 4 s had only 23 stored appends, and other violations than `refusal`. 28 other runs had 7 to 39 of that | 12 s. The same violation is required, in one run. **Weaker** for a checker that finds the defect only a third as often |
-| The property tests of `ioscheduler` | They drew their first seed at random, against limits of a few percent. No failure was seen | The default is 1, and `-seed` selects others. **Weaker:** CI no longer tries new seeds |
+| The planted defect in `scripts/test-clients` | On a starved machine, 4 s had only 23 stored appends, and other violations than `refusal`. 28 other runs had 7 to 40 of that | 12 s. The same violation is required, in one run. **Weaker** for a checker that finds the defect only a third as often |
+| `TestShardsPassTheCheckUnderLoadWithoutADataRace`, and every other run of `check` and `bench` | The harness killed the command after a minute in all, before its own `--recovery-timeout 60s` could end | The harness allows these two commands 3 minutes. Their own limits and verdicts are unchanged. **Weaker** only for a command that takes 1 to 3 minutes and passes |
+| `TestUsageCountsAnAppendThatIsStoredAfterLeadershipLost` | By reading: the same transfer by the balancer | Node 1 first gives away its other group. No assertion has changed |
+| The property tests of `ioscheduler` | They drew their first seed at random, against limits of a few percent. No failure was seen in 170 seeds | The default is 1, and `-seed` selects others. **Weaker:** CI no longer tries new seeds |
 
 ## Out-of-order catch-up
 
@@ -939,8 +939,6 @@ No other model has checked these yet.
 | `TestCatchUpGainsOnDisksThatLackBandwidthAndOperations`, `TestSnapshotsThatQuorumsWaitForShareTheirDiskReadsAmongShards`, `TestRefillOfUnsortedAppendsSharesItsDiskReads` | They were expected failures | Assertions with the same limits. The first one's lag no longer counts what the follower has buffered |
 
 ## Observed terms, gaps and erasures
-
-No other model has checked these changes.
 
 | Test | Change |
 |---|---|
@@ -953,3 +951,24 @@ No other model has checked these changes.
 
 `TestRedirectedTenantIsNeitherDeletedNorTrimmed` trimmed once any node had the end of the move. After an unrelated change of timing, the target's leader had not fetched it yet, and rightly answered `TENANT_MOVING`.
 The test now waits for that leader's metadata. Its three assertions are unchanged, and none is repeated.
+
+## Review of the scan, the recoveries, the catch-up, the usage history and the trim
+
+The verdicts are model-labelled, by a model that wrote none of these changes. They rest on reading the differences, not on mutations.
+
+| Tests | Verdict |
+|---|---|
+| `TestUrgentCopiesOfExpiringAppendsShareTheirDiskReads` | As strict: every byte is compared, and the limit of disk reads covers all pages |
+| The expected failures that became assertions, in the simulator, `restore`, `usagehistory` and `admission` | Stricter. Each keeps its fault and its limit |
+| The two deleted tests of `keyindex` | As strict for the versions, in the script. The first also had a second recovery after the skip, whose replacement was not found |
+| The scripts that fill a disk to free a source | As strict for the new rule. Two also require that low space keeps the zone's copy |
+| `TestRecoveryKeepsOrReportsTheLogThatASnapshotLacks` | It had delayed the restart by 2 s at every level of space. **Restored:** only a full disk waits |
+| `TestReplicaOfAnAddedGroupStartsWithoutAnswersOnlyInItsFirstBoot`, `TestUnsealedSourceWritesWithoutAQuorumOfItsTarget`, `TestStatusReportsARedirectionWithoutASeal` | As strict. The last has the same time and the same problem |
+| `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds` | The same assertions. **Weaker:** its final read no longer has to end within 60 s on the limited disks. The shared script had lifted that limit for two other tests too. **Restored** for those |
+| The comparison of applied entries | As strict for entries with bodies. A buffered entry's bodies are checked only by the reads |
+| `TestCatchUpGainsOnDisksThatLackBandwidthAndOperations` | The lag must now fall, where an equal one passed. It can fall by buffering alone, so the test does not show that the follower applies faster than the load |
+| `observeLeader`, `TestFirstMinuteWithoutAnyFileMakesASummaryIncomplete` | As strict, with a control |
+| Every sixth random seed | **Weaker** for a tenant that has lost an object, while its gaps are open. A stream without a retained record may then have any lower version. Other tenants keep the full audit |
+| `TestRedirectedTenantIsNeitherDeletedNorTrimmed` | As strict: it waits only for a precondition, and trims once |
+| `TestSnapshotFetchesLogsInTheOrderOfTheSourceFiles` | As strict: it still has 128 logs and requires two requests |
+| The load of `admission`'s model | As strict: granted windows are off by default |
