@@ -33,6 +33,9 @@ which is the limit, for any number of groups, shards and operations. So the sele
 One read of 256 KiB at a time was more than the WAL left, and admission took its delay for a queue. Each read is now a job, and the next pauses while flushes are delayed. The same run then took 1.07 of the limit, with no refusal and a p99 of 36 to 64 ms.
 A simulated case that had not ended after 3 times its limit took 1.04: its delayed commits had left the cache before they could be sent.
 
+**Handoffs restarted snapshots without end.** Seed 4 of `TestLagReachesZeroAtRandomLoadsAndFaults` found it, in a run by another model. A copy of scattered records took as long as their retention of 30 s, and its reads made each source hand off within 20 s.
+A former leader then refused the fetches, and its successor offered newer records. It now serves them unless its disk is stalled, and the successor continues the follower's buffer from its cache, without a gap. The two were not measured apart.
+
 **No new throttle.** A pause is at most three times a read's duration, so the lag shrinks at any load. At 97%, simulated, it fell by 3 MB/s of 20, and admission held the payments at 82%, by its rules for a standing queue.
 A throttle and a status reason for a lag that does not shrink were therefore not built.
 
@@ -98,5 +101,7 @@ The snapshots take two passes: those that came from the lost node start again be
 - The buffer and the leader's WAL each take at most a quarter of the free space. Beyond that the catch-up starts again, and can then last as long as the load.
 - A restart of the follower discards its buffer.
 - The payments' p99 is above 20 ms while a source's disk is saturated.
-- A handoff for a cause other than load still makes the successor offer a new snapshot. Its copy keeps the stored records.
-- Kernel-throttled disks, separate machines and refills of hours have not run with this. [Links with jitter](bugs/catch-up-stalls-on-links-with-jitter.md) have only been simulated.
+- After a handoff for a cause other than load, a successor that lacks the entries offers a new snapshot. It drops that once the follower's log reaches its own.
+- Kernel-throttled disks and refills of hours have not run with this.
+- 12 machines ran once, with the first version of [the fix for jitter](bugs/catch-up-stalls-on-links-with-jitter.md). An outage of 5 s ended in 8 s instead of 30. After a partition of 12 s, the lag still shrank by only 20 to 35 MB/s, and a second fault stopped groups for 11.7 s.
+  One urgent snapshot of about 50 MB took 11 s, and urgent replays ran at 15 to 25 MB/s. Neither was traced. By reading: a snapshot's pages are spare bytes of the link window even when a quorum waits, a copy fetches one page in each round trip, and an urgent replay has only four reads in flight.

@@ -1,6 +1,6 @@
 # On links with jitter or a long round trip, a catch-up hardly gained
 
-Found by a model that ran 12 machines at 300,000 appends/s, with round trips of 3 to 20 ms. **Fixed** in the simulator; not run on those machines again.
+Found by a model that ran 12 machines at 300,000 appends/s, with round trips of 3 to 20 ms. **Fixed** in the simulator; those machines have run [only an earlier version](../out-of-order-catch-up.md#what-remains), which was not enough.
 
 **Symptom.** After a partition of 12 s, the lag shrank by 20 to 35 MB/s on nodes that were half idle. The next fault stopped the groups for 9 s.
 

@@ -23,6 +23,7 @@ type outOfOrderStream struct {
 	// As of the last MsgHeartbeatResp. No entry from firstIndex to lastIndex is sent in order, unless firstIndex is 0.
 	firstIndex, lastIndex uint64
 	payloadBytes          int
+	hasResponse           bool
 }
 
 // IsOutOfOrderAppend reports whether m has committed entries that need not continue its receiver's log.
@@ -30,7 +31,7 @@ func (m *Message) IsOutOfOrderAppend() bool { return m.Type == raftpb.MsgApp && 
 
 func (s *outOfOrderStream) recordResponse(response *Message) {
 	s.firstIndex, s.lastIndex, s.payloadBytes = response.HintIndex, response.Index, int(response.Commit)
-	s.confirmedIndex = max(s.confirmedIndex, response.Index)
+	s.confirmedIndex, s.hasResponse = max(s.confirmedIndex, response.Index), true
 }
 
 // isBuffered reports whether the follower will add the entry at index to its log by itself.
@@ -57,12 +58,18 @@ func (r *Replica) findGapEnd(follower *Follower) uint64 {
 	return r.log.getLastIndex()
 }
 
-// StartOutOfOrder makes SendOutOfOrder send follower the entries that commit from now on. It has no effect while
-// earlier ones are in flight, so a disk that is slower than the log gets no more than its window.
-func (r *Replica) StartOutOfOrder(follower *Follower) {
-	if s := &follower.stream; !s.isRunning && r.CountOutOfOrderBytes(follower) == 0 {
-		s.isRunning, s.confirmedIndex, s.sentIndex = true, r.log.appliedIndex, r.log.appliedIndex
+// StartOutOfOrder makes SendOutOfOrder send follower the entries that commit from now on, or those after its buffer if
+// they lie in the WAL's cache, which begins at cacheStart. It has no effect before the follower has described its buffer,
+// nor while earlier entries are in flight, so a disk that is slower than the log gets no more than its window.
+func (r *Replica) StartOutOfOrder(follower *Follower, cacheStart uint64) {
+	s, previousIndex := &follower.stream, r.log.appliedIndex
+	if s.isRunning || !s.hasResponse || r.CountOutOfOrderBytes(follower) > 0 {
+		return
 	}
+	if s.payloadBytes > 0 && r.findPinnedPosition(s.lastIndex+1, cacheStart) != math.MaxUint64 {
+		previousIndex = min(previousIndex, s.lastIndex)
+	}
+	s.isRunning, s.confirmedIndex, s.sentIndex = true, previousIndex, previousIndex
 }
 
 // CountOutOfOrderBytes returns the payload that is in flight to follower out of order.

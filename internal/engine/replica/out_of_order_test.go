@@ -27,7 +27,7 @@ func (c *testCluster) startOutOfOrder(leaderID uint64) {
 	leader := c.members[leaderID]
 	c.members[3].isolated, leader.cacheStart = false, uint64(len(leader.walBytes))
 	c.tickReplica(leaderID, 2*probeTicks)
-	leader.replica.StartOutOfOrder(leader.replica.GetFollower(3))
+	leader.replica.StartOutOfOrder(leader.replica.GetFollower(3), leader.cacheStart)
 }
 
 // finishReads runs the disk reads of leaderID until it has none, and returns their number.

@@ -38,7 +38,7 @@ func hasSpaceToBuffer(p *peers.Peer) bool {
 func (s *Shard) sendOutOfOrder() {
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
 		if !follower.IsLive() && !follower.IsReceivingOutOfOrder() && g.needsOutOfOrderEntries(follower, p) {
-			g.Replica.StartOutOfOrder(follower)
+			g.Replica.StartOutOfOrder(follower, s.wal.GetCacheStart())
 		}
 		if !follower.IsReceivingOutOfOrder() {
 			return

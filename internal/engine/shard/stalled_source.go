@@ -24,6 +24,13 @@ func (g *Group) isEarlyMoveRound(request *peerpb.Request) bool {
 	return request.TenantId != 0 && !request.Seal && log != nil && log.Phase != groupstate.Sealed
 }
 
+// isServingSnapshot reports whether request belongs to a snapshot, and waits for a disk that works. The copy's own reads can
+// make each source hand off in turn, and the snapshot of a successor has newer records to copy.
+func (s *Shard) isServingSnapshot(request *peerpb.Request) bool {
+	isSnapshot := request.TenantId == 0 && request.Method != peerpb.Request_PREPARE_MOVE
+	return isSnapshot && max(s.disk.GetStalledReadAge(), s.wal.GetDelay()) < formerLeaderTimeout/2
+}
+
 // limitWaitAtFormerLeader returns a Responder that passes its answer to respond. It refuses the request instead if
 // the node does not lead request.GroupId at a multiple of formerLeaderTimeout before that. An early round of a move
 // stays here: its reads may be why this node handed off, and would make each successor hand off in turn.
@@ -39,7 +46,7 @@ func (s *Shard) limitWaitAtFormerLeader(request *peerpb.Request, respond peers.R
 	checkLeadership = func() {
 		switch g := s.groupsByID[groupID]; {
 		case isAnswered:
-		case g != nil && (g.Replica.IsLeader() || g.isEarlyMoveRound(request)):
+		case g != nil && (g.Replica.IsLeader() || g.isEarlyMoveRound(request) || s.isServingSnapshot(request)):
 			s.loop.After(formerLeaderTimeout, checkLeadership)
 		default:
 			respondOnce(nil, s.RefuseAsNotLeader(groupID))

@@ -10,7 +10,7 @@ import (
 
 var (
 	runsCatchUpMatrix = flag.Bool("catch-up-matrix", false, "run TestCatchUpMatrix, which takes half an hour of processor time")
-	catchUpSeedCount  = flag.Uint64("catch-up-seeds", 3, "number of runs of TestLagReachesZeroAtRandomLoadsAndFaults")
+	catchUpSeedCount  = flag.Uint64("catch-up-seeds", 6, "number of runs of TestLagReachesZeroAtRandomLoadsAndFaults")
 )
 
 // catchUpCase is an outage of one node under a steady load.
