@@ -972,3 +972,9 @@ The verdicts are model-labelled, by a model that wrote none of these changes. Th
 | `TestRedirectedTenantIsNeitherDeletedNorTrimmed` | As strict: it waits only for a precondition, and trims once |
 | `TestSnapshotFetchesLogsInTheOrderOfTheSourceFiles` | As strict: it still has 128 logs and requires two requests |
 | The load of `admission`'s model | As strict: granted windows are off by default |
+
+## A reproduction whose copy became faster
+
+The script for a stream index that expires during a catch-up compared each stream's version with that of the log's first records, which it assumed to follow a trim.
+The copy now has the records from offset 0 before that trim, so the recovered log has versions 1 and 2 of each stream, and the script reported the correct version 2 as wrong.
+A copy that compares with each stream's last record passed in three of three runs. It no longer reaches the expiry that it was written for, which `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` does. No second model has checked this.

@@ -361,3 +361,29 @@ The tunnel's MTU is 60,000 bytes. With 1,500, on 16 unselected machines with a r
 | 200 clients | The generators send twice the packets, and the tunnel's delay grows with them |
 | 48 and 96 nodes | With pinned clients, probably the slowest machines, because small clusters on them refuse about as much. Without, a generator sends twice the packets per write |
 | 60 IOPS | In the second run, a follower in another zone was already behind. Its catch-up got no priority, so its groups depended on the slow disk |
+
+## Figures before the work on noisy paths
+
+Nodes and generators are virtual machines with 8 AMD EPYC vCPUs, on a user-space tunnel with a round trip of 2 ms when idle. Their hosts are shared, and withheld up to 66% of a node's processors, so equal runs differ widely.
+Each row is one run of [`scripts/benchmark-machines`](../docs/benchmarking.md#separate-machines), on builds that precede d8d531df's last changes to admission. Two round trips and a flush take at least 4.4 ms there. A program that only replicates and fsyncs has a p50 of 6.9 to 15 and a p99 of 22 to 64 at 300,000/s.
+Percentiles are those of the stored payments, in ms. No verification found a wrong answer.
+
+| Load | p50 without neighbors; beside them | p99 | Refused payments | Floods; imports, MB/s |
+|---|---|---|---|---|
+| `main-job`: 12 nodes, 300,000/s, a slow zone. Its two triples on healthy machines | 19; **51** | **1,879; 2,368** | **0.1%** | 176; 8.6, in all |
+| Its two triples with a node at 58 or 66% steal time | **337; 346** | **7,119; 7,023** | **About 30%** | |
+| `main-job-production` for 10 minutes at 120,000/s: TLS, 2,700 clients, a tail, an archive, a slow zone. 2 to 17% steal time | **26; 69** | **2,448; 2,434** | **0.04%** | 300; 23 |
+| The same at 250,000/s, which the machines do not carry. 1 to 11% steal time | **52; 114** | **5,303; 5,502** | **8.7%**, nearly half `DISK_FULL` after 6 minutes | 152; 8.5 |
+| `flood-paired --variant five-machines`: 3 nodes, 75,000/s, a slow zone. Three sets with up to 5, 21 and 18% steal time | 9.2; 14. 15; **38**. 18; **39** | Median pair: **135; 210**, **132; 307**, **483; 692** | 0, **0.03%**, **0.12%**. A fourth set, with 62% steal time: **31%** | 44; 17. 72; 8.4. 56; 10.5 |
+| `scale-out` on 48 nodes with `--admission none`: 1,200,000/s from clients that write to every node, at 62 µs of CPU each | 17 | **1,270** | **0.03%**; 0.1% unknown | |
+| The same machines as clusters of 12, at 300,000/s and 57 to 60 µs | 11 to 17 | **56 to about 3,000** | | |
+
+At 250,000/s, one of eight generators' verifications timed out. [The journal](time-breakdown.md) divides these latencies into phases, and the machines' time by its use.
+
+| Miss | Cause |
+|---|---|
+| The median without neighbors | Round trips in the loaded tunnel are about 80% of it |
+| The median beside neighbors | Floods keep a queue in the links |
+| A p99 of 190 ms or more with a slow zone | The link between the other two nodes stalls for 3% of the time |
+| A p99 of seconds, and `THROTTLED` | The busiest payers fall behind after such stalls, or a second replica or a generator is starved of processors |
+| `DISK_FULL` | [Sorting and archive uploads fall behind](bugs/floods-starve-archive-and-sorting.md) while floods continue. The nodes had 24 GB free. |

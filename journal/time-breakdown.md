@@ -241,9 +241,83 @@ Three feedbacks turned the machines' noise into a collapse:
 A run with faults at that rate, without TLS and the tail, verified every answer. A zone that was cut off for 12 s gained only 20 to 35 MB/s at each node. When another zone lost power 26 s later, groups committed nothing for 9.2 s.
 Payments were refused until 44 s after that zone's return: 874,000 in all.
 
+## Fifth table: after the work on catch-up, admission and tails
+
+The same workload ran on two more sets of machines. On the second, 95ac7714 and 795034bf ran directly after each other, so **only those two columns compare builds**, with one run each.
+One of its generators had 20 to 25% steal time and pings of up to 2 s. The third set had under 2% steal time, because a machine with 20% was replaced before the run.
+
+| | Second set: 795034bf | 95ac7714 | Third set: 850983e4 |
+|---|---|---|---|
+| The limit: the program that only replicates and fsyncs, with a slow zone. p50; p99 at the median generator | 9.0; 67 | 9.0; 67 | 5.0; 9.3 |
+| **The stored payments' p50; p99, ms** | 50; 4,998 | 38; 4,916 | **21; 144** |
+| Over the limit | 5.6; 75 | 4.2; 73 | 4.2; 15 |
+| Refused; unknown, of 12 million | 284,137; 8,326 | 179,927; 53,011 | 0; 0 |
+| Refused at one healthy generator | 71,622 | 520 | 0 |
+| Each leader's p50: the median and the last of eight | 47, 206 | 41, 112 | 22, 27 |
+| Each leader's p99 | 3,065, 6,248 | 4,248, 6,540 | 139, 178 |
+| The tail's records a second; its p99 in ms | 179,000; 10,945 | 265,000; 3,588 | All; 132 |
+| Imports, of 67 MB/s | 55 | 55 | 61 |
+| Disk reads, MB/s; snapshots | 464; 10 | 151; 14 | 38; 0 |
+| CPU for each write, µs | 100 | 85 | 70 |
+
+| Phase: typical; slowest 1%, in ms | 795034bf | 95ac7714 | 850983e4 |
+|---|---|---|---|
+| The generator is late | 0.4; 4.5 | 0.2; 92 | 0.1; 0.1 |
+| The SDK's queue | 0.6; **5,190** | 0.3; **5,066** | 0.2; 0.7 |
+| The way to the leader and back | 16; 156 | 13; 882 | 7.6; 46 |
+| Decoding, the wait for the loop and the key's check | 0.8; 1.3 | 0.5; 1.4 | 0.2; 1.2 |
+| Admission, with the wait for a round | 1.2; 81 | 0.7; 16 | 0.6; 12 |
+| Replication, both ways | 25; 60 | 19; 60 | 10.1; **98** |
+| The follower's flush | 5.3; 21 | 3.7; 21 | 2.1; 35 |
+| The leader's flush, beyond those | 0.05; 0.01 | 0.04; 0.03 | 0.02; 0.15 |
+| Apply and answer | 0.8; 1.8 | 0.5; 1.5 | 0.3; 0.7 |
+
+| Percent of a machine's processors, at 850983e4 | Leading nodes | Slow nodes | Generators |
+|---|---|---|---|
+| Computing | 15 to 26 | 5 to 6 | 18 to 24 |
+| The program's system calls | 8 to 11 | 2 | 14 to 17 |
+| Sending: the tunnel and interrupts | 23 to 31 | 7 | 13 to 19 |
+| Idle | 33 to 54 | 84 to 86 | 38 to 53 |
+| Beside those: threads that wait for a processor | 6 to 22 | 0.3 | 10 to 22 |
+| Beside those: the disk is busy | 53 to 64 | 11 to 14 | |
+
+**Why the slowest were slowest.** At 95ac7714, all of the slowest 1% came from the one slow generator. At 850983e4 they are spread over all generators, and 96% were within their share.
+They waited for the link between the two fast nodes of a triple, in episodes of under a second that hit both of its leaders at once. A fifth then committed through the slow zone.
+
+### Payers alone, and floods
+
+Without TLS or a tail, from SDK clients that batch. One run each; p50 and p99 in ms.
+
+| Load | First set: 795034bf | Second set: 95ac7714 | Third set: 850983e4 |
+|---|---|---|---|
+| Payers alone, with a slow zone for 25 of 45 s | 29; 503,626 refused | 15.9, 219; none refused | Between the floods' periods: a p99 of 16 to 51 |
+| The same with `--admission none` | 32, 885; none refused | 15.6, 202; none refused | Not run |
+| `main-job.yaml`: beside floods and imports | 103; 3,931,705 refused in 4 pairs | 25, 4,522; 99,500 refused in 4 pairs | 12.4, 119; none refused in 8 pairs |
+| Its floods; imports, MB/s | 115; 8.8 | 81; 28 | 212; 65 |
+
+The last run misses the paired limit. Its median pair has 138 ms beside the neighbors and 40 without, and 7.8% of the payments take over 20 ms, against 1.5%.
+
+### Faults at that rate
+
+300,000 payments a second and 67 MB/s of imports, without TLS, for 160 s. A node loses power for 5 s. A zone is then cut off for 12 s, and 26 s after that another loses power for 8 s. Every run verified every answer.
+The clients do not retry, so the appends in flight at a lost leader end unknown, and were resolved afterwards.
+
+| | First set: 795034bf | Second set: ded06d1b | Third set: 850983e4 |
+|---|---|---|---|
+| The zone's catch-up after the partition, s | Over 26 | Over 26 | 4 to 8 |
+| Longest outage, ms | 9,248 | 11,724 | **239** |
+| Refused; unknown, of 42 million | 873,518; 97,708 | 747,675; 87,330 | **0**; 46,041 |
+| Snapshots | 34 | 65 | 0 |
+| p50; p99 of the whole run, ms | 32; infinite | 17; infinite | 7.4; 19.2 |
+
+**The third set was the quietest, so its gain cannot be divided between the machines and the build.** ded06d1b had only the first of two changes for [links with jitter](bugs/catch-up-stalls-on-links-with-jitter.md).
+The final build has not run these faults on noisy machines, nor an earlier one on quiet ones.
+
 ## What stands in the way
 
-1. **The floods' queue in the links.** It is 42 to 52% of a typical payment beside them: replication takes 34 and 54 ms against 7.6 and 16. The windows follow a baseline that the floods raise, and no absolute bound stops them when the payers already miss their target. Floods got twice the payers' bytes in production.
-2. **Admission holds payers for that queue,** which backlogs the busiest. [The model shows it](separate-machines.md#what-remains-in-the-model), and three cures that each break another test.
-3. **Sorting and archive uploads give way to floods** on a disk without a known limit.
-4. **The machines.** Between the neighbors' periods, round trips are 78 to 80% of a typical payment, and the SDK's and the nodes' own work and queues 7 to 11%. With a slow zone, the tunnel's stalls alone give a p99 of about 190 ms, so these machines cannot show 20 ms.
+1. **Packets in the tunnel.** The two round trips are 84% of a typical payment. With a client for each tenant, a leader handles 80,000 to 95,000 packets a second, and a ping's median rises from 2 to between 4 and 9 ms.
+   The program of the limit batches, and has no tail or TLS. With batching clients and no slow zone, the typical payment is 7.4 ms.
+2. **Stalls of the one fast link.** The slowest 1% spend about 100 ms in replication, while a ping's p99 is 9 to 12 ms beside floods, and 19 to 36 with TLS. The same episodes exist without floods, but less often.
+   Whether they are retransmissions, the kernel's congestion control or a queue of the floods was not traced.
+3. **Machines with steal time.** From about 15% on both fast nodes of a triple, it stores less than it is offered, and its busiest payers are refused.
+4. **Urgent catch-ups on such machines** ran at 15 to 25 MB/s. [The suspects](out-of-order-catch-up.md#what-remains) are untested.
