@@ -973,6 +973,9 @@ The verdicts are model-labelled, by a model that wrote none of these changes. Th
 | `TestSnapshotFetchesLogsInTheOrderOfTheSourceFiles` | As strict: it still has 128 logs and requires two requests |
 | The load of `admission`'s model | As strict: granted windows are off by default |
 
+A second model read the three rows of "Rare failures in repeated runs" that are marked weaker, and accepts them: each changes a budget of the harness or a seed, and no assertion.
+It also ran `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds` with its former final read, which fails after 60 s on the limited disks. That read now covers twice the records.
+
 ## A reproduction whose copy became faster
 
 The script for a stream index that expires during a catch-up compared each stream's version with that of the log's first records, which it assumed to follow a trim.
