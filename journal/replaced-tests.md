@@ -981,3 +981,8 @@ It also ran `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds` with its f
 The script for a stream index that expires during a catch-up compared each stream's version with that of the log's first records, which it assumed to follow a trim.
 The copy now has the records from offset 0 before that trim, so the recovered log has versions 1 and 2 of each stream, and the script reported the correct version 2 as wrong.
 A copy that compares with each stream's last record passed in three of three runs. It no longer reaches the expiry that it was written for, which `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` does. No second model has checked this.
+
+## A change of keys beside a paused node
+
+With pauses of up to 600 ms, `TestRecoveryWithTheCurrentKeyFileKeepsARetirement` failed in one of ten runs: `key retire` was committed, a node had not confirmed it, and the command rightly exited with 3.
+`checkCommand` now repeats such a command, as its message advises, for up to a minute and only where success is expected. A node that never confirms still fails the test. No second model has checked this.

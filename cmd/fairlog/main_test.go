@@ -97,10 +97,12 @@ type commandResult struct {
 
 // checkCommand runs commandLine, checks its exit code and that stdout or stderr has expectedText, and returns stdout.
 // It repeats a command that has unexpectedly not connected in time, or whose change has met an election of the metadata group.
+// It also repeats an expected change of keys that is committed, until every node has confirmed it.
 func (r *commandRunner) checkCommand(commandLine, input string, expectedCode int, expectedText string) string {
 	r.t.Helper()
 	return r.checkRepeatedCommand(commandLine, input, expectedCode, expectedText, func(result commandResult) bool {
-		return connectTimeoutPattern.MatchString(result.stderr) || strings.Contains(result.stderr, metadataElectionText)
+		isUnconfirmed := expectedCode == 0 && strings.Contains(result.stderr, "the change is committed, but not confirmed by nodes")
+		return isUnconfirmed || connectTimeoutPattern.MatchString(result.stderr) || strings.Contains(result.stderr, metadataElectionText)
 	})
 }
 
