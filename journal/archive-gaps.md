@@ -37,7 +37,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 
 - An eviction reads one or two manifests, and in a directory bucket syncs the segment and its directories. An append does nothing more.
 - Records stay on the disks until the newest one of their segment has the local age. While the bucket fails, none leaves them, even if it is archived and space is low.
-- An hourly audit of each tenant: one listing, and two to four manifests. A tenant with a gap is audited every minute.
+- An hourly audit of each tenant: one listing, and two to four manifests, plus [one for each 16 listed segments](bugs/uncommitted-upload-hides-gap.md). A tenant with a gap is audited every minute.
 - The metadata leader lists the catalogs every minute. It replaces a lost one, and repeats the erasures that it remembers.
 
 ## What the simulator found

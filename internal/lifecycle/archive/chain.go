@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
@@ -252,29 +253,45 @@ func (c Chain) CheckComplete(log *groupstate.Log) error {
 // checkListed returns objectstore.ErrNotFound if names lacks a segment from firstSequence on. If isTruncated is set, it
 // ignores the segments that sort after all names.
 func (c Chain) checkListed(names []string, firstSequence uint64, isTruncated bool) error {
-	var bypasses []*archivepb.Bypass
-	for next := c.Head; ; { // A manifest names at least the segment before it.
-		current, err := c.Archive.loadSegment(c.getName(next))
+	for link, err := range c.iterateLinks(search{link: newLink(c.Head, logstore.Boundary{}, 0), firstSequence: firstSequence}) {
 		if err != nil {
 			return err
 		}
-		bypasses = current.applyBypasses(bypasses)
-		sequence := next.Sequence
-		for linkIndex, link := range slices.Backward(current.links) {
-			if link.Sequence < firstSequence || link.Sequence+linkFanout < sequence && linkIndex < len(current.links)-2 {
-				break
-			}
-			next = getSegmentID(link)
-			index, isListed := slices.BinarySearch(names, c.getName(next))
-			if isTruncated && index == len(names) {
-				return nil
-			}
-			if !isListed {
-				return fmt.Errorf("segment %s: %w", c.getName(next), objectstore.ErrNotFound)
-			}
-		}
-		if next.Sequence == firstSequence || next.Sequence == sequence {
+		name := c.getName(getSegmentID(link))
+		index, isListed := slices.BinarySearch(names, name)
+		if isTruncated && index == len(names) {
 			return nil
+		}
+		if !isListed {
+			return fmt.Errorf("segment %s: %w", name, objectstore.ErrNotFound)
+		}
+	}
+	return nil
+}
+
+// iterateLinks yields s.link and the earlier links down to s.firstSequence. It reads the manifest of one in
+// linkFanout segments, and ends after an error.
+func (c Chain) iterateLinks(s search) iter.Seq2[*archivepb.Link, error] {
+	return func(yield func(*archivepb.Link, error) bool) {
+		if !yield(s.link, nil) {
+			return
+		}
+		for sequence := uint64(0); s.link.Sequence != sequence && s.link.Sequence > max(s.firstSequence, 1); {
+			current, err := c.Archive.loadSegment(c.getName(getSegmentID(s.link)))
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			sequence, s.bypasses = s.link.Sequence, current.applyBypasses(s.bypasses)
+			for index := len(current.links) - 2; index >= 0; index-- { // A manifest names at least the segment before it.
+				link := current.links[index]
+				if link.Sequence < s.firstSequence || link.Sequence+linkFanout < sequence && index < len(current.links)-2 {
+					break
+				}
+				if s.link = link; !yield(link, nil) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/hollowmere/fairlog/internal/lifecycle/archive/archivepb"
@@ -87,25 +86,40 @@ func (c LogChain) extendGap(err error) error {
 	return err
 }
 
-// FindUnlistedRanges lists one page of the tenant's segments above the base name after, and returns the sequence numbers
-// that it skips. A repair skips some too. nextAfter is "" after the last page.
+// FindUnlistedRanges lists one page of the tenant's segments above the base name after, and returns those of the chain
+// that it lacks, oldest first. It compares whole names, because an upload that no entry names can have the sequence number
+// of a missing segment. nextAfter is "" after the last page.
 func (c LogChain) FindUnlistedRanges(after string) (ranges []*archivepb.SequenceRange, nextAfter string, err error) {
 	names, err := c.Archive.bucket.List(c.Archive.root+getTenantDirectory(c.Log.TenantID), after, objectstore.MaxPageSize)
+	if err != nil {
+		return nil, "", err
+	}
 	if len(names) == objectstore.MaxPageSize {
 		nextAfter = names[len(names)-1]
 	}
-	var sequences []uint64
-	for _, name := range append(names, after) {
-		var epochComplement, complement uint64
-		if _, err := fmt.Sscanf(name, "%016x-%016x-", &epochComplement, &complement); err == nil && !isBackup(name) {
-			sequences = append(sequences, ^complement)
-		}
+	addRange := func(link *archivepb.Link) {
+		ranges = slices.Insert(ranges, 0, &archivepb.SequenceRange{First: link.Sequence, Last: link.Sequence})
 	}
-	slices.Sort(sequences)
-	for index := 1; index < len(sequences); index++ {
-		if sequences[index]-sequences[index-1] > 1 {
-			ranges = append(ranges, &archivepb.SequenceRange{First: sequences[index-1] + 1, Last: sequences[index] - 1})
+	c.Archive = c.Archive.withoutCachedManifests()
+	s := c.newSearch(func(link *archivepb.Link) bool { return getSegmentBaseName(getSegmentID(link)) <= after && isNeeded(link, c.Log) })
+	if _, err = c.getChain().followLinks(s); err == nil {
+		for link, linkErr := range c.getChain().iterateLinks(*s) {
+			if err = linkErr; err != nil || !isNeeded(link, c.Log) {
+				break
+			}
+			name := getSegmentBaseName(getSegmentID(link))
+			if nextAfter != "" && name > nextAfter {
+				break
+			}
+			if _, isListed := slices.BinarySearch(names, name); !isListed && name > after {
+				addRange(link)
+			}
 		}
+	} else if errors.Is(err, objectstore.ErrNotFound) {
+		addRange(s.link)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, ErrCorrupt) { // An error would stop the log's evictions.
+		err = nil
 	}
 	return ranges, nextAfter, err
 }

@@ -83,11 +83,15 @@ func (e *GapError) PlanBypass() *archivepb.Bypass {
 // IsNeededBy reports whether the segments can have a record or a key that log retains.
 func (e *GapError) IsNeededBy(log *groupstate.Log) bool { return isNeeded(e.last, log) }
 
+func (c LogChain) newSearch(isReached func(*archivepb.Link) bool) *search {
+	state := c.Log.GetArchive()
+	return &search{link: newLink(state.Head, state.Chained.End, c.Log.LastTime), isReached: isReached}
+}
+
 // findSegment is Chain.findSegment, but needs no other segment than the one that it returns.
 // If that is missing, the error is a *GapError.
 func (c LogChain) findSegment(isReached func(*archivepb.Link) bool) (segment, error) {
-	chain := c.getChain()
-	s := &search{link: newLink(chain.Head, c.Log.GetArchive().Chained.End, c.Log.LastTime), isReached: isReached}
+	chain, s := c.getChain(), c.newSearch(isReached)
 	for {
 		found, err := chain.followLinks(s)
 		if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, ErrCorrupt) {
