@@ -27,18 +27,26 @@ func (d *lookupDebt) addLookups(now time.Duration, addedCount int) float64 {
 	return d.lookupCount
 }
 
-// selectLookupPacing returns the pacing of the next disk lookup of an operation.
-func (t *tenant) selectLookupPacing() keyindex.Pacing {
-	if t.unpaidLookups.addLookups(t.set.loop.Now(), 0) > unpaidLookupBurst {
+// selectLookupPacing returns the pacing of op's next disk lookup.
+func (op *operation) selectLookupPacing() keyindex.Pacing {
+	if op.tenant.unpaidLookups.addLookups(op.set.loop.Now(), 0) > unpaidLookupBurst {
+		op.isPaced = true
 		return keyindex.Paced
 	}
 	return keyindex.Urgent
 }
 
+// refuseAsLate refuses an operation that has not had its lookups or its turn in time. If the pacing has delayed it,
+// its lookups do not count: its retries would sustain the pacing.
+func (op *operation) refuseAsLate(failure *fairlogv1.Failure) {
+	op.isLate = true
+	op.refuse(failure)
+}
+
 // countLookups adds disk lookups to op. They are unpaid once op has ended without a proposal.
-// Lookups with a failure do not count: one that expires in the queue reads nothing, and its retries would sustain the pacing.
+// Lookups with a failure do not count, because one that expires in the queue reads nothing.
 func (op *operation) countLookups(addedCount int, failure *fairlogv1.Failure) {
-	if failure != nil {
+	if failure != nil || op.isPaced && op.isLate {
 		return
 	}
 	if op.diskLookupCount += addedCount; op.diskLookupCount > 0 && op.stage == stageEnded {

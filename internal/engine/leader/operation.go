@@ -60,6 +60,8 @@ type operation struct {
 	holdsLock     bool
 	answered      bool
 	replacesFence bool
+	isPaced       bool // One of its lookups has waited for the disk's budget.
+	isLate        bool // See refuseAsLate.
 
 	arrivedAt, deadline    time.Duration
 	queueTime              time.Duration // From arrivedAt to the proposal.
@@ -203,12 +205,12 @@ func (op *operation) loadKey(key keyindex.Key, resume func(value keyindex.Value,
 		return
 	}
 	expectedStage := op.stage
-	op.tenant.loadKey(key, op.tenant.selectLookupPacing(), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
+	op.tenant.loadKey(key, op.selectLookupPacing(), func(value keyindex.Value, found bool, failure *fairlogv1.Failure) {
 		op.countLookups(1, failure)
 		switch {
 		case op.stage != expectedStage:
 		case failure != nil:
-			op.refuse(failure)
+			op.refuseAsLate(failure)
 		default:
 			resume(value, found)
 		}
@@ -350,7 +352,7 @@ func (op *operation) refuseAsExpired(now time.Duration) {
 	switch {
 	case op.stage >= stageProposed:
 	case t.leadership.IsBlocked() || op.upload == nil && !t.share.IsBacklogged():
-		op.refuse(t.refuseAsUnavailable(t.set.addJitter(100*time.Millisecond),
+		op.refuseAsLate(t.refuseAsUnavailable(t.set.addJitter(100*time.Millisecond),
 			"group %d could not take the request within %v", t.leadership.groupID, (now - op.arrivedAt).Round(time.Millisecond)))
 	default:
 		op.refuse(t.refuseAsThrottled(t.share.EstimateRetryDelay(now, t.pendingBytes), "the tenant is over its share, and the append waited too long"))

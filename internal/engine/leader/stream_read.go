@@ -56,7 +56,7 @@ func (t *tenant) readStream(request nodeapi.ReadRequest, done func(nodeapi.ReadR
 	if version, isCached := t.set.keys.GetStreamCache().GetVersion(streams.cacheOwner, r.key); isCached {
 		r.start(version, 0, nil)
 	} else {
-		t.findStreamVersion(r.key, 0, maxLookupQueueTime, keyindex.Paced, r.start)
+		t.findStreamVersion(r.key, 0, maxLookupQueueTime, func() keyindex.Pacing { return keyindex.Paced }, r.start)
 	}
 }
 

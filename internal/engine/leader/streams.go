@@ -31,6 +31,7 @@ type pinnedStream struct {
 	pinCount int
 	// isSearching is set while a search, which has a pin of its own, runs for waiters.
 	isKnown, isSearching bool
+	pacing               keyindex.Pacing // Of that search's last lookup.
 	waiters              []*operation
 	next                 *pinnedStream // In its bucket of a pinTable.
 }
@@ -94,6 +95,8 @@ func (op *operation) pinStreams() {
 			op.unknownStreamCount++
 			if stream.waiters = append(stream.waiters, op); !stream.isSearching {
 				op.searchStream(stream, appended[index].ExpectedVersion)
+			} else if stream.pacing == keyindex.Paced {
+				op.isPaced = true
 			}
 		}
 	}
@@ -119,7 +122,11 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 	t := op.tenant
 	maxWait := min(maxLookupQueueTime, (op.deadline-t.set.loop.Now())/2) // The lookup of op's key may have waited already.
 	stream.isSearching, stream.pinCount = true, stream.pinCount+1
-	t.findStreamVersion(stream.key, probableVersion, maxWait, t.selectLookupPacing(), func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
+	selectPacing := func() keyindex.Pacing { // A search can outlast the pacing, and later appends wait for it too.
+		stream.pacing = op.selectLookupPacing()
+		return stream.pacing
+	}
+	t.findStreamVersion(stream.key, probableVersion, maxWait, selectPacing, func(version uint64, diskLookupCount int, failure *fairlogv1.Failure) {
 		waiters := stream.waiters
 		stream.version, stream.isKnown, stream.isSearching, stream.waiters = version, failure == nil, false, nil
 		// The appends to the stream have waited, so this is still its applied version. Unused names cost no disk lookup,
@@ -131,7 +138,7 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 		op.countLookups(diskLookupCount, failure)
 		for _, op := range waiters {
 			if failure != nil {
-				op.refuse(failure)
+				op.refuseAsLate(failure)
 			} else {
 				op.countKnownStream()
 			}
@@ -142,11 +149,12 @@ func (op *operation) searchStream(stream *pinnedStream, probableVersion uint64) 
 
 // findStreamVersion passes done the version of a stream in the log that is applied at the time of the call.
 func (t *tenant) findStreamVersion(
-	key keyindex.StreamKey, probableVersion uint64, maxWait time.Duration, pacing keyindex.Pacing, done func(uint64, int, *fairlogv1.Failure),
+	key keyindex.StreamKey, probableVersion uint64, maxWait time.Duration, selectPacing func() keyindex.Pacing,
+	done func(uint64, int, *fairlogv1.Failure),
 ) {
 	t.set.keys.FindStreamVersion(keyindex.StreamQuery{
 		LogID: t.logID, Stream: key, EndOffset: t.getApplied().EndOffset, ProbableVersion: probableVersion,
-		StartDeadline: t.set.loop.Now() + maxWait, Pacing: pacing,
+		StartDeadline: t.set.loop.Now() + maxWait, SelectPacing: selectPacing,
 	}, func(version uint64, diskLookupCount int, err error) {
 		done(version, diskLookupCount, t.checkLookupResult(err))
 	})

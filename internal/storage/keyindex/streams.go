@@ -111,7 +111,8 @@ type StreamQuery struct {
 	// ProbableVersion, if it is not 0 and is the result, saves probes of the filters.
 	ProbableVersion uint64
 	StartDeadline   time.Duration // Of the first disk lookup, as in LoadBefore.
-	Pacing          Pacing
+	// SelectPacing returns the pacing of each disk lookup. If it is nil, all are Urgent.
+	SelectPacing func() Pacing
 }
 
 // FindStreamVersion passes done the result of query, and the number of its disk lookups, which is usually 1 if the stream's
@@ -158,10 +159,14 @@ func (s *streamSearch) loadEntry(version uint64, resume func(Value)) {
 			resume(value)
 		}
 	}
+	pacing := Urgent
+	if s.SelectPacing != nil {
+		pacing = s.SelectPacing()
+	}
 	if s.diskLookupCount++; s.diskLookupCount == 1 {
-		s.index.LoadBefore(s.StartDeadline, s.Pacing, s.LogID, key, done)
+		s.index.LoadBefore(s.StartDeadline, pacing, s.LogID, key, done)
 	} else { // It replaces the job of the previous lookup. If it queued again, no search would finish under overload.
-		s.index.startLoad(&s.index.getLog(s.LogID).loads[s.Pacing], loadRequest{logID: s.LogID, key: key, done: done, pacing: s.Pacing})
+		s.index.startLoad(&s.index.getLog(s.LogID).loads[pacing], loadRequest{logID: s.LogID, key: key, done: done, pacing: pacing})
 	}
 }
 
