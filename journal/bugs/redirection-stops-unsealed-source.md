@@ -26,6 +26,10 @@ The target's next commit of the move permits the seal again, and redirects the t
 | Answering a forbidden seal with the unsealed log (the first build) | By reading, on slow disks the target then runs a whole round, during which the source reverses the redirection again. A refusal is repeated after 200 ms |
 
 **Cost.** None in a move that seals within 1 s. The tenant is down for about 2 s, or for as long as the metadata group has no quorum either.
-A source that has lost its seal through a false `confirm-disk`, while its active target is unreachable, now serves appends that the end of the move drops.
 
-**Tests.** `TestUnsealedSourceWritesWithoutAQuorumOfItsTarget`, `TestLateSealOfAReversedRedirectionLeavesOneServingLog`, `TestReversedMoveEndsOnSlowDisks`, `TestStatusReportsARedirectionWithoutASeal`.
+**A loss that the fix caused.** A source that had lost its seal through a false `confirm-disk` reversed the redirection while its active target was unreachable. It then stored appends at the target's offsets, which the end of the move dropped.
+A model found that by reading, and another reproduced it in the simulator. A confirmation is followed by an election, so a leader now reverses no redirection that it knew at its start.
+If the source's leader changes in the 2 s before a reversal, the tenant therefore waits for its target, as it does after the seal.
+A source whose nodes have not learned of the redirection serves in any case, which is [the limit of a false confirmation](false-confirmation.md).
+
+**Tests.** `TestUnsealedSourceWritesWithoutAQuorumOfItsTarget`, `TestLateSealOfAReversedRedirectionLeavesOneServingLog`, `TestReversedMoveEndsOnSlowDisks`, `TestStatusReportsARedirectionWithoutASeal`, `TestSourceThatHasLostItsSealByAFalseConfirmationStoresNoAppend`.

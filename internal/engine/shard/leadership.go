@@ -31,6 +31,8 @@ type Leadership struct {
 	verifiedTopologyVersion uint64
 	nextVerificationAt      time.Duration
 	isReversing             bool // A step of reverseRedirection is running.
+	// earlierRedirections has the target log IDs of the moves that were redirected when the leadership started.
+	earlierRedirections []uint64
 	// sealedAt has, by log ID, when this leadership first saw the sealed or redirected source of each running move.
 	sealedAt          map[uint64]time.Duration
 	liveFollowerCount int // At the last tick.
@@ -43,6 +45,7 @@ func (g *Group) startLeadership() {
 	l.RecordStart(g.Replica.GetInheritedTerm())
 	l.SetSpaceLevel(g.findSpaceLevel())
 	l.SetMemberWithLittleSpace(g.hasMemberWithLittleSpace())
+	l.earlierRedirections = s.listRedirections(g.ID)
 	l.moves = move.NewSet(g.ID, l.Leadership, s.loop, s.metadata, s)
 	l.archiver = s.Archiver.StartGroup(g.ID, l.term, l.Leadership, g.State)
 	g.leadership = l

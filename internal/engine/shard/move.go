@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -61,10 +62,24 @@ func (l *Leadership) trackSealedLogs(now time.Duration) {
 	}
 }
 
+// listRedirections returns the target log IDs of the redirected moves from a group.
+func (s *Shard) listRedirections(groupID uint32) (targetLogIDs []uint64) {
+	for _, record := range s.metadata.GetMovingTenants() {
+		if record.GroupId == groupID && metadata.IsRedirected(record) {
+			targetLogIDs = append(targetLogIDs, record.TargetLogId)
+		}
+	}
+	return targetLogIDs
+}
+
 // reverseRedirection takes the next step that returns a redirected tenant to its unsealed source. The metadata first forbids
 // the seal. Once this group has committed that version, no leader seals the log until the target commits the move again.
 func (l *Leadership) reverseRedirection(record *metadatapb.Tenant) {
 	s := l.shard
+	// An earlier leader can have committed a seal that a falsely confirmed disk has lost. The target can then be active.
+	if slices.Contains(l.earlierRedirections, record.TargetLogId) {
+		return
+	}
 	isUnsealed := func() bool {
 		log := l.group.State.Logs[record.LogId]
 		return log != nil && log.Phase == groupstate.Active

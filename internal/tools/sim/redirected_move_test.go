@@ -375,3 +375,38 @@ func TestReversedMoveEndsOnSlowDisks(t *testing.T) {
 		s.repeatAppends(nil)
 	})
 }
+
+func TestSourceThatHasLostItsSealByAFalseConfirmationStoresNoAppend(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.nodeCount, sizes.groupCount = 9, 3
+	runScriptWith(t, sizes, func(s *script) {
+		s.tenant = s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: moveSourceID})
+		s.appendRecords(1)
+		s.waitForRest()
+		leader := s.findLeader(moveSourceID)
+		followers := slices.DeleteFunc(s.listMemberMachines(moveSourceID), func(m *machine) bool { return m == leader })
+		restored, lagging := followers[0], followers[1]
+		earlierDisk := restored.takeBackup()
+		lagging.setIsolated(true)
+		s.startLastRound()
+		s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
+		s.waitForSeal()
+		s.appendRecords(2) // At the target.
+		leader.stopNode(false)
+		restored.rollBackDisk(earlierDisk, true)
+		lagging.setIsolated(false)
+		restored.restartNode()
+		s.advance(3 * time.Second)
+		clear(s.model.raft.appliedHashes) // The source group has lost entries.
+		s.requestConfirmation(restored, false).expectSuccess()
+		s.waitFor("a leader of the source", func() bool { return s.findLeader(moveSourceID) != nil })
+		s.advance(5 * time.Second)
+		record := s.getRecord(s.tenant)
+		s.assertTrue(s.findLeader(moveSourceID).findLog(moveSourceID, record.LogId).Phase == groupstate.Active, "the source has kept its seal")
+		s.submitTo(s.findLeader(moveSourceID), s.newPayment()).expectReason(fairlogv1.Reason_NOT_LEADER, fairlogv1.Reason_TENANT_MOVING)
+		s.healNetwork()
+		s.waitForCompletion()
+		s.repeatAppends(nil)
+		leader.eraseDisk() // It has diverged.
+	})
+}
