@@ -101,7 +101,9 @@ func (c LogChain) FindUnlistedRanges(after string) (ranges []*archivepb.Sequence
 		ranges = slices.Insert(ranges, 0, &archivepb.SequenceRange{First: link.Sequence, Last: link.Sequence})
 	}
 	c.Archive = c.Archive.withoutCachedManifests()
-	s := c.newSearch(func(link *archivepb.Link) bool { return getSegmentBaseName(getSegmentID(link)) <= after && isNeeded(link, c.Log) })
+	s := c.newSearch(func(link *archivepb.Link) bool {
+		return getSegmentBaseName(getSegmentID(link)) <= after && isNeeded(link, c.Log)
+	})
 	if _, err = c.getChain().followLinks(s); err == nil {
 		for link, linkErr := range c.getChain().iterateLinks(*s) {
 			if err = linkErr; err != nil || !isNeeded(link, c.Log) {
