@@ -76,6 +76,9 @@ func (s *Store) RequestCheckpoint(done func()) {
 	}
 }
 
+// HasRoomForExtraCheckpoint reports whether a checkpoint leaves the space that votes and trims need. It takes less than an erasure.
+func (s *Store) HasRoomForExtraCheckpoint() bool { return s.hasRoomForErasure() }
+
 // IsCheckpointBehind reports whether a memtable exceeds twice its budget. The engine then applies
 // no entries.
 func (s *Shard) IsCheckpointBehind() bool {

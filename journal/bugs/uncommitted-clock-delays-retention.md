@@ -30,9 +30,12 @@ On three nodes, with a `retention_age` of 60 s and two nodes down for 40 s, a re
 **Second fix.** The count was only in memory, so a restart of that replica lost it. Each checkpoint now has it, and a restarted replica continues it like one whose clock was paused.
 An idle node writes no checkpoint, so it requests one every 5 s once a count exceeds 70 s, which no working group reaches. The rules above already make a repeated report harmless.
 
+**Third fix.** No full disk got that checkpoint, although one that the node's own appends have filled has up to 512 MiB free. It now does while it has room for [an erasure](erasure-pauses-on-full-disk.md).
+A checkpoint replaces the previous one, so the repetitions take no more space. `TestAgesIncludeAPeriodOfFullDisksWithSomeRoomWhoseReplicasRestart` shows it.
+
 **Inherent.** No monotonic clock has measured the time in which no replica ran, or the age of commits that no running replica had. A wall clock that is ahead for good looks the same as that time.
 
-**Open.** A full disk gets no extra checkpoint, because votes and trims need its space. A snapshot replaces the count, and an ignored observation adds nothing. Each only delays an expiry.
+**Open.** A disk with less room gets no extra checkpoint, because votes and trims need its space. A snapshot replaces the count, and an ignored observation adds nothing. Each only delays an expiry.
 `TestAgesIncludeAPeriodOfFullDisksWhoseReplicasRestart` is expected to fail.
 
 **Tests.** `TestAgesIncludeAnOutageThatOneReplicaOutlasts`, `TestAgesIncludeAPeriodOfFullDisks`, `TestAgesIncludeAnOutageWhoseLastReplicaRestarts`, `TestAgesIncludeAnOutageOnceWhoseLastReplicaRestartsAsAFollower`, and `age_correction_test.go` in the leader, whose randomized test disables the bound by dates.

@@ -75,10 +75,10 @@ func (n *Node) CaptureState() storage.Capture {
 }
 
 // saveCountedTime keeps a restart from losing the time in which a group commits no clock. Nothing else causes a checkpoint
-// then. On a full disk, the votes and trims need the space.
+// then.
 func (n *Node) saveCountedTime(now time.Duration) {
 	p := &n.persistence
-	if p.isSavingCountedTime || !n.isTickDue(countedTimeTickCount, n.id) || n.store.GetSpace().Level == storage.SpaceFull {
+	if p.isSavingCountedTime || !n.isTickDue(countedTimeTickCount, n.id) || !n.store.HasRoomForExtraCheckpoint() {
 		return
 	}
 	p.isSavingCountedTime = slices.ContainsFunc(n.groups, func(g *group) bool {

@@ -8,6 +8,7 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
@@ -64,6 +65,26 @@ func TestAgesIncludeAPeriodOfFullDisksWhoseReplicasRestart(t *testing.T) {
 		s.advance(30 * time.Second)
 		startOffset := s.getAppliedLog().Start.Offset
 		knownissue.ExpectFailure(t, "uncommitted-clock-delays-retention", startOffset == 0, "start offset = %d, expected 1", startOffset)
+	})
+}
+
+// A large disk that a node's own appends have filled has up to 512 MiB free.
+func TestAgesIncludeAPeriodOfFullDisksWithSomeRoomWhoseReplicasRestart(t *testing.T) {
+	runWithExpiringRecord(t, func(s *script) {
+		for _, m := range s.machines {
+			mustSucceed(vfs.AllocateFile(m.disk.memory, "/other-program", 1<<30))
+			m.disk.setFreeBytes(8 << 20)
+		}
+		s.advance(90 * time.Second)
+		for _, m := range s.machines {
+			s.assertTrue(m.process.store.GetSpace().Level == storage.SpaceFull, "the disk of node %d is not full", m.id)
+			m.stopNode(false)
+		}
+		s.healFaults()
+		s.advance(15 * time.Second)
+		s.expectStartOffset(0)
+		s.advance(15 * time.Second)
+		s.expectStartOffset(1)
 	})
 }
 
