@@ -11,6 +11,8 @@ const (
 	maxBatchKeyCount = 8192
 	// maxBatchExtentCount bounds its jobs, each of which reads about stepBytes at most.
 	maxBatchExtentCount = 128
+	// batchJobCount of those are submitted at a time, because each can wait long for a congested disk.
+	batchJobCount = 8
 )
 
 // KeyRange is the keys of a log with CommitTime >= SinceTime.
@@ -40,6 +42,9 @@ type extent struct {
 	sectionIndexes     []int // Ascending.
 	logs               []*batchLog
 	firstSlot, endSlot uint32
+
+	entries [][]entry // The result of readEntries for each of logs.
+	err     error
 }
 
 // estimateBytes returns the size of slotCount slots in the file.
@@ -62,12 +67,13 @@ func (e *extent) tryAdd(sectionIndex int, log *batchLog) bool {
 
 func (e *extent) getSizeBytes() int { return e.run.estimateBytes(e.endSlot - e.firstSlot) }
 
-// readEntries adds the extent's keys to its logs. It runs in a job.
+// readEntries sets entries. It runs in a job, beside those of other extents.
 func (e *extent) readEntries() error {
 	reader := newRunReader(e.run, min(e.getSizeBytes()+blockBytes, stepBytes)/blockBytes)
 	if err := reader.seekHash(e.sectionIndexes[0], Hash{}); err != nil {
 		return err
 	}
+	e.entries = make([][]entry, len(e.logs))
 	for index, log := range e.logs {
 		if index > 0 {
 			reader.seekSection(e.sectionIndexes[index])
@@ -80,7 +86,7 @@ func (e *extent) readEntries() error {
 				break
 			}
 			if current.value.CommitTime >= log.sinceTime {
-				log.entries = append(log.entries, current)
+				e.entries[index] = append(e.entries[index], current)
 			}
 		}
 	}
@@ -94,28 +100,30 @@ func (x *Index) ExportBatch(ranges []KeyRange, done func(pages []RangePages, err
 	for _, e := range extents {
 		e.run.referenceCount++
 	}
-	var err error
-	var readFrom func(index int)
-	readFrom = func(index int) {
-		if index < len(extents) && err == nil {
-			cost := ioscheduler.GetSequentialCost(extents[index].getSizeBytes() + searchBlocks*blockBytes)
+	unread, chainCount := extents, batchJobCount
+	var readNext func()
+	readNext = func() {
+		if len(unread) > 0 {
+			e := unread[0]
+			unread = unread[1:]
+			cost := ioscheduler.GetSequentialCost(e.getSizeBytes() + searchBlocks*blockBytes)
 			cost.OperationCount += min(cost.Bytes/(2*searchBlocks*blockBytes), 1) // The search does not read all of it.
-			x.ioScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{
-				Cost: cost, Work: func() { err = extents[index].readEntries() }, Done: func() { readFrom(index + 1) },
-			})
+			x.ioScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: cost, Work: func() { e.err = e.readEntries() }, Done: readNext})
+			return
+		}
+		if chainCount--; chainCount > 0 {
 			return
 		}
 		for _, e := range extents {
 			x.releaseRun(e.run)
 		}
 		var pages []RangePages
-		x.loop.Go(func() {
-			if err == nil {
-				pages = encodeBatch(planned)
-			}
-		}, func() { done(pages, err) })
+		var err error
+		x.loop.Go(func() { pages, err = encodeBatch(planned, extents) }, func() { done(pages, err) })
 	}
-	readFrom(0)
+	for range batchJobCount {
+		readNext()
+	}
 }
 
 // newBatchLog selects the sections of namespace that can have an entry from sinceTime on.
@@ -165,7 +173,15 @@ func (x *Index) planBatch(ranges []KeyRange) (planned []batchRange, extents []*e
 	return planned, slices.Concat(slices.Concat(keyExtents, streamExtents)...)
 }
 
-func encodeBatch(ranges []batchRange) []RangePages {
+func encodeBatch(ranges []batchRange, extents []*extent) ([]RangePages, error) {
+	for _, e := range extents {
+		if e.err != nil {
+			return nil, e.err
+		}
+		for index, log := range e.logs {
+			log.entries = append(log.entries, e.entries[index]...)
+		}
+	}
 	pages := make([]RangePages, len(ranges))
 	for index, r := range ranges {
 		if r.keys == nil {
@@ -176,5 +192,5 @@ func encodeBatch(ranges []batchRange) []RangePages {
 			pages[index].Streams = encodePage(streamsPageVersion, r.streams.entries, r.streams.prefixes)
 		}
 	}
-	return pages
+	return pages, nil
 }

@@ -4,6 +4,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/eventloop"
+	"github.com/hollowmere/fairlog/internal/storage/ioscheduler"
 )
 
 // collectPage adds the keys of page to values, as Import would.
@@ -84,5 +88,33 @@ func (f *fixture) comparePageWithExport(pages RangePages, r KeyRange) {
 	}
 	if cursor != nil {
 		f.t.Fatalf("%+v: Export has a further page", r)
+	}
+}
+
+// delayingLoop starts each job after jobDelay.
+type delayingLoop struct {
+	*eventloop.Manual
+	jobDelay time.Duration
+}
+
+func (l delayingLoop) Go(work, done func()) { l.After(l.jobDelay, func() { l.Manual.Go(work, done) }) }
+
+func TestExportBatchReadsSeveralRunsAtATime(t *testing.T) {
+	const runCount, jobDelay = 16, 100 * time.Millisecond
+	f := newFixture(t, Options{MergeFanout: 2 * runCount})
+	for index := range runCount {
+		f.putKeys(1, 10*index, 10*index+10)
+		if err := f.runCheckpoint(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(f.runs) != runCount {
+		t.Fatalf("run count = %d, expected %d", len(f.runs), runCount)
+	}
+	f.ioScheduler = ioscheduler.New(delayingLoop{f.manual, jobDelay})
+	values := map[Hash]Value{}
+	f.ExportBatch([]KeyRange{{LogID: 1}}, func(pages []RangePages, _ error) { f.collectPage(values, pages[0].Keys) })
+	if f.manual.Advance(runCount / 4 * jobDelay); len(values) != 10*runCount {
+		t.Fatalf("key count after %d job delays = %d, expected %d", runCount/4, len(values), 10*runCount)
 	}
 }
