@@ -97,11 +97,10 @@ The snapshots take two passes: those that came from the lost node start again be
 
 ## What remains
 
-- Below format version 5 there is only the pass, which ends below 50%.
-- The buffer and the leader's WAL each take at most a quarter of the free space. Beyond that the catch-up starts again, and can then last as long as the load.
-- A restart of the follower discards its buffer.
+- A leader of 2c5a5ba7 has only the pass, which ends below 50%.
+- A follower discards its buffer once its space is nearly low. The catch-up then starts again, and can last as long as the load. [The earlier limits](bugs/catch-up-loses-its-progress.md) are gone.
 - The payments' p99 is above 20 ms while a source's disk is saturated.
 - After a handoff for a cause other than load, a successor that lacks the entries offers a new snapshot. It drops that once the follower's log reaches its own.
 - Kernel-throttled disks and refills of hours have not run with this.
 - [Quiet machines](time-breakdown.md#faults-at-that-rate) caught up in 4 to 8 s. Noisy ones ran once, with the first version of [the fix for jitter](bugs/catch-up-stalls-on-links-with-jitter.md). An outage of 5 s ended in 8 s instead of 30. After a partition of 12 s, the lag still shrank by only 20 to 35 MB/s, and a second fault stopped groups for 11.7 s.
-  One urgent snapshot of about 50 MB took 11 s, and urgent replays ran at 15 to 25 MB/s. Neither was traced. By reading: a snapshot's pages are spare bytes of the link window even when a quorum waits, a copy fetches one page in each round trip, and an urgent replay has only four reads in flight.
+  One urgent snapshot of about 50 MB took 11 s, and urgent replays ran at 15 to 25 MB/s. [The first is fixed](bugs/snapshot-waits-for-round-trips.md), and the second did not repeat in the simulator.

@@ -320,4 +320,4 @@ The final build has not run these faults on noisy machines, nor an earlier one o
 2. **Stalls of the one fast link.** The slowest 1% spend about 100 ms in replication, while a ping's p99 is 9 to 12 ms beside floods, and 19 to 36 with TLS. The same episodes exist without floods, but less often.
    Whether they are retransmissions, the kernel's congestion control or a queue of the floods was not traced.
 3. **Machines with steal time.** From about 15% on both fast nodes of a triple, it stores less than it is offered, and its busiest payers are refused.
-4. **Urgent catch-ups on such machines** ran at 15 to 25 MB/s. [The suspects](out-of-order-catch-up.md#what-remains) are untested.
+4. **Urgent catch-ups on such machines** ran at 15 to 25 MB/s. [The fix for snapshots](bugs/snapshot-waits-for-round-trips.md) has not run on them.

@@ -43,6 +43,7 @@ type erasureState struct {
 	logCount    int    // Of all shards.
 	walPosition uint64 // End of the retired segments.
 	startTime   time.Duration
+	dropTime    time.Duration // Of its oldest log. It can be negative.
 	nextTime    time.Duration // No erasure starts earlier.
 	delay       time.Duration // The sum of the tick intervals since the first drop.
 }
@@ -76,6 +77,15 @@ func (s *Store) IsErasing() bool { return s.erasure.stage != erasureIdle }
 // IsErasureOverdue reports whether an erasure has waited for so long that lagging replicas must keep no WAL.
 func (s *Store) IsErasureOverdue() bool {
 	return s.erasure.stage > leavingSegments && s.loop.Now()-s.erasure.startTime > erasureGraceCheckpoints*s.options.CheckpointInterval
+}
+
+// GetErasureDeadlinePosition returns the position below which a checkpoint must retain nothing that can be fetched again,
+// because an overdue erasure has used half of ErasureDeadline. Otherwise it returns 0.
+func (s *Store) GetErasureDeadlinePosition() uint64 {
+	if s.IsErasureOverdue() && s.loop.Now()-s.erasure.dropTime > ErasureDeadline/2 {
+		return s.erasure.walPosition
+	}
+	return 0
 }
 
 // hasRoomForErasure reports whether the WAL can replace its segments instead of recycling them, and files can be rewritten.
@@ -133,7 +143,8 @@ func (s *Store) advanceErasure() {
 }
 
 func (s *Store) startErasure() {
-	s.erasure = erasureState{stage: leavingSegments, walPosition: s.WAL.RetireSegments(), startTime: s.loop.Now()}
+	_, oldestAge := s.DescribeErasure()
+	s.erasure = erasureState{stage: leavingSegments, walPosition: s.WAL.RetireSegments(), startTime: s.loop.Now(), dropTime: s.loop.Now() - oldestAge}
 	for _, shard := range s.Shards {
 		dropped, isDropped := shard.Logs.ListDroppedLogs(), map[uint64]bool{}
 		for _, log := range dropped {

@@ -117,3 +117,19 @@ func TestWallClockJumpDoesNotChangeTheAgeOfAnErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestErasureClaimsRetainedWALOnlyAfterHalfOfItsDeadline(t *testing.T) {
+	f := newFixture(t, 1)
+	disktest.Check(f.openStore(-1))
+	f.writeBothLogs(10)
+	f.Logs.Drop(erasedLogID)
+	f.startErasure()
+	f.erasure.stage, f.erasure.startTime = removingSegments, f.loop.Now()-time.Hour
+	if actual := f.GetErasureDeadlinePosition(); actual != 0 || !f.IsErasureOverdue() {
+		t.Fatalf("position = %d, expected 0 in an overdue erasure of a recent drop", actual)
+	}
+	f.erasure.dropTime -= ErasureDeadline/2 + time.Second
+	if actual := f.GetErasureDeadlinePosition(); actual == 0 || actual != f.erasure.walPosition {
+		t.Fatalf("position = %d, expected %d", actual, f.erasure.walPosition)
+	}
+}

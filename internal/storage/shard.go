@@ -194,8 +194,8 @@ func (s *Shard) GetSpace() Space { return s.store.GetSpace() }
 // IsErasing is Store.IsErasing.
 func (s *Shard) IsErasing() bool { return s.store.IsErasing() }
 
-// IsErasureOverdue is Store.IsErasureOverdue.
-func (s *Shard) IsErasureOverdue() bool { return s.store.IsErasureOverdue() }
+// GetErasureDeadlinePosition is Store.GetErasureDeadlinePosition.
+func (s *Shard) GetErasureDeadlinePosition() uint64 { return s.store.GetErasureDeadlinePosition() }
 
 // GetStalledReadAge is Store.GetStalledReadAge.
 func (s *Shard) GetStalledReadAge() time.Duration { return s.store.GetStalledReadAge() }

@@ -186,7 +186,7 @@ func (s *Set) handleRequest(callerID uint32, request *peerpb.Request) {
 		}
 		response.Id, response.Failure = request.Id, failure
 		if needsParts(request, response) {
-			s.queuePage(s.GetPeer(callerID), isMove, response)
+			s.queuePage(s.GetPeer(callerID), request.GroupId, isMove, response)
 			return
 		}
 		s.SendEnvelope(callerID, getTransportClass(request.Method), &peerpb.Envelope{Response: response})

@@ -12,7 +12,7 @@ import (
 )
 
 // A page is the data of a response to a fetch. Its size suits the disks, and would occupy a slow link for longer than
-// the latency target. It is therefore sent in parts, as spare bytes of the LinkWindow.
+// the latency target. It is therefore sent in parts, as spare bytes of the LinkWindow, unless commits wait for it.
 
 const (
 	// pageTimeout is the age from which a page is dropped if its receiver answers no ping.
@@ -31,6 +31,7 @@ type outgoingPage struct {
 	response  *peerpb.Response
 	sentBytes int
 	queuedAt  time.Duration
+	groupID   uint32
 	isMove    bool
 }
 
@@ -64,10 +65,10 @@ func (s *Set) hasMemoryForPage(receiverID uint32, isMove bool, response *peerpb.
 	return isFirst || queuedBytes+len(response.Data) <= s.config.Host.GetMaxPageBytes()
 }
 
-func (s *Set) queuePage(p *Peer, isMove bool, response *peerpb.Response) {
+func (s *Set) queuePage(p *Peer, groupID uint32, isMove bool, response *peerpb.Response) {
 	s.calls.nextID++
 	response.PageId = s.calls.nextID
-	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: s.config.Loop.Now(), isMove: isMove})
+	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: s.config.Loop.Now(), groupID: groupID, isMove: isMove})
 }
 
 // takePart returns the next part, of up to maxBytes. The last one has the other fields of the response.
@@ -101,6 +102,25 @@ func (s *Set) SendPages(fraction float64) {
 			}
 			budgetBytes -= len(part.Data)
 			p.Link.AddSentBytes(len(part.Data))
+			s.SendEnvelope(p.ID, transport.Bulk, &peerpb.Envelope{Response: part})
+		}
+	}
+}
+
+// SendUrgentPages sends the pages of the snapshots for which isUrgent is true outside the LinkWindow, like a quorum's entries.
+func (s *Set) SendUrgentPages(isUrgent func(groupID uint32) bool) {
+	for _, p := range s.peers {
+		for index := 0; index < len(p.pages); {
+			page := &p.pages[index]
+			if page.isMove || !isUrgent(page.groupID) || s.sender.HasBacklog(p.ID, transport.Bulk) {
+				index++
+				continue
+			}
+			part := page.takePart(maxPartBytes)
+			if part.RemainingBytes == 0 {
+				p.pages = slices.Delete(p.pages, index, index+1)
+			}
+			p.Link.AddQuorumBytes(len(part.Data))
 			s.SendEnvelope(p.ID, transport.Bulk, &peerpb.Envelope{Response: part})
 		}
 	}

@@ -60,6 +60,7 @@ func (r *Replica) VerifyHistory(message *Message) bool {
 		}
 		r.changeRole(&raft.SoftState{RaftState: raft.StateFollower})
 		r.node, r.held = nil, nil
+		r.DiscardBuffer()
 	}
 	return !isFound
 }

@@ -20,7 +20,7 @@ const (
 const (
 	probeTicks    = 4   // Between probes of a follower that does not advance.
 	snapshotTicks = 20  // Between repeats of a snapshot message.
-	absenceTicks  = 600 // See IsAbsent.
+	AbsenceTicks  = 600 // See IsAbsent.
 )
 
 // Follower is a leader's view of another member. Its progress is absolute and belongs to one term.
@@ -61,7 +61,7 @@ func (f *Follower) changeState(state followerState) {
 func (f *Follower) IsReachable() bool { return f.silentTicks < electionTicks }
 
 // IsAbsent reports whether the follower has been silent for longer than a restart takes.
-func (f *Follower) IsAbsent() bool { return f.silentTicks >= absenceTicks }
+func (f *Follower) IsAbsent() bool { return f.silentTicks >= AbsenceTicks }
 
 // IsLive reports whether the follower receives each entry as soon as it is proposed.
 func (f *Follower) IsLive() bool { return f.state == streaming && !f.behind }

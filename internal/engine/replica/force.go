@@ -8,6 +8,7 @@ import (
 // Dissolve ends the replica's part in a group that has lost its quorum for good. It must not be started again.
 func (r *Replica) Dissolve() {
 	r.node, r.role, r.leaderID, r.followers, r.held = nil, raft.StateFollower, 0, nil, nil
+	r.DiscardBuffer()
 }
 
 // ApplyWholeLog applies the rest of a dissolved replica's log. The lost members may have committed any entry of it.

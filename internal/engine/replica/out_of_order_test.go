@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hollowmere/fairlog/internal/platform/codec"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
 	"github.com/hollowmere/fairlog/internal/storage/wal"
 )
@@ -201,6 +202,53 @@ func FuzzDecodeSummaries(f *testing.F) {
 			if summary.payloadBytes <= 1<<20 && len(summary.expandEntry().Data) != summary.payloadBytes {
 				t.Fatalf("summary %+v expands to another size", summary)
 			}
+		}
+	})
+}
+
+// restoreBuffer restarts replica 3 with the buffer of a checkpoint.
+func (c *testCluster) restoreBuffer() {
+	m := c.members[3]
+	m.replica.writeOpenBlock()
+	m.durablePosition = uint64(len(m.walBytes))
+	reader := codec.NewReader(m.replica.EncodeBuffer(nil))
+	m.restart(3, testVoters)
+	if m.replica.DecodeBuffer(&reader); reader.Err() != nil {
+		c.t.Fatal(reader.Err())
+	}
+}
+
+func TestLeaderDoesNotResendTheBufferOfACheckpoint(t *testing.T) {
+	cluster := startBufferingCluster(t)
+	cluster.restoreBuffer()
+	cluster.tickReplica(1, 2*probeTicks)
+	cluster.finishReads(1)
+	cluster.tickReplica(1, 2*probeTicks)
+	cluster.checkApplied(3, "a", "b", "c", "d[body]")
+	if actual := cluster.members[3].countPayloadCopies("d[body]"); actual != 1 {
+		t.Fatalf("copies of the payload in the WAL = %d, expected 1", actual)
+	}
+}
+
+// A confirmed disk can lack committed entries, and so can the leader that it elects.
+func TestSkippedTermsDiscardTheBuffer(t *testing.T) {
+	cluster := startBufferingCluster(t)
+	cluster.restoreBuffer()
+	follower := cluster.members[3].replica
+	if follower.SkipTerms(); follower.CanDrainBuffer() || follower.CountBufferedBytes() != 0 {
+		t.Fatalf("buffered bytes = %d, expected 0", follower.CountBufferedBytes())
+	}
+}
+
+func FuzzDecodeBuffer(f *testing.F) {
+	f.Add([]byte{1, 2, 1, 3, 100, 200, 30, 20, 50})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		first, second, reader := &Replica{}, &Replica{}, codec.NewReader(encoded)
+		first.DecodeBuffer(&reader)
+		expected := first.EncodeBuffer(nil)
+		reader = codec.NewReader(expected)
+		if second.DecodeBuffer(&reader); reader.Err() != nil || !slices.Equal(second.EncodeBuffer(nil), expected) {
+			t.Fatalf("blocks = %+v with error %v, expected %+v", second.reorder.blocks, reader.Err(), first.reorder.blocks)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,7 +14,7 @@ import (
 //
 // Each payload is written to the WAL once, on arrival, and is applied where it lies. Its summary is written with those
 // of its neighbors, so draining the buffer reads only summary blocks, and its memory does not depend on the entry count.
-// The buffer is not part of the log: nothing in it is acknowledged or counts in a vote, and a restart discards it.
+// The buffer is not part of the log: nothing in it is acknowledged or counts in a vote. Checkpoints list its written blocks.
 type reorderBuffer struct {
 	blocks       []summaryBlock // By index, without overlaps. There can be gaps between them.
 	openSummary  []byte         // The content of the last block, until that is written.
@@ -25,6 +26,8 @@ type reorderBuffer struct {
 	syncingIndex, syncingPosition uint64
 	// drainedPosition is the end of the last recordDrained until that is durable, or 0.
 	drainedPosition uint64
+	// drainStartPosition is the end of the replica's last record when the first block was drained, or 0.
+	drainStartPosition uint64
 }
 
 // summaryBlock describes consecutive entries of a reorderBuffer.
@@ -72,7 +75,7 @@ func (r *Replica) writeOpenBlock() {
 
 func (b *reorderBuffer) removeFirstBlock() {
 	if b.payloadBytes -= fifo.PopFirst(&b.blocks).payloadBytes; len(b.blocks) == 0 {
-		b.blocks, b.openSummary = nil, nil
+		b.discardBlocks()
 	}
 }
 
@@ -106,14 +109,27 @@ func (r *Replica) GetBufferPosition() uint64 {
 }
 
 // DiscardBuffer forgets the buffered entries. The leader sends them again, in order.
-func (r *Replica) DiscardBuffer() {
-	r.reorder.blocks, r.reorder.openSummary, r.reorder.payloadBytes = nil, nil, 0
+func (r *Replica) DiscardBuffer() { r.reorder.discardBlocks() }
+
+func (b *reorderBuffer) discardBlocks() {
+	b.blocks, b.openSummary, b.payloadBytes, b.drainStartPosition = nil, nil, 0, 0
 }
 
-// CanDrainBuffer reports whether the first buffered entries continue the log. It discards those that the log already has.
+// GetDrainRank orders the replicas for which CanDrainBuffer is true. The oldest block comes first, so that the indexes get
+// the entries in about the order of the WAL. But a replica that has only blocks from during its drain precedes the others:
+// it causes new summaries until it is done, and those of all replicas can exceed the drain's rate.
+func (r *Replica) GetDrainRank() uint64 {
+	if b := &r.reorder; b.drainStartPosition != 0 && r.GetBufferPosition() >= b.drainStartPosition {
+		return 0
+	}
+	return r.GetBufferPosition()
+}
+
+// CanDrainBuffer reports whether the first buffered entries continue the log. It discards those that the log already has,
+// and those from before a SkipTerms of any member, which the leader's history can lack.
 func (r *Replica) CanDrainBuffer() bool {
 	b := &r.reorder
-	for len(b.blocks) > 0 && b.blocks[0].last.Index <= r.log.getLastIndex() {
+	for len(b.blocks) > 0 && (b.blocks[0].last.Index <= r.log.getLastIndex() || r.log.term >= b.blocks[0].last.Term+skippedTermCount) {
 		b.removeFirstBlock()
 	}
 	return len(b.blocks) > 0 && b.blocks[0].previous.Index <= r.log.getLastIndex() && r.leaderID != 0 && !r.IsLeader()
@@ -138,6 +154,7 @@ func (r *Replica) DrainBuffer(location wal.Location, record []byte) {
 		return
 	}
 	block, last := b.blocks[0], r.GetLastPosition()
+	b.drainStartPosition = cmp.Or(b.drainStartPosition, r.writtenPosition)
 	if b.removeFirstBlock(); record == nil {
 		return
 	}

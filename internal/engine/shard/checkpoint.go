@@ -25,7 +25,7 @@ func (s *Shard) CaptureSection(previousPosition, endPosition uint64) (buildSecti
 		raftState, position := g.Replica.EncodeCheckpoint(nil, previousPosition, endPosition)
 		trimmedLogIDs, trimOffsets := g.Copies.ListTrimOffsets()
 		section.Replicas = append(section.Replicas, &checkpointpb.Replica{
-			GroupId: g.ID, RaftState: raftState, DeferredFences: g.State.EncodeDeferredFences(nil),
+			GroupId: g.ID, RaftState: g.Replica.EncodeBuffer(raftState), DeferredFences: g.State.EncodeDeferredFences(nil),
 			CopiedLogIds: g.Copies.ListCopiedLogs(), FreedLogIds: g.Copies.ListFreedLogs(),
 			OfferedTerm: g.OfferedTerm, NeedsSecondVoter: g.NeedsSecondVoter, TrimmedLogIds: trimmedLogIDs, TrimOffsets: trimOffsets,
 		})
@@ -72,6 +72,7 @@ func (g *Group) restoreReplica(stored *checkpointpb.Replica) (err error) {
 	}
 	raftState, fences := codec.NewReader(stored.RaftState), codec.NewReader(stored.DeferredFences)
 	g.Replica = replica.DecodeCheckpoint(g.GetReplicaOptions(), &raftState)
+	g.Replica.DecodeBuffer(&raftState)
 	g.State.DecodeDeferredFences(&fences)
 	g.Copies.SetCopiedLogs(stored.CopiedLogIds)
 	g.Copies.SetFreedLogs(stored.FreedLogIds)

@@ -41,7 +41,7 @@ type Disk interface {
 	IsCheckpointBehind() bool
 	GetSpace() storage.Space
 	IsErasing() bool
-	IsErasureOverdue() bool
+	GetErasureDeadlinePosition() uint64
 	GetStalledReadAge() time.Duration
 	GetIOScheduler() *ioscheduler.Scheduler
 }
@@ -57,6 +57,7 @@ type Peers interface {
 
 	SendMessage(message *replica.Message)
 	SendPages(fraction float64)
+	SendUrgentPages(isUrgent func(groupID uint32) bool)
 	FlushOutboxes()
 	ConfirmSpareBytes()
 	Call(nodeID uint32, request *peerpb.Request, timeout time.Duration, done func(*peerpb.Response))

@@ -19,7 +19,7 @@ const maxSummaryReadCount = 8
 // disk, although that already limits its catch-up, or after a snapshot.
 func (g *Group) needsOutOfOrderEntries(follower *replica.Follower, p *peers.Peer) bool {
 	s := g.Shard
-	if g.ID == metadata.GroupID || !s.metadata.HasFormatVersion(metadata.FormatVersion5) || !follower.IsReachable() || !hasSpaceToBuffer(p) {
+	if g.ID == metadata.GroupID || p.Status.MaxFormatVersion < metadata.FormatVersion5 || !follower.IsReachable() || !hasSpaceToBuffer(p) {
 		return false
 	}
 	needsDisk := follower.IsAwaitingSnapshot() || g.Replica.GetLoadPosition(follower, s.wal.GetCacheStart()) != noPosition
@@ -36,6 +36,12 @@ func hasSpaceToBuffer(p *peers.Peer) bool {
 // sendOutOfOrder sends lagging followers the entries that have just committed. They precede the replays, which could
 // not regain them, except those that a quorum waits for.
 func (s *Shard) sendOutOfOrder() {
+	var urgentPeers []*peers.Peer
+	for p, replays := range s.lastReplays {
+		if slices.ContainsFunc(replays, func(r replay) bool { return r.isUrgent }) {
+			urgentPeers = append(urgentPeers, p)
+		}
+	}
 	s.forEachFollower(func(g *Group, follower *replica.Follower, p *peers.Peer) {
 		if !follower.IsLive() && !follower.IsReceivingOutOfOrder() && g.needsOutOfOrderEntries(follower, p) {
 			g.Replica.StartOutOfOrder(follower, s.wal.GetCacheStart())
@@ -44,7 +50,7 @@ func (s *Shard) sendOutOfOrder() {
 			return
 		}
 		budgetBytes := min(getFreeWindowBytes(p), p.Link.GetFreeBytes())
-		if !hasSpaceToBuffer(p) || slices.ContainsFunc(s.lastReplays[p], func(r replay) bool { return r.isUrgent }) {
+		if !hasSpaceToBuffer(p) || slices.Contains(urgentPeers, p) {
 			budgetBytes = 0
 		}
 		sentBytes := g.Replica.SendOutOfOrder(follower, budgetBytes)
@@ -54,19 +60,19 @@ func (s *Shard) sendOutOfOrder() {
 	})
 }
 
-// drainBuffers continues with the oldest block of buffered entries, so that the indexes get them in about the order of the WAL.
+// drainBuffers continues with the block of buffered entries that has the lowest GetDrainRank.
 func (s *Shard) drainBuffers() {
-	var oldest *Group
+	var next *Group
 	readCount := 0
 	for _, g := range s.groups {
 		if g.isReadingSummaries {
 			readCount++
-		} else if g.Replica.CanDrainBuffer() && (oldest == nil || g.Replica.GetBufferPosition() < oldest.Replica.GetBufferPosition()) {
-			oldest = g
+		} else if g.Replica.CanDrainBuffer() && (next == nil || g.Replica.GetDrainRank() < next.Replica.GetDrainRank()) {
+			next = g
 		}
 	}
-	if oldest != nil && readCount < maxSummaryReadCount && !s.isStopped && !s.disk.IsCheckpointBehind() {
-		oldest.drainBlock()
+	if next != nil && readCount < maxSummaryReadCount && !s.isStopped && !s.disk.IsCheckpointBehind() {
+		next.drainBlock()
 		s.loop.Post(func() {})
 	}
 }
@@ -97,14 +103,15 @@ func (g *Group) applySummaries(location wal.Location, record []byte) {
 	g.Shard.Indexes.Logs.AddUnsortedBytes(previousBytes - g.Replica.CountBufferedBytes())
 }
 
-// limitBuffers discards the buffered entries that keep more of the WAL than a leader keeps for a follower.
+// limitBuffers discards the buffered entries whose WAL the disk has no space for, or an erasure cannot wait for. The
+// catch-up then starts again with a longer gap, so an earlier limit could prevent its end.
 func (s *Shard) limitBuffers() {
-	minPosition := s.getMinPinnedPosition()
-	if s.self.GetSpaceLevel() != storage.SpaceAvailable || s.disk.IsErasureOverdue() {
+	minPosition := s.disk.GetErasureDeadlinePosition()
+	if !hasSpaceToBuffer(s.self) {
 		minPosition = math.MaxUint64
 	}
 	for _, g := range s.groups {
-		if g.Replica.GetBufferPosition() < minPosition || !g.Replica.IsStarted() {
+		if g.Replica.GetBufferPosition() < minPosition {
 			g.Replica.DiscardBuffer()
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -66,6 +67,7 @@ func (s *Shard) getCatchUpWindowBytes(p *peers.Peer) int {
 // what its link window allows. What does not fit stays an index range,
 // and is read from the WAL later, so memory does not depend on the lag.
 func (s *Shard) sendEntries() {
+	s.peers.SendUrgentPages(s.isSnapshotUrgent)
 	// Pages and spare entries share a link equally, and each gets what the other leaves.
 	s.peers.SendPages(0.5)
 	defer s.peers.SendPages(1)
@@ -126,6 +128,11 @@ func (s *Shard) sendEntries() {
 		}
 	})
 	s.advanceReplays(replays)
+}
+
+func (s *Shard) isSnapshotUrgent(groupID uint32) bool {
+	g := s.groupsByID[groupID]
+	return g != nil && g.needsSnapshotToCommit()
 }
 
 // DetectStarvedCatchUp reports whether, within starvedCatchUpTime, a catch-up of a healthy follower has waited for this
@@ -214,20 +221,27 @@ func (g *Group) findSpaceLevel() storage.SpaceLevel {
 	return worst
 }
 
+// hasAbsentMember is like replica.Follower.IsAbsent for any member, on a replica that need not lead.
+func (g *Group) hasAbsentMember(now time.Duration) bool {
+	return slices.ContainsFunc(g.Replica.GetConfiguration().ListMembers(), func(replicaID uint64) bool {
+		return !g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID)).IsHeard(now, replica.AbsenceTicks*TickPeriod)
+	})
+}
+
 func (s *Shard) getMinPinnedPosition() uint64 {
 	maxPinnedBytes := s.disk.GetSpace().FreeBytes / pinnedSpaceDivisor
 	return max(s.wal.GetEndPosition(), maxPinnedBytes) - maxPinnedBytes
 }
 
 // FindPinnedPositions returns from where the followers need the WAL on disk, and from where in memory.
-// A live follower with a slow disk has its unacknowledged entries in its own memory. An erasure waits neither for an
-// absent follower nor for one of another leader.
+// A live follower with a slow disk has its unacknowledged entries in its own memory. An erasure does not wait for an
+// absent member.
 func (s *Shard) FindPinnedPositions() (diskPosition, cachePosition uint64) {
 	diskPosition, cachePosition = math.MaxUint64, math.MaxUint64
 	now, minPosition := s.loop.Now(), s.getMinPinnedPosition()
 	isErasing := s.disk.IsErasing()
 	for _, g := range s.groups {
-		if !isErasing {
+		if !isErasing || !g.hasAbsentMember(now) {
 			diskPosition = min(diskPosition, g.Replica.GetSuccessorPosition(minPosition))
 		}
 	}

@@ -113,7 +113,11 @@ func (m *model) recordSynced(nodeID uint32, attemptIDs []uint64) {
 }
 
 func (a *attempt) encodeHeaders() []byte {
-	return record.EncodeHeaders(map[string]string{"id": string(binary.LittleEndian.AppendUint64(slices.Clone(attemptMarker), a.id))})
+	headers := map[string]string{"id": string(binary.LittleEndian.AppendUint64(slices.Clone(attemptMarker), a.id))}
+	if a.write.headerBytes > 0 {
+		headers["extra"] = string(make([]byte, a.write.headerBytes)) // findAttempt needs "id" to be the last.
+	}
+	return record.EncodeHeaders(headers)
 }
 
 func (m *model) findAttempt(envelope *record.Append) *attempt {

@@ -31,6 +31,8 @@ type write struct {
 	digest    uint64
 	bodyBytes int
 	isBulk    bool
+	// headerBytes is the size of a further header, if positive.
+	headerBytes int
 
 	streams          []string
 	expectedVersions map[string]uint64
