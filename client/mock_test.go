@@ -42,12 +42,15 @@ type mockCluster struct {
 	requests      []*fairlogv1.AppendRequest // That reached a leader.
 	eventCounts   map[string]int
 	blocksLookups bool
+	usesMarkers   bool               // GetConsumerLag obeys since_marker, and needs the leaders.
 	streamFailure *fairlogv1.Failure // Refuses new append streams.
 	unaryHook     unaryHook
 	// tailHook, if set, runs before each Tail, without the mutex, and can end it.
 	tailHook       func(*fairlogv1.TailRequest, fairlogv1.LogService_TailServer) error
 	replicaNodeIDs []uint32 // Of every group.
-	issuedTokens   sync.Map // The valid tokens other than mockToken. It needs no mutex.
+	// outdatedTenants replace their namesakes in a GetConsumerLag with tenants.
+	outdatedTenants map[string]*mockTenant
+	issuedTokens    sync.Map // The valid tokens other than mockToken. It needs no mutex.
 }
 
 // unaryHook runs before each unary call, without the mutex, and can fail it.

@@ -161,15 +161,22 @@ func markMissingConsumer(err error) error {
 
 // GetConsumerLag returns a consumer in many tenants, from all pages. Each tenant's result is linearizable by itself.
 func (c *Client) GetConsumerLag(ctx context.Context, request ConsumerLagRequest) (ConsumerLagResult, error) {
-	result, _, err := c.fetchConsumerLag(ctx, request, 0)
-	return result, err
+	pages, err := c.fetchConsumerLag(ctx, request, 0, 0)
+	return pages.ConsumerLagResult, err
 }
 
-// fetchConsumerLag takes GetConsumerLagRequest.SinceMarker, and returns its next value.
-func (c *Client) fetchConsumerLag(ctx context.Context, request ConsumerLagRequest, sinceMarker uint64) (result ConsumerLagResult, nextMarker uint64, err error) {
+// lagPages has all pages of a GetConsumerLag.
+type lagPages struct {
+	ConsumerLagResult
+	failedIDs  map[string]uint64 // The tenant ID of each of Errors.
+	nextMarker uint64
+}
+
+// fetchConsumerLag takes SinceMarker and LeaderTimeoutMs of GetConsumerLagRequest.
+func (c *Client) fetchConsumerLag(ctx context.Context, request ConsumerLagRequest, sinceMarker uint64, leaderTimeoutMs uint32) (result lagPages, err error) {
 	message := &fairlogv1.GetConsumerLagRequest{
 		Name: request.Name, TenantPrefix: request.TenantPrefix, PartIndex: request.PartIndex, PartCount: request.PartCount,
-		IncludeMissing: request.IncludeMissing, SinceMarker: sinceMarker,
+		IncludeMissing: request.IncludeMissing, SinceMarker: sinceMarker, LeaderTimeoutMs: leaderTimeoutMs,
 	}
 	service, names := fairlogv1.NewLogServiceClient(anyNodeConnection{client: c}), slices.Compact(slices.Sorted(slices.Values(request.Tenants)))
 	for isFirst := true; isFirst || message.PageToken != "" || len(names) > 0; isFirst = false {
@@ -177,22 +184,22 @@ func (c *Client) fetchConsumerLag(ctx context.Context, request ConsumerLagReques
 		message.Tenants, names = names[:nameCount], names[nameCount:]
 		response, err := service.GetConsumerLag(ctx, message)
 		if err != nil {
-			return ConsumerLagResult{}, 0, err
+			return lagPages{}, err
 		}
-		if message.PageToken = response.NextPageToken; isFirst || response.NextMarker < nextMarker {
-			nextMarker = response.NextMarker
+		if message.PageToken = response.NextPageToken; isFirst || response.NextMarker < result.nextMarker {
+			result.nextMarker = response.NextMarker
 		}
 		for _, consumer := range response.Consumers {
 			result.Consumers = append(result.Consumers, convertConsumer(consumer))
 		}
 		for _, failed := range response.Failures {
 			if result.Errors == nil {
-				result.Errors = map[string]error{}
+				result.Errors, result.failedIDs = map[string]error{}, map[string]uint64{}
 			}
-			result.Errors[failed.Tenant] = NewError(failed.Failure)
+			result.Errors[failed.Tenant], result.failedIDs[failed.Tenant] = NewError(failed.Failure), failed.TenantId
 		}
 	}
-	return result, nextMarker, nil
+	return result, nil
 }
 
 // ForwardPutConsumer is PutConsumer for a protobuf request.

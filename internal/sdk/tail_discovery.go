@@ -15,13 +15,18 @@ const (
 	tenantDiscoveryInterval = 500 * time.Millisecond
 	// fullSearchPeriod is the number of searches of which one lists all tenants, so that deleted ones are forgotten.
 	fullSearchPeriod = 120
+	// searchLeaderTimeoutMs limits the wait of a search's page for leaders. The tenants of the others are read concurrently.
+	searchLeaderTimeoutMs = 250
 )
 
 // tailDiscovery finds the positions that a TailRequest does not state, on its own goroutine.
 type tailDiscovery struct {
-	tail *tail
-	// named has the tenants that start from the consumer, and selection those that match a prefix. Either can be nil.
-	named, selection *ConsumerLagRequest
+	tail      *tail
+	consumer  string
+	selection *ConsumerLagRequest // Nil unless the tail follows the tenants that match a prefix.
+	// unreadIDs has the tenants that are read by name: with its ID each that a search could not read, and with the ID 0
+	// each stated one that starts from the consumer.
+	unreadIDs map[string]uint64
 	// startTenant runs on the tail's goroutine for each tenant that is found.
 	startTenant func(Consumer) error
 
@@ -34,78 +39,113 @@ type tailDiscovery struct {
 
 // newTailDiscovery returns nil if request states all positions. It removes those that start from the consumer from t.cursors.
 func (t *tail) newTailDiscovery(request *TailRequest) *tailDiscovery {
-	d := &tailDiscovery{tail: t, knownIDs: map[string]uint64{}}
+	d := &tailDiscovery{tail: t, consumer: request.Consumer, unreadIDs: map[string]uint64{}, knownIDs: map[string]uint64{}}
 	d.startTenant = func(consumer Consumer) error { return t.addCursor(consumer, consumer.Generation == 0) }
 	if request.AllTenants || request.TenantPrefix != "" {
 		d.selection = &ConsumerLagRequest{
 			Name: request.Consumer, TenantPrefix: request.TenantPrefix, PartIndex: request.PartIndex, PartCount: request.PartCount, IncludeMissing: true,
 		}
 	}
-	var names []string
 	for name, cursor := range t.cursors {
 		d.knownIDs[name] = cursor.position.TenantID
 		if _, isOffset := request.Offsets[name]; request.Consumer != "" && cursor.position == (Position{}) && !isOffset {
-			names = append(names, name)
+			d.unreadIDs[name] = 0
 			delete(t.cursors, name)
 		}
 	}
-	if len(names) > 0 {
-		d.named = &ConsumerLagRequest{Name: request.Consumer, Tenants: names, IncludeMissing: true}
-	}
-	if d.named == nil && d.selection == nil {
+	if len(d.unreadIDs) == 0 && d.selection == nil {
 		return nil
 	}
 	return d
 }
 
+// namedRead is the result of a read of unreadIDs.
+type namedRead struct {
+	requestedIDs map[string]uint64
+	result       ConsumerLagResult
+	err          error
+}
+
 // run returns once nothing is left to find, or the tail has ended. A temporary failure ends the tail only in the first search.
 func (d *tailDiscovery) run() {
 	t := d.tail
-	for ; d.named != nil || d.selection != nil; d.searchCount++ {
-		if d.searchCount > 0 {
-			select {
-			case <-time.After(tenantDiscoveryInterval):
-			case <-t.ctx.Done():
-				return
-			}
-		}
-		err := d.searchSelection()
-		if err == nil {
-			err = d.readNamed()
-		}
-		if err != nil && (d.searchCount == 0 || !IsTransient(GetFailure(err).Reason) || errors.Is(err, ErrClosed)) {
-			t.postAction(func() error { return err })
-			return
-		}
+	requestedIDs := maps.Clone(d.unreadIDs)
+	err := d.searchSelection()
+	if err == nil && len(requestedIDs) > 0 {
+		err = d.applyNamedRead(d.readByName(requestedIDs, searchLeaderTimeoutMs))
 	}
-	t.postAction(func() error { t.backgroundCount--; return nil })
+	if err == nil {
+		err = d.repeatSearches()
+	}
+	t.postAction(func() error { t.backgroundCount--; return err })
 }
 
-// readNamed leaves the tenants with temporary failures in named.
-func (d *tailDiscovery) readNamed() error {
-	if d.named == nil {
-		return nil
-	}
-	result, err := d.tail.client.GetConsumerLag(d.tail.ctx, *d.named)
-	if err != nil {
-		return err
-	}
-	d.tail.postAction(func() error { return d.startTenants(result.Consumers) })
-	d.named.Tenants = nil
-	for name, err := range result.Errors {
-		if IsTransient(GetFailure(err).Reason) {
-			d.named.Tenants = append(d.named.Tenants, name)
-		} else {
-			d.tail.postAction(func() error { return d.tail.handleBatch(TailBatch{Tenant: name, Err: err}) })
+// repeatSearches runs at most one read by name beside the searches, because it can wait for seconds.
+func (d *tailDiscovery) repeatSearches() error {
+	timer := time.NewTimer(tenantDiscoveryInterval)
+	defer timer.Stop()
+	reads, mayRead, isReading := make(chan namedRead, 1), true, false
+	for d.selection != nil || len(d.unreadIDs) > 0 {
+		if mayRead && !isReading && len(d.unreadIDs) > 0 {
+			mayRead, isReading = false, true
+			requestedIDs := maps.Clone(d.unreadIDs)
+			go func() { reads <- d.readByName(requestedIDs, 0) }()
 		}
-	}
-	if len(d.named.Tenants) == 0 {
-		d.named = nil
+		var err error
+		select {
+		case read := <-reads:
+			isReading, err = false, d.applyNamedRead(read)
+		case <-timer.C:
+			mayRead, err = true, d.searchSelection()
+			timer.Reset(tenantDiscoveryInterval)
+		case <-d.tail.ctx.Done():
+			return nil
+		}
+		if err != nil && (!IsTransient(GetFailure(err).Reason) || errors.Is(err, ErrClosed)) {
+			return err
+		}
 	}
 	return nil
 }
 
-// searchSelection starts the tenants that have been created since the last search, and those that it could not read.
+// readByName can run on any goroutine.
+func (d *tailDiscovery) readByName(requestedIDs map[string]uint64, leaderTimeoutMs uint32) namedRead {
+	request := ConsumerLagRequest{Name: d.consumer, Tenants: slices.Collect(maps.Keys(requestedIDs)), IncludeMissing: true}
+	pages, err := d.tail.client.fetchConsumerLag(d.tail.ctx, request, 0, leaderTimeoutMs)
+	return namedRead{requestedIDs, pages.ConsumerLagResult, err}
+}
+
+// applyNamedRead leaves the tenants with temporary failures in unreadIDs. It ignores a result that a search has outdated.
+func (d *tailDiscovery) applyNamedRead(read namedRead) error {
+	var stated, selected []Consumer
+	for _, consumer := range read.result.Consumers {
+		switch unreadID, isUnread := d.unreadIDs[consumer.Tenant]; {
+		case isUnread && unreadID == 0:
+			stated = append(stated, consumer)
+		case unreadID == consumer.Position.TenantID:
+			selected = append(selected, consumer)
+		default:
+			continue
+		}
+		delete(d.unreadIDs, consumer.Tenant)
+	}
+	if len(stated)+len(selected) > 0 {
+		d.tail.postAction(func() error {
+			return d.startTenants(append(stated, d.filterNewTenants(ConsumerLagResult{Consumers: selected}, false)...))
+		})
+	}
+	for name, err := range read.result.Errors {
+		if unreadID := read.requestedIDs[name]; unreadID == 0 && !IsTransient(GetFailure(err).Reason) {
+			delete(d.unreadIDs, name)
+			d.tail.postAction(func() error { return d.tail.handleBatch(TailBatch{Tenant: name, Err: err}) })
+		} else if unreadID == d.unreadIDs[name] && errors.Is(err, ErrTenantNotFound) {
+			delete(d.unreadIDs, name)
+		}
+	}
+	return read.err
+}
+
+// searchSelection starts the tenants that have been created since the last search, and adds those that it cannot read to unreadIDs.
 func (d *tailDiscovery) searchSelection() error {
 	if d.selection == nil {
 		return nil
@@ -113,14 +153,25 @@ func (d *tailDiscovery) searchSelection() error {
 	if d.searchCount%fullSearchPeriod == 0 {
 		d.marker = 0
 	}
-	result, nextMarker, err := d.tail.client.fetchConsumerLag(d.tail.ctx, *d.selection, d.marker)
+	d.searchCount++
+	pages, err := d.tail.client.fetchConsumerLag(d.tail.ctx, *d.selection, d.marker, searchLeaderTimeoutMs)
 	if err != nil {
 		return err
 	}
-	if isComplete := d.marker == 0; isComplete || len(result.Consumers) > 0 {
-		d.tail.postAction(func() error { return d.startTenants(d.filterNewTenants(result, isComplete)) })
+	for _, consumer := range pages.Consumers {
+		if d.unreadIDs[consumer.Tenant] != 0 {
+			delete(d.unreadIDs, consumer.Tenant)
+		}
 	}
-	d.marker = nextMarker
+	for name, tenantID := range pages.failedIDs {
+		if unreadID, isUnread := d.unreadIDs[name]; !isUnread || unreadID != 0 {
+			d.unreadIDs[name] = tenantID
+		}
+	}
+	if isComplete := d.marker == 0; isComplete || len(pages.Consumers) > 0 {
+		d.tail.postAction(func() error { return d.startTenants(d.filterNewTenants(pages.ConsumerLagResult, isComplete)) })
+	}
+	d.marker = pages.nextMarker
 	return nil
 }
 

@@ -18,7 +18,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
 
-// lagTimeout is how long a page waits for leaders. It outlasts an election.
+// lagTimeout is the longest time that a page waits for leaders. It outlasts an election.
 const lagTimeout = 3 * time.Second
 
 func estimateConsumerWork(consumerCount int) time.Duration {
@@ -106,12 +106,11 @@ func (s *Server) getConsumerLag(ctx context.Context, request *fairlogv1.GetConsu
 		return nil, failure
 	}
 	awaitWork(ctx, estimateConsumerWork(len(entries)))
-	s.resolveLagEntries(ctx, request.Name, entries)
+	s.resolveLagEntries(ctx, request.Name, entries, min(cmp.Or(time.Duration(request.LeaderTimeoutMs)*time.Millisecond, lagTimeout), lagTimeout))
 	for _, entry := range entries {
 		switch {
 		case isTenantMissing(entry.failure) && len(request.Tenants) == 0: // It has been deleted meanwhile.
 		case entry.failure != nil:
-			response.NextMarker = min(response.NextMarker, s.metadata.GetTenant(entry.tenantID).GetLogId())
 			response.Failures = append(response.Failures, &fairlogv1.GetConsumerLagResponse_TenantFailure{
 				Tenant: entry.tenantName, TenantId: entry.tenantID, Failure: entry.failure,
 			})
@@ -172,9 +171,8 @@ func newLagEntries(tenants []*metadatapb.Tenant) (entries []*lagEntry) {
 	return entries
 }
 
-// resolveLagEntries gives each entry a result. It repeats the temporary failures for up to lagTimeout, unless a node calls.
-func (s *Server) resolveLagEntries(ctx context.Context, name string, entries []*lagEntry) {
-	timeout := lagTimeout
+// resolveLagEntries gives each entry a result. It repeats the temporary failures for up to timeout, unless a node calls.
+func (s *Server) resolveLagEntries(ctx context.Context, name string, entries []*lagEntry, timeout time.Duration) {
 	if deadline, ok := ctx.Deadline(); ok { // The other entries must reach the client before its deadline.
 		timeout = min(timeout, time.Until(deadline)/4*3)
 	}

@@ -28,8 +28,10 @@ import (
 const appendPattern = "POST /v1/tenants/{tenant}/records"
 
 const (
-	// maxJSONBytes limits the body of every request but an append.
+	// maxJSONBytes limits the body of every request but an append and a Tail.
 	maxJSONBytes = 64 << 10
+	// maxTailJSONBytes has room for maxPositionsPerTail positions with the longest names and numbers.
+	maxTailJSONBytes = 3 << 20
 	// maxDiscardedBytes limits the body that is skipped before an authenticated request is refused.
 	maxDiscardedBytes = 128 << 20
 	// timeoutParameter is the query parameter that sets a request's deadline.
@@ -304,7 +306,7 @@ func adaptMethod[T any, Request messagePointer[T], Response proto.Message](metho
 
 func adaptLogMethod[T any, Request messagePointer[T], Response proto.Message](method func(context.Context, Request) (Response, *fairlogv1.Failure)) httpHandler {
 	return func(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
-		body, memory, failure := readBody(writer, request)
+		body, memory, failure := readBody(writer, request, maxJSONBytes)
 		defer memory.release()
 		if failure != nil {
 			return failure
@@ -338,20 +340,21 @@ func startHTTPReceive(writer http.ResponseWriter, request *http.Request) *reques
 	})
 }
 
-// readBody reads a body of at most maxJSONBytes. The caller releases memory, even after a failure.
-func readBody(writer http.ResponseWriter, request *http.Request) (body []byte, memory *requestMemory, failure *fairlogv1.Failure) {
+// readBody reads a body of at most maxBytes. The caller releases memory, even after a failure.
+func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int) (body []byte, memory *requestMemory, failure *fairlogv1.Failure) {
 	sizeBytes := int(request.ContentLength)
-	if sizeBytes > maxJSONBytes {
-		return nil, nil, newTooLarge("the body has %d bytes, above the limit of %d", sizeBytes, maxJSONBytes)
+	if sizeBytes > maxBytes {
+		return nil, nil, newTooLarge("the body has %d bytes, above the limit of %d", sizeBytes, maxBytes)
 	} else if sizeBytes < 0 {
-		sizeBytes = maxJSONBytes + 1
+		sizeBytes = maxBytes + 1
 	}
-	if account := getCaller(request.Context()).account; !account.IsShared() { // An operator can end the cause of a full pool.
+	// An operator can end the cause of a full pool.
+	if account := getCaller(request.Context()).account; !account.IsShared() || sizeBytes > maxJSONBytes+1 {
 		memory = newMessageMemory(account, sizeBytes)
 	}
 	receiver := startHTTPReceive(writer, request)
 	body, failure = receiver.receiveBytes(request.Body, sizeBytes, memory)
-	return body, memory, checkBody(body, maxJSONBytes, receiver.finish(failure))
+	return body, memory, checkBody(body, maxBytes, receiver.finish(failure))
 }
 
 // checkBody returns the refusal of a body whose receipt has ended with failure, which may be nil.

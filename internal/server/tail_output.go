@@ -35,7 +35,10 @@ const tailPath = "/v1/tail"
 // handleTail serves Tail as lines of JSON.
 func (s *Server) handleTail(writer http.ResponseWriter, request *http.Request) *fairlogv1.Failure {
 	message := new(fairlogv1.TailRequest)
-	body, memory, failure := readBody(writer, request)
+	body, memory, failure := readBody(writer, request, maxTailJSONBytes)
+	if failure == nil {
+		failure = reserveDecodedPositions(body, memory)
+	}
 	if failure == nil {
 		failure = decodeRequest(request, body, message)
 	}
@@ -57,6 +60,18 @@ func (s *Server) handleTail(writer http.ResponseWriter, request *http.Request) *
 		_ = getCaller(request.Context()).connection.Close()
 	}
 	return nil
+}
+
+// reserveDecodedPositions adds the positions in the JSON body of a Tail to memory, which may be nil. Each starts with a brace.
+func reserveDecodedPositions(body []byte, memory *requestMemory) *fairlogv1.Failure {
+	objectCount := bytes.Count(body, []byte("{"))
+	if objectCount > maxFieldCount {
+		return newTooLarge("the body has more than %d objects, expected at most %d positions", maxFieldCount, maxPositionsPerTail)
+	}
+	if memory == nil {
+		return nil
+	}
+	return memory.growTo(memory.sizeBytes + objectCount*decodedFieldBytes)
 }
 
 // httpTailOutput writes each response as a line.

@@ -5,10 +5,12 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/sdk"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
 )
@@ -54,12 +56,24 @@ type tailDiscovery struct {
 	followedIDs   map[uint64]bool // Of the selected tenants at that search.
 	pending       []*lagEntry     // Their positions are not known yet.
 	reservedCount int             // Of tenantlimit.TailPositions, for the selected tenants.
+
+	// Each group has at most one read of positions, whose entries are not in pending meanwhile.
+	isGroupReading map[uint32]bool
+	finishedReads  chan positionRead
+	reads          sync.WaitGroup
+}
+
+// positionRead is one attempt to read the positions of entries.
+type positionRead struct {
+	groupID uint32
+	entries []*lagEntry
 }
 
 // newTailDiscovery returns nil if request states all of its positions. Otherwise it removes those that start from the
 // consumer, and the caller must call release.
 func (t *tailStream) newTailDiscovery(request *fairlogv1.TailRequest) (*tailDiscovery, *fairlogv1.Failure) {
 	s, d := t.server, &tailDiscovery{stream: t, consumer: request.Consumer, stated: slices.Clone(request.Positions)}
+	d.isGroupReading, d.finishedReads = map[uint32]bool{}, make(chan positionRead)
 	if selectsTenants(request) {
 		d.selection = &tenantSelection{prefix: request.GetTenantPrefix(), partIndex: request.PartIndex, partCount: request.PartCount}
 	} else if request.Consumer == "" {
@@ -122,15 +136,42 @@ func (d *tailDiscovery) findNewTenants() *fairlogv1.Failure {
 	return nil
 }
 
-// startKnownPositions makes one attempt to read each pending position.
-func (d *tailDiscovery) startKnownPositions() {
-	t := d.stream
-	ctx, cancel := context.WithTimeout(t.ctx, lagTimeout)
-	defer cancel()
-	t.server.readLagEntries(ctx, d.consumer, d.pending)
+// startPositionReads reads the pending positions of each group on a goroutine, so that a silent leader delays no other group.
+func (d *tailDiscovery) startPositionReads(ctx context.Context) {
+	s, entriesByGroup := d.stream.server, map[uint32][]*lagEntry{}
 	d.pending = slices.DeleteFunc(d.pending, func(entry *lagEntry) bool {
-		if entry.isPending() {
+		var groupID uint32 // The entries of deleted tenants wait for no leader.
+		if tenant := s.metadata.GetTenant(entry.tenantID); tenant != nil {
+			groupID = metadata.GetServingGroupID(tenant)
+		}
+		if d.isGroupReading[groupID] {
 			return false
+		}
+		entriesByGroup[groupID] = append(entriesByGroup[groupID], entry)
+		return true
+	})
+	for groupID, entries := range entriesByGroup {
+		d.isGroupReading[groupID] = true
+		d.reads.Go(func() {
+			attemptContext, cancel := context.WithTimeout(ctx, lagTimeout)
+			defer cancel()
+			s.readLagEntries(attemptContext, d.consumer, entries)
+			select {
+			case d.finishedReads <- positionRead{groupID, entries}:
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+// startKnownPositions follows the entries that read has resolved, and returns the others to pending.
+func (d *tailDiscovery) startKnownPositions(read positionRead) {
+	t := d.stream
+	delete(d.isGroupReading, read.groupID)
+	for _, entry := range read.entries {
+		if entry.isPending() {
+			d.pending = append(d.pending, entry)
+			continue
 		}
 		position := t.newPosition(&fairlogv1.TailPosition{
 			Tenant: entry.tenantName, TenantId: entry.tenantID, LogEpoch: entry.consumer.GetLogEpoch(), Offset: entry.consumer.GetOffset(),
@@ -138,8 +179,7 @@ func (d *tailDiscovery) startKnownPositions() {
 		position.followsStart = entry.consumer.GetGeneration() == 0
 		t.activeCount.Add(1)
 		t.markReady(position)
-		return true
-	})
+	}
 }
 
 // run returns once no position is left to add, or the stream ends. It counts as one of the stream's active positions.
@@ -147,20 +187,28 @@ func (d *tailDiscovery) run() error {
 	t := d.stream
 	ticker := time.NewTicker(discoveryInterval)
 	defer ticker.Stop()
+	defer d.reads.Wait()
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	d.startPositionReads(ctx)
 	for heartbeatTime := time.Now(); ; {
-		if d.startKnownPositions(); len(d.pending) == 0 && d.selection == nil {
+		if len(d.pending)+len(d.isGroupReading) == 0 && d.selection == nil {
 			t.activeCount.Add(-1)
 			signalWakeup(t.wakeup)
 			return nil
 		}
 		select {
+		case read := <-d.finishedReads:
+			d.startKnownPositions(read)
+			continue
 		case <-ticker.C:
-		case <-t.ctx.Done():
+		case <-ctx.Done():
 			return nil
 		}
 		if failure := d.findNewTenants(); failure != nil {
 			return newStatusError(failure)
 		}
+		d.startPositionReads(ctx)
 		if time.Since(heartbeatTime) >= t.heartbeatInterval { // The stream can have no tenant that sends one.
 			if err := t.output.sendResponse(&fairlogv1.TailResponse{Heartbeat: true}); err != nil {
 				return err

@@ -6,4 +6,8 @@
 
 **Cause.** Every JSON body but an append's is limited to 64 KiB.
 
-**Open.** `TestHTTPTailResumesAThousandTenants` is the expected failure. No fix was tried: a larger limit needs a reservation for the decoded request.
+**Fix.** The body of a `Tail` can have 3 MiB, which holds 10,000 positions with the longest names and numbers. Its bytes and its decoded positions are reserved in `message_bytes`, as over gRPC, also under a token for all tenants.
+
+**Cost.** The largest body counts as 0.13 s of its account's processor time.
+
+**Test.** `TestHTTPTailResumesTheLargestSelection`.

@@ -607,15 +607,17 @@ type GetConsumerLagRequest struct {
 	// The number of tenants that a page covers. The default and maximum is 1,000.
 	PageSize  uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// The lowest next_marker of the pages of an earlier call. Selects the tenants that have failed in it or were created or
-	// restored since, and possibly others.
+	// The lowest next_marker of the pages of an earlier call. Selects the tenants that were created or restored since, and
+	// possibly others. Read those that have failed in that call with tenants.
 	SinceMarker uint64 `protobuf:"varint,8,opt,name=since_marker,json=sinceMarker,proto3" json:"since_marker,omitempty"`
 	// At most 1,000 names. If set, the response is one page for exactly these, and the other selections must be unset.
 	Tenants []string `protobuf:"bytes,9,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Set by a node that forwards the request: the ID of each of tenants. Ignored from other callers.
-	TenantIds     []uint64 `protobuf:"varint,10,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TenantIds []uint64 `protobuf:"varint,10,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
+	// How long the page waits for leaders before it lists their tenants in failures. The default and maximum is 3,000.
+	LeaderTimeoutMs uint32 `protobuf:"varint,11,opt,name=leader_timeout_ms,json=leaderTimeoutMs,proto3" json:"leader_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetConsumerLagRequest) Reset() {
@@ -716,6 +718,13 @@ func (x *GetConsumerLagRequest) GetTenantIds() []uint64 {
 		return x.TenantIds
 	}
 	return nil
+}
+
+func (x *GetConsumerLagRequest) GetLeaderTimeoutMs() uint32 {
+	if x != nil {
+		return x.LeaderTimeoutMs
+	}
+	return 0
 }
 
 type GetConsumerLagResponse struct {
@@ -955,7 +964,7 @@ const file_fairlog_v1_consumer_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"K\n" +
 	"\x15ListConsumersResponse\x122\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x14.fairlog.v1.ConsumerR\tconsumers\"\xcf\x02\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x14.fairlog.v1.ConsumerR\tconsumers\"\xfb\x02\n" +
 	"\x15GetConsumerLagRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rtenant_prefix\x18\x02 \x01(\tR\ftenantPrefix\x12\x1d\n" +
@@ -971,7 +980,8 @@ const file_fairlog_v1_consumer_proto_rawDesc = "" +
 	"\atenants\x18\t \x03(\tR\atenants\x12\x1d\n" +
 	"\n" +
 	"tenant_ids\x18\n" +
-	" \x03(\x04R\ttenantIds\"\xd8\x02\n" +
+	" \x03(\x04R\ttenantIds\x12*\n" +
+	"\x11leader_timeout_ms\x18\v \x01(\rR\x0fleaderTimeoutMs\"\xd8\x02\n" +
 	"\x16GetConsumerLagResponse\x122\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x14.fairlog.v1.ConsumerR\tconsumers\x12L\n" +
 	"\bfailures\x18\x02 \x03(\v20.fairlog.v1.GetConsumerLagResponse.TenantFailureR\bfailures\x12&\n" +

@@ -245,6 +245,7 @@ func (m *GetConsumerLagRequest) CloneVT() *GetConsumerLagRequest {
 	r.PageSize = m.PageSize
 	r.PageToken = m.PageToken
 	r.SinceMarker = m.SinceMarker
+	r.LeaderTimeoutMs = m.LeaderTimeoutMs
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -883,6 +884,11 @@ func (m *GetConsumerLagRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTimeoutMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.TenantIds) > 0 {
 		var pksize2 int
 		for _, num := range m.TenantIds {
@@ -1349,6 +1355,9 @@ func (m *GetConsumerLagRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LeaderTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3041,6 +3050,25 @@ func (m *GetConsumerLagRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TenantIds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTimeoutMs", wireType)
+			}
+			m.LeaderTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5065,6 +5093,25 @@ func (m *GetConsumerLagRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TenantIds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTimeoutMs", wireType)
+			}
+			m.LeaderTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

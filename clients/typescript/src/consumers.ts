@@ -60,13 +60,13 @@ export async function fetchLag(
   dispatcher: Dispatcher,
   name: string,
   options: ConsumerLagOptions,
-  sinceMarker = 0n,
+  { sinceMarker = 0n, leaderTimeoutMs = 0 } = {},
 ): Promise<ConsumerLag & { nextMarker: bigint }> {
   const { tenants, includeMissing } = options;
   if (tenants !== undefined && !(Array.isArray(tenants) && tenants.length > 0)) {
     throw createArgumentError(`tenants is ${JSON.stringify(tenants)}, expected an array with at least one name`);
   }
-  const template = { name, includeMissing, sinceMarker, ...convertSelection(options) };
+  const template = { name, includeMissing, sinceMarker, leaderTimeoutMs, ...convertSelection(options) };
   const names = [...new Set(tenants)].sort();
   const result = { consumers: [] as Consumer[], errors: new Map<string, FairlogError>(), nextMarker: 2n ** 64n };
   let pageToken = "";

@@ -5,28 +5,41 @@ import { TRANSIENT_REASONS } from "./call.js";
 import { convertSelection, fetchLag } from "./consumers.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { createArgumentError, FairlogError } from "./errors.js";
-import type { CallOptions, Consumer, TailOptions } from "./types.js";
+import type { CallOptions, Consumer, ConsumerLag, TailOptions } from "./types.js";
 
 const DISCOVERY_INTERVAL_MS = 500;
 const FULL_SEARCH_PERIOD = 120; // One of this many searches lists all tenants, so that deleted ones are forgotten.
+// A page waits no longer for leaders. The tenants of the others are read concurrently.
+const SEARCH_LEADER_TIMEOUT_MS = 250;
+
+type DiscoveryEvent = Consumer | FairlogError;
+
+/** Puts the existing consumers first. */
+function sortEvents(events: DiscoveryEvent[]): DiscoveryEvent[] {
+  const exists = (event: DiscoveryEvent): boolean => "generation" in event && event.generation > 0n;
+  return [...events.filter(exists), ...events.filter((event) => !exists(event))];
+}
 
 export class Discovery {
   private readonly selectsTenants: boolean;
+  /** The tenants that are read by name: the named ones with the ID 0, and those that a search could not read. */
+  private readonly unreadIds: Map<string, bigint>;
   private marker = 0n;
   private searchCount = 0;
 
   /**
    * @param knownIds The tenants that need no start, at first those of the positions. The ID 0 matches any tenant.
-   * @param namedTenants Those positions that start from the consumer, until they are found.
+   * @param namedTenants Those positions that start from the consumer.
    */
   constructor(
     private readonly dispatcher: Dispatcher,
     private readonly options: TailOptions,
     private readonly knownIds: Map<string, bigint>,
-    private namedTenants: string[],
+    namedTenants: string[],
   ) {
     const { tenantPrefix, part } = options;
     convertSelection(options);
+    this.unreadIds = new Map(namedTenants.map((tenant) => [tenant, 0n]));
     this.selectsTenants = typeof tenantPrefix === "string";
     if (part && !this.selectsTenants) {
       throw createArgumentError("the call has a part, expected a tenantPrefix too");
@@ -34,7 +47,7 @@ export class Discovery {
   }
 
   hasWork(): boolean {
-    return this.selectsTenants || this.namedTenants.length > 0;
+    return this.selectsTenants || this.unreadIds.size > 0;
   }
 
   /** Lets a later search yield a deleted tenant again, because a recovery can undo the deletion. */
@@ -43,45 +56,87 @@ export class Discovery {
   }
 
   /** Yields each tenant once, or the error that ends it. A temporary failure is thrown only in the first search. */
-  async *generateTenants(limits: CallOptions & { signal: AbortSignal }): AsyncGenerator<Consumer | FairlogError> {
+  async *generateTenants(limits: CallOptions & { signal: AbortSignal }): AsyncGenerator<DiscoveryEvent> {
     const { signal } = limits;
-    for (let isFirst = true; this.hasWork(); isFirst = false) {
-      if (!isFirst) await sleep(DISCOVERY_INTERVAL_MS, undefined, { signal }).catch(() => {});
-      for (const search of [this.searchSelection, this.readNamedTenants]) {
-        try {
-          const found = await search.call(this, limits);
-          const exists = (event: Consumer | FairlogError): boolean => "generation" in event && event.generation > 0n;
-          yield* [...found.filter(exists), ...found.filter((event) => !exists(event))];
-        } catch (error) {
-          const isTransient = error instanceof FairlogError && TRANSIENT_REASONS.has(error.failure.reason);
-          if (isFirst || !isTransient || signal.aborted || this.dispatcher.session.isClosed) throw error;
-        }
+    const namedIds = new Map(this.unreadIds);
+    yield* await this.searchSelection(limits);
+    if (namedIds.size > 0) {
+      yield* this.applyNamedRead(namedIds, await this.readByName(namedIds, limits, SEARCH_LEADER_TIMEOUT_MS));
+    }
+    const ignoreTemporaryFailure = (error: unknown): DiscoveryEvent[] => {
+      const isTransient = error instanceof FairlogError && TRANSIENT_REASONS.has(error.failure.reason);
+      if (!isTransient || signal.aborted || this.dispatcher.session.isClosed) throw error;
+      return [];
+    };
+    // It can wait for seconds, so the searches continue meanwhile.
+    let read: { requestedIds: Map<string, bigint>; result: Promise<ConsumerLag>; isDone: boolean } | undefined;
+    while (this.hasWork()) {
+      if (this.unreadIds.size > 0 && !read) {
+        const requestedIds = new Map(this.unreadIds);
+        const started = { requestedIds, result: this.readByName(requestedIds, limits, 0), isDone: false };
+        void Promise.allSettled([started.result]).then(() => Object.assign(started, { isDone: true }));
+        read = started;
       }
+      await sleep(DISCOVERY_INTERVAL_MS, undefined, { signal }).catch(() => {});
+      if (read && (read.isDone || signal.aborted)) {
+        const { requestedIds, result } = read;
+        read = undefined;
+        yield* await result.then((lag) => this.applyNamedRead(requestedIds, lag), ignoreTemporaryFailure);
+      }
+      yield* await this.searchSelection(limits).catch(ignoreTemporaryFailure);
     }
   }
 
-  private async searchSelection(limits: CallOptions): Promise<(Consumer | FairlogError)[]> {
+  private async searchSelection(limits: CallOptions): Promise<DiscoveryEvent[]> {
     if (!this.selectsTenants) return [];
     const { consumer = "", tenantPrefix, part } = this.options;
     const options = { ...limits, tenantPrefix, part, includeMissing: true };
     if (this.searchCount++ % FULL_SEARCH_PERIOD === 0) this.marker = 0n;
-    const { consumers, errors, nextMarker } = await fetchLag(this.dispatcher, consumer, options, this.marker);
-    const found = consumers.filter(({ tenant, position: { tenantId } }) => {
-      const knownId = this.knownIds.get(tenant);
-      return knownId !== 0n && knownId !== tenantId;
-    });
-    if (!this.marker) for (const tenant of this.knownIds.keys()) if (!errors.has(tenant)) this.knownIds.delete(tenant);
-    for (const { tenant, position } of consumers) this.knownIds.set(tenant, position.tenantId);
+    const search = { sinceMarker: this.marker, leaderTimeoutMs: SEARCH_LEADER_TIMEOUT_MS };
+    const { consumers, errors, nextMarker } = await fetchLag(this.dispatcher, consumer, options, search);
+    const found = consumers.filter((listed) => this.addKnownTenant(listed));
+    if (!this.marker) {
+      const listedNames = new Set([...errors.keys(), ...consumers.map(({ tenant }) => tenant)]);
+      for (const tenant of this.knownIds.keys()) if (!listedNames.has(tenant)) this.knownIds.delete(tenant);
+    }
+    for (const { tenant } of consumers) if (this.unreadIds.get(tenant)) this.unreadIds.delete(tenant);
+    for (const [tenant, { tenantId }] of errors) {
+      if (this.unreadIds.get(tenant) !== 0n) this.unreadIds.set(tenant, tenantId);
+    }
     this.marker = nextMarker;
-    return found;
+    return sortEvents(found);
   }
 
-  private async readNamedTenants(limits: CallOptions): Promise<(Consumer | FairlogError)[]> {
-    if (this.namedTenants.length === 0) return [];
-    const options = { ...limits, tenants: this.namedTenants, includeMissing: true };
-    const { consumers, errors } = await fetchLag(this.dispatcher, this.options.consumer ?? "", options);
-    const isTransient = (error: FairlogError): boolean => TRANSIENT_REASONS.has(error.failure.reason);
-    this.namedTenants = [...errors.values()].filter(isTransient).map((error) => error.tenant);
-    return [...consumers, ...[...errors.values()].filter((error) => !isTransient(error))];
+  /** Returns false if the tenant was known. */
+  private addKnownTenant({ tenant, position: { tenantId } }: Consumer): boolean {
+    const knownId = this.knownIds.get(tenant);
+    this.knownIds.set(tenant, tenantId);
+    return knownId !== 0n && knownId !== tenantId;
+  }
+
+  private readByName(ids: Map<string, bigint>, limits: CallOptions, leaderTimeoutMs: number): Promise<ConsumerLag> {
+    const options = { ...limits, tenants: [...ids.keys()], includeMissing: true };
+    return fetchLag(this.dispatcher, this.options.consumer ?? "", options, { leaderTimeoutMs });
+  }
+
+  /** Leaves the tenants with temporary failures in `unreadIds`. Ignores a result that a search has outdated. */
+  private applyNamedRead(requestedIds: Map<string, bigint>, { consumers, errors }: ConsumerLag): DiscoveryEvent[] {
+    const found: DiscoveryEvent[] = [];
+    for (const consumer of consumers) {
+      const unreadId = this.unreadIds.get(consumer.tenant);
+      if (unreadId !== 0n && unreadId !== consumer.position.tenantId) continue;
+      this.unreadIds.delete(consumer.tenant);
+      if (unreadId === 0n || this.addKnownTenant(consumer)) found.push(consumer);
+    }
+    for (const [tenant, error] of errors) {
+      const requestedId = requestedIds.get(tenant);
+      if (requestedId === 0n && !TRANSIENT_REASONS.has(error.failure.reason)) {
+        this.unreadIds.delete(tenant);
+        found.push(error);
+      } else if (requestedId === this.unreadIds.get(tenant) && error.reason === "TENANT_NOT_FOUND") {
+        this.unreadIds.delete(tenant);
+      }
+    }
+    return sortEvents(found);
   }
 }

@@ -80,6 +80,7 @@ def create_lag_request(
 class ConsumerCalls:
     def __init__(self, dispatcher: Dispatcher) -> None:
         self._dispatcher = dispatcher
+        self.start_caller = dispatcher.start_caller
 
     def is_closed(self) -> bool:
         return self._dispatcher.is_closed

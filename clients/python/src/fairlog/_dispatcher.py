@@ -39,7 +39,7 @@ class Dispatcher:
         """End the waits of callers that are between two calls."""
         self._router = Router(session, endpoints)
         self._calls: set[Call] = set()
-        self._callers: set[asyncio.Task[None]] = set()
+        self._callers: set[asyncio.Task[Any]] = set()
         self._arming_timer: asyncio.TimerHandle | None = None
         self._streams: dict[Node, AppendStream] = {}
         self._uploader = Uploader()
@@ -150,7 +150,7 @@ class Dispatcher:
                 return True
         return failure.reason in ROUTING_REASONS or failure.reason == Reason.TENANT_MOVING
 
-    def start_caller(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def start_caller(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run a `coroutine` that makes calls. `close` does not cancel it, but waits until it has seen them fail."""
         return start_task(coroutine, self._callers)
 

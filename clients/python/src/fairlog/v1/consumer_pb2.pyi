@@ -108,7 +108,7 @@ class ListConsumersResponse(_message.Message):
     def __init__(self, consumers: _Optional[_Iterable[_Union[Consumer, _Mapping]]] = ...) -> None: ...
 
 class GetConsumerLagRequest(_message.Message):
-    __slots__ = ("name", "tenant_prefix", "part_index", "part_count", "include_missing", "page_size", "page_token", "since_marker", "tenants", "tenant_ids")
+    __slots__ = ("name", "tenant_prefix", "part_index", "part_count", "include_missing", "page_size", "page_token", "since_marker", "tenants", "tenant_ids", "leader_timeout_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     TENANT_PREFIX_FIELD_NUMBER: _ClassVar[int]
     PART_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -119,6 +119,7 @@ class GetConsumerLagRequest(_message.Message):
     SINCE_MARKER_FIELD_NUMBER: _ClassVar[int]
     TENANTS_FIELD_NUMBER: _ClassVar[int]
     TENANT_IDS_FIELD_NUMBER: _ClassVar[int]
+    LEADER_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     tenant_prefix: str
     part_index: int
@@ -129,7 +130,8 @@ class GetConsumerLagRequest(_message.Message):
     since_marker: int
     tenants: _containers.RepeatedScalarFieldContainer[str]
     tenant_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, name: _Optional[str] = ..., tenant_prefix: _Optional[str] = ..., part_index: _Optional[int] = ..., part_count: _Optional[int] = ..., include_missing: bool = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., since_marker: _Optional[int] = ..., tenants: _Optional[_Iterable[str]] = ..., tenant_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    leader_timeout_ms: int
+    def __init__(self, name: _Optional[str] = ..., tenant_prefix: _Optional[str] = ..., part_index: _Optional[int] = ..., part_count: _Optional[int] = ..., include_missing: bool = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., since_marker: _Optional[int] = ..., tenants: _Optional[_Iterable[str]] = ..., tenant_ids: _Optional[_Iterable[int]] = ..., leader_timeout_ms: _Optional[int] = ...) -> None: ...
 
 class GetConsumerLagResponse(_message.Message):
     __slots__ = ("consumers", "failures", "next_page_token", "next_marker")
