@@ -55,6 +55,11 @@ type driver struct {
 
 // startDriver returns a driver with mockToken. At the end of the test, it must close its client and exit.
 func startDriver(t *testing.T, endpoints ...string) *driver {
+	return startDriverWithEnvironment(t, nil, endpoints...)
+}
+
+// startDriverWithEnvironment adds variables to the environment of driverCommand.
+func startDriverWithEnvironment(t *testing.T, variables []string, endpoints ...string) *driver {
 	d := &driver{t: t, clusterFile: filepath.Join(t.TempDir(), "cluster.json")}
 	d.setToken(mockToken)
 	inputReader, inputWriter := io.Pipe()
@@ -70,6 +75,7 @@ func startDriver(t *testing.T, endpoints ...string) *driver {
 		}
 		command := exec.CommandContext(ctx, "sh", "-c", "exec "+driverCommand)
 		command.Env = append(os.Environ(), "FAIRLOG_ENDPOINTS="+strings.Join(endpoints, ","), "FAIRLOG_CLUSTER_FILE="+d.clusterFile)
+		command.Env = append(command.Env, variables...)
 		command.Stdin, command.Stdout, command.Stderr = inputReader, outputWriter, os.Stderr
 		exitError <- command.Run()
 	}()

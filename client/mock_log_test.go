@@ -147,8 +147,10 @@ func (n *mockNode) Upload(stream fairlogv1.LogService_UploadServer) error {
 	var injected fault
 	m.update(func() {
 		m.eventCounts["Upload"]++
+		m.eventCounts["open uploads"]++
 		injected = n.admitAppend(request)
 	})
+	defer m.update(func() { m.eventCounts["open uploads"]-- })
 	var body []byte
 	for !injected.skipStore && len(body) < int(header.BodyBytes) {
 		grantedBytes := min(uint32(len(body)+fairlogv1.MaxChunkBytes), header.BodyBytes)

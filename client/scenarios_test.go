@@ -121,6 +121,27 @@ var sdkScenarios = map[string]func(*scenario){
 		s.storeAppend("1")
 		requireEqual(s.t, "tenant", s.startTail(append(tenants, "a")...).receiveBatch().Tenant, "a")
 	},
+	"leaderless-group-delays-new-tenants/other groups": func(s *scenario) {
+		worker := s.startWorkerBesideLeaderlessTenant()
+		s.addTenantWithRecord("a3", 1)
+		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a3")
+		s.setLeader(2, 2)
+		requireEqual(s.t, "tenant after the election", worker.receiveBatch().Tenant, "a2")
+	},
+	"leaderless-group-delays-new-tenants/outdated read by name": func(s *scenario) {
+		worker := s.startWorkerBesideLeaderlessTenant()
+		// The read by name returns the deleted tenant after the search has found the later one.
+		s.update(func() { s.outdatedTenants = map[string]*mockTenant{"a2": s.tenants["a2"]} })
+		s.addTenantWithRecord("a2", 1)
+		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a2")
+		s.setLeader(2, 2)
+		for _, tenant := range []string{"a3", "a4"} {
+			s.addTenantWithRecord(tenant, 1)
+			requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, tenant)
+		}
+		s.update(func() { s.tenants["a2"].storeAppend(newAppend("2")) })
+		requireEqual(s.t, "next offset", worker.receiveBatch().NextOffset, 2)
+	},
 	"new-tenants-starve-tail": func(s *scenario) {
 		// Each stream serves only its first tenant, and is then restarted for its last one.
 		s.setTailHook(func(request *fairlogv1.TailRequest, stream fairlogv1.LogService_TailServer) error {
@@ -281,6 +302,35 @@ var sdkScenarios = map[string]func(*scenario){
 		s.startTail("a", "b").receiveBatch()
 		s.startWriter(0, &fairlogv1.AppendRequest{Tenant: "b", IdempotencyKey: "unanswered", Records: [][]byte{nil}})
 	},
+	"typescript-closed-channel-dials-again": func(s *scenario) {
+		// A timeout starts a search, whose channels to the other replicas are resolving when the driver closes.
+		s.storeAppend("1")
+		s.setIntercept(func(*fairlogv1.AppendRequest) fault { return fault{dropResult: true} })
+		line := driverRequest{Method: "Append", Timeout: 0.2, AttemptTimeout: 0.2}
+		if s.getDriver().startCall(line, newAppend("2")).receiveReply(new(fairlogv1.AppendResponse)) == nil {
+			s.t.Error("the append has succeeded without a result, expected a timeout")
+		}
+	},
+	"typescript-keeps-pending-proxy-socket/silent proxy": func(s *scenario) {
+		requests := s.startDriverBehindProxy(false)
+		s.startAppend(0, newAppend("1"))
+		requireProxyRequest(s.t, requests)
+	},
+	"typescript-keeps-pending-proxy-socket/tunnel": func(s *scenario) {
+		requests := s.startDriverBehindProxy(true)
+		s.storeAppend("1")
+		requireProxyRequest(s.t, requests)
+	},
+	"python-canceled-call-leaks": func(s *scenario) {
+		s.storeAppend("1")
+		s.setIntercept(func(*fairlogv1.AppendRequest) fault { return fault{withholdLast: true} })
+		bulk := newAppend("2")
+		bulk.Bulk = true
+		upload := s.getDriver().startCall(driverRequest{Method: "Append", Timeout: 0.5, AttemptTimeout: 0.5}, bulk)
+		requireEqual(s.t, "outcome", upload.receiveReply(new(fairlogv1.AppendResponse)).GetOutcome(), fairlogv1.Outcome_NOT_STORED)
+		s.waitUntil("no upload is open", func() bool { return s.eventCounts["open uploads"] == 0 })
+		s.requireKeys("1")
+	},
 	"replaced-worker-fences-successor/replaced": func(s *scenario) {
 		worker := s.startIdleWorker()
 		s.addClaimedTenant(func() { s.tenants["a"].consumer = &fairlogv1.Consumer{Generation: 7} })
@@ -415,6 +465,18 @@ func (s *scenario) startIdleWorker() driverCall {
 	worker.receiveBatch()
 	s.waitUntil("the worker has committed", func() bool { return s.tenants["a"].consumer.GetOffset() == 1 })
 	return worker
+}
+
+// startWorkerBesideLeaderlessTenant returns a worker that has handled a record of "a". Group 2 has no leader, and has "a2".
+func (s *scenario) startWorkerBesideLeaderlessTenant() driverCall {
+	s.update(func() { s.usesMarkers, s.leaders[2] = true, 0 })
+	s.addTenantWithRecord("a2", 2)
+	return s.startIdleWorker()
+}
+
+func (s *scenario) addTenantWithRecord(name string, groupID uint32) {
+	s.createTenant(name, groupID)
+	s.update(func() { s.tenants[name].storeAppend(newAppend("1")) })
 }
 
 // addClaimedTenant runs change, and at once creates "a2" with a record and the consumer of another worker.

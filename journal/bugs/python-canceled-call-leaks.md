@@ -12,6 +12,25 @@
 
 **Test.** `test_canceled_call_ends_its_rpc_without_canceling_the_task_that_frees_it`.
 
-**Cost.** It uses two private attributes of grpc.aio, which the tests cover on three versions. Streaming calls are still canceled as before: 8,000 canceled tails added under 2 MB, and 8,000 canceled uploads about 4 MB.
+**Cost.** It uses two private attributes of grpc.aio, which the tests cover on three versions.
 
-**Open.** Uploads that are canceled at a random step leak 0.65 KB each, with both versions. Shielding their reads and writes left 0.12 KB, probably of the batches that fail, and costs a task for each chunk, so it was not kept. `test_canceled_uploads_free_their_native_memory` is the expected failure.
+## Streaming calls
+
+grpc.aio also leaks about 0.1 KB for each operation that fails, such as the running read of a canceled call.
+
+**Fix.** An upload runs in a task of its own. After a cancellation it sends no further chunk, closes its side, and reads the node's refusal or result. It cancels the native call only after 1 s. A tail cancels only its native call.
+
+The growth of the C heap for each cancellation at a random time, in bytes, with grpcio 1.83.1:
+
+| Variant | Upload of 1 byte | Upload of 300 KB | Tail | Processor time for 1 MiB |
+|---|---|---|---|---|
+| Before | 254 | 331 | 167 | 3.7 ms |
+| A task for each read and write | 49 | 124 | | 5.1 ms |
+| One task, which cancels the native call after a running write | 35 | 34 | 50 | 4.2 ms |
+| One task, which closes its side | 0 | 0 | 42 | 3.6 ms |
+
+**Cost.** A canceled upload whose last chunk has been sent is no longer canceled at the node within that second. Its outcome was unknown before too.
+
+**Limit.** A tail has no side to close, and a silent node answers nothing. Their failed read leaks inside grpcio, where no caller can free it.
+
+**Tests.** `test_canceled_uploads_interrupt_no_operation`, `test_ended_tail_cancels_no_task_during_a_read` and a row of `sdkScenarios`.

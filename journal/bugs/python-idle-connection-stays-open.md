@@ -1,4 +1,4 @@
-# The Python SDK keeps idle connections until a garbage collection (open)
+# The Python SDK keeps idle connections until a garbage collection
 
 **Found by** a model that [reviewed the request paths](../request-paths-review.md).
 
@@ -12,6 +12,10 @@ That is a reference cycle, which only Python's collector frees, and a client wit
 | 1.62.2, 1.80.0 | The connection closes |
 | 1.83.1 | It stays. Two of three closed within 3 s of `gc.collect()`, and the third was in use |
 
-**Not tried.** Clearing the callbacks needs grpcio's private attributes. Closing the channel in the SDK needs a count of its calls, since it would cancel one that has just started.
+**Fix.** The SDK replaces `_register_call` of its own channels with the `add` of their weak set, which drops a freed call by itself. Earlier versions of grpcio never call that method.
 
-**Test.** `test_idle_connection_closes_without_a_collection` is expected to fail from grpcio 1.83 on. Versions 1.81 and 1.82 were not run.
+**Rejected.** Closing the channel in the SDK needs a count of its calls, since it would cancel one that has just started.
+
+**Cost.** Two more private attributes of grpc.aio. If they are renamed, the cycle returns, and nothing else changes.
+
+**Test.** `test_idle_connection_closes_without_a_collection`. `sdkScenarios` has no row, which would wait for the idle timeout of 30 to 60 s.

@@ -6,4 +6,8 @@
 
 **Cause.** grpc-js then uses its own resolver, and passes no signal to `http.request`.
 
-**Open.** "close destroys a socket whose proxy has not answered" is the expected failure. A fix needs a change of grpc-js, or a tunnel of the SDK's own.
+**Fix.** The channel dials the proxy as it dials a node, and its credentials send the `CONNECT` on that socket. So `close` and the timeout of a connection attempt destroy it.
+
+**Cost.** The SDK imports `mapProxyName` from a file of grpc-js, so that the variables keep their meaning. Its dependency is already limited to one minor version.
+
+**Tests.** "close destroys a socket whose proxy has not answered", and two rows of `sdkScenarios`.

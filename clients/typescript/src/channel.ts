@@ -3,6 +3,7 @@
 import { isIP } from "node:net";
 import { checkServerIdentity, type SecureContext } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
+import { findProxy, TunnelCredentials } from "./proxy.js";
 
 const STATE_CHECK_INTERVAL_MS = 2000;
 const CONNECT_TIMEOUT_MS = 16_000; // Includes a slow name lookup.
@@ -15,6 +16,7 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.use_local_subchannel_pool": 1, // Each channel has a connection of its own.
   "grpc.enable_retries": 0, // Only the SDK may repeat a send, because it counts them.
   "grpc.enable_channelz": 0,
+  "grpc.enable_http_proxy": 0, // See proxy.ts.
   "grpc.service_config_disable_resolution": 1,
   "grpc.dns_min_time_between_resolutions_ms": 500, // The default keeps a node's previous IP address for 30 s.
   "grpc.initial_reconnect_backoff_ms": 100,
@@ -35,7 +37,8 @@ class SocketSet {
     const controller = new AbortController();
     this.controllers.set(controller.signal, controller);
     this.references = [...this.references.filter((reference) => reference.deref()), new WeakRef(controller)];
-    if (this.isDestroyed) controller.abort();
+    // `net.connect` still connects a socket whose signal is aborted before the call.
+    if (this.isDestroyed) queueMicrotask(() => controller.abort());
     return controller.signal;
   }
 
@@ -62,6 +65,7 @@ class SocketResolver implements grpc.experimental.Resolver {
       },
     });
     const applyResult: grpc.experimental.ResolverListener = (result, ...others) => {
+      if (sockets.isDestroyed) return true; // A result would revive the closed channel, which then dials without end.
       if (!result.ok) return listener(result, ...others);
       const endpoints = result.value.map(({ addresses }) => ({ addresses: addresses.map(addSignal) }));
       return listener(grpc.experimental.statusOrFromValue(endpoints), ...others);
@@ -92,7 +96,11 @@ export class Channel {
 
   constructor(address: string, secureContext: SecureContext | undefined) {
     const host = address.replace(/^\[|\]?:\d+$/g, "");
-    const options: grpc.ChannelOptions = { ...CHANNEL_OPTIONS, [SOCKET_SET]: this.sockets };
+    const options: grpc.ChannelOptions = {
+      ...CHANNEL_OPTIONS,
+      [SOCKET_SET]: this.sockets,
+      "grpc.default_authority": address,
+    };
     let credentials = grpc.credentials.createInsecure();
     if (secureContext) {
       // gRPC sends the host as the TLS server name, where newer versions of Node.js refuse an IP address.
@@ -101,9 +109,10 @@ export class Channel {
         checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
       });
       options["grpc.ssl_target_name_override"] = isIP(host) ? "fairlog.invalid" : host;
-      options["grpc.default_authority"] = address;
     }
-    this.client = new grpc.Client(`${SCHEME}:${address}`, credentials, options);
+    const proxy = findProxy(address);
+    if (proxy) credentials = new TunnelCredentials(credentials, address, proxy);
+    this.client = new grpc.Client(`${SCHEME}:${proxy?.address ?? address}`, credentials, options);
   }
 
   /** Returns the client for a call. The channel closes itself if it then stays without a connection for too long. */

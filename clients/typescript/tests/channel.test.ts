@@ -56,6 +56,22 @@ test("close destroys a socket that is not connected yet", async () => {
   assert.equal(output, "closed\n");
 });
 
+test("a client that is closed during the resolution of an IP address dials nothing", async () => {
+  const output = await runProgram(`
+    let dialCount = 0;
+    net.connect = () => { dialCount++; return new net.Socket(); };
+    const { createResolver } = require("@grpc/grpc-js").experimental;
+    const { prototype } = createResolver({ scheme: "dns", path: "[::1]:1" }, () => {}, {}).constructor;
+    const { startResolution } = prototype;
+    prototype.startResolution = function () {
+      startResolution.call(this);
+      queueMicrotask(() => client.close().then(() => setTimeout(() => console.log(dialCount), 50)));
+    };
+    const client = new fairlog.Client({ endpoints: ["127.0.0.1:1"], token: "t" });
+    client.append("t", ["a"]).catch(() => {});`);
+  assert.equal(output, "0\n");
+});
+
 test("a channel does not keep the sockets of its failed dials", async () => {
   const output = await runProgram(`
     const sockets = [], lookup = (_, __, callback) => setImmediate(callback, new Error("injected"));
@@ -88,8 +104,7 @@ test("a client passes a silent address of its endpoint's name", async (context) 
   await client.append("t", ["a"]);
 });
 
-// Expected to fail: journal/bugs/typescript-keeps-pending-proxy-socket.md.
-test("close destroys a socket whose proxy has not answered", async (context) => {
+test("close destroys a socket whose proxy has not answered", async () => {
   const output = await runProgram(`
     const http = require("node:http"), { request } = http;
     const proxy = net.createServer((socket) => socket.once("data", async () => {
@@ -103,6 +118,5 @@ test("close destroys a socket whose proxy has not answered", async (context) => 
       client = new fairlog.Client({ endpoints: ["node.invalid:1"], token: "t" });
       client.append("t", ["a"]).catch(() => {});
     });`);
-  assert.equal(output, "false", "the bug is not reproduced: expect true, and update docs/known-issues.md");
-  context.skip("expected failure");
+  assert.equal(output, "true");
 });

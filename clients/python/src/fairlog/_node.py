@@ -57,6 +57,11 @@ def _is_worth_logging(record: logging.LogRecord) -> bool:
 logging.getLogger("asyncio").addFilter(_is_worth_logging)
 
 
+def cancel_rpc(rpc: Any) -> None:
+    """Cancel only the native call. grpc.aio leaks the memory of each operation whose task is canceled."""
+    rpc._cython_call.cancel("the attempt has ended")
+
+
 class Lane(enum.Enum):
     """A node has a connection for each lane, so that large messages do not delay small ones."""
 
@@ -151,6 +156,10 @@ class Node:
                 self._channels[lane] = grpc.aio.secure_channel(self.address, credentials, _CHANNEL_OPTIONS)
             else:
                 self._channels[lane] = grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
+            # From grpcio 1.83 on, this method also gives each call a done callback. That reference cycle would keep an
+            # idle connection open until a garbage collection.
+            attributes = vars(self._channels[lane])
+            attributes["_register_call"] = attributes.get("_active_calls", set()).add
             fork_guard.record_open(self._channels[lane])
         return self._channels[lane]
 
@@ -167,7 +176,7 @@ class Node:
             await asyncio.wait([rpc._call_response])
             response: Response = await rpc
         except asyncio.CancelledError:
-            rpc._cython_call.cancel("the attempt has ended")
+            cancel_rpc(rpc)
             raise
         except grpc.aio.AioRpcError as error:
             raise AttemptError(find_failure(error), token) from None

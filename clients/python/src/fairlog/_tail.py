@@ -15,7 +15,7 @@ from fairlog._consumers import ConsumerCalls, check_start
 from fairlog._discovery import Discovery
 from fairlog._dispatcher import Dispatcher, send_unary
 from fairlog._errors import FairlogError, OffsetTrimmedError, create_argument_error, create_error
-from fairlog._node import Lane, Node
+from fairlog._node import Lane, Node, cancel_rpc
 from fairlog._streams import MAX_NAME_BYTES
 from fairlog._tasks import handle_cancellation
 from fairlog._types import Consumer, Position, RetryPolicy, TailBatch, TailOptions, convert_position, convert_records
@@ -61,12 +61,13 @@ class _Cursor(Call):
 class _Stream:
     cursors: dict[str, _Cursor]
     token: str | None = None
+    reading_rpc: grpc.aio.UnaryStreamCall | None = None  # Set while the receiver waits for it, until it is canceled.
 
 
 @dataclass(eq=False)
 class _NodeState:
     cursors: set[_Cursor] = field(default_factory=set)
-    receivers: list[asyncio.Task[None]] = field(default_factory=list)
+    receivers: list[tuple[_Stream, asyncio.Task[None]]] = field(default_factory=list)
     restart: asyncio.TimerHandle | None = None
     lookup_slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS))
 
@@ -271,8 +272,12 @@ class Tail:
                 self._restart_streams(node, state)
 
     def _restart_streams(self, node: Node, state: _NodeState) -> None:
-        for receiver in state.receivers:
-            receiver.cancel()
+        for stream, receiver in state.receivers:
+            if stream.reading_rpc:
+                cancel_rpc(stream.reading_rpc)
+                stream.reading_rpc = None
+            else:
+                receiver.cancel()
         state.receivers, state.restart = [], None
         cursors = [cursor for cursor in state.cursors if not cursor.interruption.done()]
         cursors.sort(key=lambda cursor: cursor.last_batch_time)  # The node starts its turns at the first.
@@ -285,7 +290,7 @@ class Tail:
                 request.positions.add(
                     tenant=tenant, tenant_id=position.tenant_id, log_epoch=position.log_epoch, offset=position.offset
                 )
-            state.receivers.append(node.session.start_task(self._receive_responses(node, stream, request)))
+            state.receivers.append((stream, node.session.start_task(self._receive_responses(node, stream, request))))
 
     async def _receive_responses(self, node: Node, stream: _Stream, request: log_pb2.TailRequest) -> None:
         failure = Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the tail stream has ended")
@@ -296,13 +301,17 @@ class Tail:
                 node.session.watch_token_key(stream.token, lambda: self._restart_streams(node, self._nodes[node]))
             )
             try:
-                while (response := await rpc.read()) is not grpc.aio.EOF:
+                stream.reading_rpc = rpc
+                while (response := await rpc.read()) is not grpc.aio.EOF and stream.reading_rpc:
+                    stream.reading_rpc = None
                     node.record_response()
                     await self._response_slot.acquire()
                     self._events.put_nowait((stream, response))
+                    stream.reading_rpc = rpc
             finally:
+                stream.reading_rpc = None
                 watcher.cancel()
-                rpc.cancel()
+                cancel_rpc(rpc)
         except grpc.aio.AioRpcError as error:
             failure = find_failure(error)
             if failure.reason == Reason.UNAUTHENTICATED and node.session.is_token_replaced(stream.token):

@@ -13,13 +13,14 @@ import xxhash
 from fairlog._append import Append
 from fairlog._append_stream import WINDOW_FULL
 from fairlog._call import AttemptError, find_failure
-from fairlog._node import MAX_RPC_TIMEOUT, Lane, Node
+from fairlog._node import MAX_RPC_TIMEOUT, Lane, Node, cancel_rpc
 from fairlog._types import AppendResult
 from fairlog.v1 import log_pb2, log_pb2_grpc
 from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
 MAX_CHUNK_BYTES = 64 << 10
 MAX_HOLD_DURATION = 1.0  # The hint of a large upload does not hold the tenant's small ones back for longer.
+MAX_CANCELLATION_DELAY = 1.0  # Limits the wait for the node to end a canceled upload.
 
 
 @dataclass(slots=True)
@@ -100,34 +101,69 @@ async def _upload_append(append: Append, node: Node) -> AppendResult:
         digest=xxhash.xxh64_intdigest(body),
     )
     rpc = log_pb2_grpc.LogServiceStub(channel).Upload(metadata=node.create_metadata(token))
-    failure = Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the upload has ended without a result")
-    sent_bytes = 0
-    try:
-        await _write_message(rpc, log_pb2.UploadRequest(header=header))
-        while (response := await rpc.read()) is not grpc.aio.EOF:
-            node.record_response()
-            if response.HasField("result"):
-                answer = append.apply_result(response.result)
-                if isinstance(answer, AppendResult):
-                    return answer
-                failure = answer
-                break
-            while sent_bytes < min(response.granted_bytes, len(body)) and not rpc.done():
-                chunk = body[sent_bytes : min(response.granted_bytes, sent_bytes + MAX_CHUNK_BYTES)]
-                sent_bytes += len(chunk)
-                append.open_send_count += sent_bytes == len(body)
-                await _write_message(rpc, log_pb2.UploadRequest(chunk=bytes(chunk)))
-                if append.on_progress:  # The loop reports its exceptions, which must not hide the outcome.
-                    asyncio.get_running_loop().call_soon(append.on_progress, sent_bytes, len(body))
-    except grpc.aio.AioRpcError as error:
-        failure = find_failure(error)
-    finally:
-        rpc.cancel()
-    if sent_bytes == len(body):
-        append.record_answer(failure)
-    raise AttemptError(failure, token)
+    exchange = _Exchange(append, node, rpc, header, body)
+    outcome = await exchange.outcome
+    answer = outcome if isinstance(outcome, Failure) else append.apply_result(outcome)
+    if isinstance(answer, AppendResult):
+        return answer
+    if exchange.sent_bytes == len(body):
+        append.record_answer(answer)
+    raise AttemptError(answer, token)
 
 
-async def _write_message(rpc: grpc.aio.StreamStreamCall, message: log_pb2.UploadRequest) -> None:
-    with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # The next read gets the status.
-        await rpc.write(message)
+class _Exchange:
+    """Sends the messages of one upload, and none after `outcome` has been canceled.
+
+    grpc.aio leaks the native memory of an operation whose task is canceled, and of one that fails. So the
+    exchange has a task of its own, and ends by closing its side, after which the node refuses an incomplete body.
+    """
+
+    def __init__(
+        self, append: Append, node: Node, rpc: grpc.aio.StreamStreamCall, header: log_pb2.UploadHeader, body: memoryview
+    ) -> None:
+        self._rpc, self._session = rpc, node.session
+        self._write_lock = asyncio.Lock()
+        self.sent_bytes = 0
+        task = node.session.start_task(self._exchange_messages(append, node, header, body))
+        task.add_done_callback(lambda _: cancel_rpc(rpc))
+        self.outcome = asyncio.shield(task)
+        self.outcome.add_done_callback(lambda _: self._cancel_call(task))
+
+    def _cancel_call(self, task: asyncio.Task[log_pb2.AppendResult | Failure]) -> None:
+        if not task.done():
+            timer = task.get_loop().call_later(MAX_CANCELLATION_DELAY, cancel_rpc, self._rpc)
+            task.add_done_callback(lambda _: timer.cancel())
+            self._session.start_task(self._close_requests())
+
+    async def _close_requests(self) -> None:
+        async with self._write_lock:
+            with contextlib.suppress(Exception):  # Its type is private to grpcio. The running read gets the status.
+                await self._rpc.done_writing()
+
+    async def _exchange_messages(
+        self, append: Append, node: Node, header: log_pb2.UploadHeader, body: memoryview
+    ) -> log_pb2.AppendResult | Failure:
+        try:
+            await self._write_message(log_pb2.UploadRequest(header=header))
+            while (response := await self._rpc.read()) is not grpc.aio.EOF:
+                node.record_response()
+                if response.HasField("result"):
+                    result: log_pb2.AppendResult = response.result
+                    return result
+                end_bytes = min(response.granted_bytes, len(body))
+                while self.sent_bytes < end_bytes and not (self._rpc.done() or self.outcome.cancelled()):
+                    chunk = body[self.sent_bytes : min(end_bytes, self.sent_bytes + MAX_CHUNK_BYTES)]
+                    self.sent_bytes += len(chunk)
+                    append.open_send_count += self.sent_bytes == len(body)
+                    await self._write_message(log_pb2.UploadRequest(chunk=bytes(chunk)))
+                    # The loop reports its exceptions, which must not hide the outcome.
+                    if append.on_progress and not self.outcome.cancelled():
+                        asyncio.get_running_loop().call_soon(append.on_progress, self.sent_bytes, len(body))
+        except grpc.aio.AioRpcError as error:
+            return find_failure(error)
+        return Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the upload has ended without a result")
+
+    async def _write_message(self, message: log_pb2.UploadRequest) -> None:
+        async with self._write_lock:
+            with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # The next read gets the status.
+                await self._rpc.write(message)
