@@ -42,6 +42,12 @@ type Space struct {
 	SpareBytes uint64
 }
 
+// backlogSpaceDivisor leaves room for the backlogs of the other leaders that write to the disk.
+const backlogSpaceDivisor = 8
+
+// IsFilledBy reports whether a backlog of sizeBytes takes so much of SpareBytes that writers must give way to its work.
+func (s Space) IsFilledBy(sizeBytes uint64) bool { return sizeBytes > s.SpareBytes/backlogSpaceDivisor }
+
 type spaceState struct {
 	Space
 	fullUntil    time.Duration

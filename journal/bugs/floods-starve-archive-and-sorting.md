@@ -114,4 +114,34 @@ At 250,000 a second, payments were refused as `DISK_FULL` from 337 s on, 5.7 mil
 | A pack reads its logs together, and takes one job for each instead of five | `TestPackOfManyTenantsSharesItsDiskReads` |
 | A sort's job grows with the time of a handoff | None |
 
-None of this has run on separate machines. A flood that counts as within its share still does not give way.
+None of this has run on separate machines.
+
+## A throttle for tenants within their shares
+
+Every earlier rule limited only work beyond the shares, and a share is twice its tenant's rate while nothing waits. So a flood that the WAL could take never gave way.
+A node now [sets one rate per unit of weight](../../docs/admission-rules.md#background-work-that-falls-behind) while a catch-up, its archive or its sorting loses ground. Its status carries the rate, and the leaders apply it through the bucket of `limit_rate`, which precedes every band.
+Earlier releases ignore the field. Without a throttle, an append costs one more comparison in each check of that bucket.
+
+Three nodes on four shared cores had modelled disks of 100 MB/s and an archive interval of 1 s. 12 tenants of weight 1 wrote 55 to 60 MB/s within their shares, beside 4,000 payments a second of weight 10. All was retained. One run each:
+
+| Rule for halving the rate | Lowest rate, KB/s | Payments refused | Remark |
+|---|---|---|---|
+| The backlog exceeds its last three samples | 64 | Not recorded | Uploads waited 20 s for the compaction of skipped runs, and showed no progress meanwhile |
+| It has grown by as much as in its worst period | 125 | 0 | The rate falls more slowly as the load falls |
+| **The same, and that compaction's gain counts** | 530 | 0 | The 12 tenants got 6 MB/s for 45 s, and then 36. The payments' p99 fell from about 100 to 13 to 25 ms |
+
+| Wrong guess | What happened |
+|---|---|
+| Any stalled read shows a disk that a throttle cannot help | A saturated disk has reads of 250 to 400 ms. Only one of over 2 s counts now |
+| The rate may rise whenever the backlog shrinks | It settled where the backlog hardly shrank: a catch-up had gained a third in 45 s |
+| The worst growth should be forgotten over time | The required gain then fell to nothing |
+
+**Tests.** Without the throttle, the archive's backlog of `TestFloodsWithinTheirSharesAreThrottledUntilTheArchiveGains` reaches 539 MB, and the catch-up of `TestTenantsWithinTheirSharesAreThrottledUntilACatchUpGains` loses ground.
+`TestBacklogThatFewerAppendsWouldNotEndStartsNoThrottle` has a dead and a slow bucket, a dead node and a stalled follower. `throttle_test.go` of `admission` covers the weights and the guaranteed rates.
+
+**What remains.**
+
+- The throttle for sorting has run only in the controller's model, and none has run on separate machines.
+- A backlog behind a bucket that is merely too slow slows only floods and imports.
+- A new leader measures its backlog anew. If saturated disks make the leaders change every few seconds, no throttle starts.
+- If an upload hangs on the node for another cause, the rate falls to the guaranteed rates for up to a few minutes before the node gives up.

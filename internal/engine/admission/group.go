@@ -53,7 +53,7 @@ type Group struct {
 
 	queues           [queueKindCount]tenantQueue
 	isCandidate      [queueKindCount]bool // The group is in Scheduler.candidates.
-	limitedTenants   tenantQueue          // Over their limit_rate, by the time at which they no longer are.
+	limitedTenants   tenantQueue          // Over their limit_rate or their Throttle, by the time at which they no longer are.
 	queuedChunkBytes int
 	interruptedTime  time.Duration // The total time for which it was blocked or lagged by maxLagTime, or its node ran no round.
 	outageTime       time.Duration // The total time for which it was blocked, or its entries waited without any commit.
@@ -69,11 +69,12 @@ type Group struct {
 	members            []Member
 	path               *path
 	isBlocked          bool
-	needsSlowDisk      bool // Every majority has a slow disk.
-	starvesBackground  bool // A reachable member has Window.IsBackgroundStarved.
-	stallsCatchUp      bool // Likewise for Window.IsCatchUpStalled.
-	isStalled          bool // Its oldest uncommitted entry has reached stallTime.
-	holdsSteadyTenants bool // The path is not noisy, or that entry has reached path.getMaxSteadyLag.
+	needsSlowDisk      bool    // Every majority has a slow disk.
+	starvesBackground  bool    // A reachable member has Window.IsBackgroundStarved.
+	stallsCatchUp      bool    // Likewise for Window.IsCatchUpStalled.
+	isStalled          bool    // Its oldest uncommitted entry has reached stallTime.
+	holdsSteadyTenants bool    // The path is not noisy, or that entry has reached path.getMaxSteadyLag.
+	throttleRate       float64 // The lowest Window.ThrottleRate of the reachable members, or 0.
 	// The highest lag of a replica that is neither slow nor stalled: beyond the commits, and also beyond twice its baseline.
 	memberLag, unusualMemberLag time.Duration
 }
@@ -218,6 +219,7 @@ func (g *Group) readSource(elapsed time.Duration) {
 		g.outageTime += elapsed
 	}
 	g.readMembers(commitLag)
+	g.readThrottleRate()
 }
 
 func (g *Group) readMembers(commitLag time.Duration) {
@@ -260,7 +262,7 @@ func (g *Group) countLaggingBytes(position int) int {
 
 // isGivingWay reports whether the condition of the replicas, not the capacity, limits floods.
 func (g *Group) isGivingWay() bool {
-	return g.needsSlowDisk || g.starvesBackground || g.stallsCatchUp || g.path != nil && g.path.isCatchingUp
+	return g.needsSlowDisk || g.starvesBackground || g.stallsCatchUp || g.isThrottled() || g.path != nil && g.path.isCatchingUp
 }
 
 // canServe reports whether the first tenant of the queue of kind, if there is one, may be served now.
@@ -312,7 +314,7 @@ func (g *Group) getWindowBytes(kind queueKind, band Band) float64 {
 		return 0
 	case kind != chunkQueue && !isFlood: // Only floods and imports give way.
 		return w.sizeBytes
-	case g.stallsCatchUp && (kind != chunkQueue || !g.hasUrgentChunk()):
+	case kind == chunkQueue && (g.stallsCatchUp || g.isThrottled()) && !g.hasUrgentChunk(), isFlood && g.stallsCatchUp:
 		return 0 // One item in flight can be all that the disk has left. The probes still admit a few.
 	case g.needsSlowDisk: // A probe cannot tell the queue of a shared device from a long path.
 		return minWindowBytes / float64(g.scheduler.shardCount)

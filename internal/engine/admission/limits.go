@@ -27,16 +27,20 @@ func (r Refusal) IsRefused() bool { return r.Message != "" }
 
 // MayRefusePoint reports whether CheckPoint can refuse at tenantBytes. It saves most appends a reading of the clock.
 func (t *Tenant) MayRefusePoint(tenantBytes int) bool {
-	return t.limitRate > 0 || tenantBytes > minTenantQueueBytes
+	return t.getPointLimitRate() > 0 || tenantBytes > minTenantQueueBytes
 }
 
 // CheckPoint decides whether a point append may wait behind tenantBytes of its tenant's appends that are not yet proposed.
 // shardBytes is the sum of those over all tenants of the scheduler. Each other shard is assumed to have as much.
 func (t *Tenant) CheckPoint(now time.Duration, tenantBytes, shardBytes int) Refusal {
-	if t.limitRate > 0 {
-		t.pointLimit.refill(now, t.limitRate)
+	if rate := t.getPointLimitRate(); rate > 0 {
+		t.pointLimit.refill(now, rate)
 		if delay := t.estimateLimitDelay(tenantBytes); delay > maxExpectedWait {
-			return Refusal{"the tenant is over its limit_rate", delay - maxExpectedWait/2}
+			message := "the tenant is over its limit_rate"
+			if t.isLimitedByThrottle() {
+				message = "the tenant is over its guaranteed rate while a node's background work falls behind; see backlog_throttling in the status"
+			}
+			return Refusal{message, delay - maxExpectedWait/2}
 		}
 	}
 	if tenantBytes <= minTenantQueueBytes {
@@ -63,15 +67,15 @@ func (t *Tenant) EstimateRetryDelay(now time.Duration, queuedBytes int) time.Dur
 func (t *Tenant) estimateDrainTime(now time.Duration, queuedBytes int) time.Duration {
 	fairRate := &t.group.scheduler.fairRate
 	rate := max(t.GetShareRate(now), t.weight*max(fairRate.average, fairRate.latest))
-	if t.limitRate > 0 {
-		rate = min(rate, t.limitRate)
+	if limitRate := t.getPointLimitRate(); limitRate > 0 {
+		rate = min(rate, limitRate)
 	}
 	return convertToDuration(float64(queuedBytes) / rate)
 }
 
-// estimateLimitDelay returns how long limit_rate delays a point append behind queuedBytes.
+// estimateLimitDelay returns how long pointLimit delays a point append behind queuedBytes.
 func (t *Tenant) estimateLimitDelay(queuedBytes int) time.Duration {
-	return convertToDuration((t.pointLimit.spent + float64(queuedBytes) - t.getLimitBurstBytes()) / t.limitRate)
+	return convertToDuration((t.pointLimit.spent + float64(queuedBytes) - t.getPointLimitBurstBytes()) / t.getPointLimitRate())
 }
 
 func (t *Tenant) getLimitBurstBytes() float64 { return t.limitRate * limitBurstTime.Seconds() }

@@ -55,10 +55,11 @@ type node struct {
 	windows     [nodeCount]*admission.Window
 	fairRates   [nodeCount]float64 // From the last status of each neighbor.
 	bulkRates   [nodeCount]float64
-	// These four are what the leaders know of the node.
+	// These five are what the leaders know of the node.
 	state                       admission.MemberState
 	isSlow, isBackgroundStarved bool
 	isCatchUpStalled            bool
+	throttleRate                float64
 
 	inbox                  []*request
 	links                  [nodeCount][]message // To this node, by sender.
@@ -117,7 +118,7 @@ func (g *group) AppendMembers(members []admission.Member) []admission.Member {
 		index := (g.leader.index + offset) % nodeCount
 		replica, window := g.leader.cluster.nodes[index], g.leader.windows[index]
 		window.Slow, window.IsBackgroundStarved = replica.isSlow, replica.isBackgroundStarved
-		window.IsCatchUpStalled = replica.isCatchUpStalled
+		window.IsCatchUpStalled, window.ThrottleRate = replica.isCatchUpStalled, replica.throttleRate
 		members = append(members, admission.Member{
 			Window: window, State: replica.state, IsVoter: true, DurableIndex: g.durableIndexes[index],
 		})

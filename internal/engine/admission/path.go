@@ -51,6 +51,8 @@ type Window struct {
 	IsBackgroundStarved bool
 	// IsCatchUpStalled is set while a catch-up from the node's disk gains too little on the logs.
 	IsCatchUpStalled bool
+	// ThrottleRate is the rate of the node's Throttle, or 0.
+	ThrottleRate float64
 	// Grant is this node's part of the disk.
 	Grant Grant
 

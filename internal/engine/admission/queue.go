@@ -29,7 +29,7 @@ type Item struct {
 // IsOverShare reports whether a dequeued point append was beyond its tenant's share, or queued behind one that was.
 func (i *Item) IsOverShare() bool { return i.isOverShare || i.isOverLimit }
 
-// HasWaitedForLimit reports whether its tenant's limit_rate has delayed a dequeued point append.
+// HasWaitedForLimit reports whether its tenant's limit_rate or a Throttle has delayed a dequeued point append.
 func (i *Item) HasWaitedForLimit() bool { return i.isOverLimit }
 
 // Cancel removes the item from its queue, if it is in one.
@@ -45,7 +45,7 @@ type flow struct {
 	fifo.List[Item]
 	tenant *Tenant
 
-	limitedUntil time.Duration // The end of the last wait for the tenant's limit_rate.
+	limitedUntil time.Duration // The end of the last wait for Tenant.pointLimit.
 }
 
 func (f *flow) push(item *Item) {

@@ -130,8 +130,8 @@ func (t *Tenant) refillBuckets() {
 		t.shareBucket.updatedAt = now
 	}
 	t.shareBucket.refill(now, t.shareRate)
-	if t.limitRate > 0 {
-		t.pointLimit.refill(now, t.limitRate)
+	if rate := t.getPointLimitRate(); rate > 0 {
+		t.pointLimit.refill(now, rate)
 	}
 	t.refillSteadyBucket()
 	t.restoreShare()
@@ -155,13 +155,13 @@ func (t *Tenant) getLeadBytes() float64 {
 	return t.shareBucket.spent + float64(t.points.SizeBytes-t.points.GetLast().Cost)
 }
 
-// IsBacklogged reports whether the tenant's queued point appends exceed its share or its limit_rate.
+// IsBacklogged reports whether the tenant's queued point appends exceed its share, its limit_rate or a Throttle.
 func (t *Tenant) IsBacklogged() bool {
 	return !t.points.IsEmpty() && (t.getLeadBytes() >= t.getBurstBytes() && !t.isSteady() || t.isOverLimit())
 }
 
 func (t *Tenant) isOverLimit() bool {
-	return t.limitRate > 0 && t.pointLimit.spent > t.getLimitBurstBytes()
+	return t.getPointLimitRate() > 0 && t.pointLimit.spent > t.getPointLimitBurstBytes()
 }
 
 // canPassOnArrival reports whether the oldest point append need not wait in any queue.
@@ -196,10 +196,14 @@ func (t *Tenant) dequeuePoint(band Band) *Item {
 	}
 	t.shareBucket.spent = min(t.shareBucket.spent, t.getBurstBytes()) + float64(item.Cost)
 	item.isSteady, t.steadyBucket.spent = isSteady, min(t.steadyBucket.spent+float64(item.Cost), t.getSteadyBurstBytes())
-	if t.limitRate > 0 {
+	if t.getPointLimitRate() > 0 {
 		t.pointLimit.spent += float64(item.Cost)
 	}
-	if isSteady || s.now-item.ArrivedAt <= s.getShortWait() {
+	waitStart := item.ArrivedAt
+	if t.isLimitedByThrottle() { // Otherwise its share would decay, and it would get a flood's rate instead of the throttle's.
+		waitStart = max(waitStart, t.points.limitedUntil)
+	}
+	if isSteady || s.now-waitStart <= s.getShortWait() {
 		t.establishedRate.Add(s.now, item.Cost)
 		s.fairRate.highestRate = max(s.fairRate.highestRate, t.getRatePerWeight())
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowmere/fairlog/internal/engine/admission"
 	"github.com/hollowmere/fairlog/internal/engine/clock"
 	"github.com/hollowmere/fairlog/internal/engine/groupstate"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
@@ -70,6 +71,9 @@ type Node struct {
 	receiveWindowBytes uint64
 	grantRate          float64 // Of the disk, for all leaders.
 	isDiskOverloaded   bool    // As of the last divideGrant.
+	throttle           admission.Throttle
+	catchUpLagBytes    float64 // The integral of shard.MeasureCatchUpGrowth.
+	peakUnsortedBytes  uint64  // Since the start of the throttle.
 
 	groupTable
 	published publishedState

@@ -42,7 +42,7 @@ func (n *Node) GetReport() *fairlogv1.NodeReport {
 	shard.FillRequestReport(report, n.shards)
 	report.BalancePlan = n.getBalancePlan()
 	n.getCatalogArchiver().FillReport(report, slices.ContainsFunc(n.groups, func(g *group) bool { return n.getCatalogArchiver().HasLogAtEarlierLocation(g.State) }))
-	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems())
+	report.Problems = slices.Concat(report.Problems, n.listIdentityProblems(), n.listRecoveryProblems(), n.listThrottleProblems())
 	for _, s := range n.shards {
 		report.Problems = append(report.Problems, s.ListMoveProblems()...)
 	}

@@ -31,7 +31,7 @@ func (h peerHost) HandleStatus(p *peers.Peer, _ *peerpb.Status, change rollback.
 func (n *Node) applyStatus(p *peers.Peer) {
 	for _, shardPeer := range p.ListShardPeers() {
 		shardPeer.Window.IsBackgroundStarved, shardPeer.Window.Slow = p.Status.BackgroundStarved, p.Status.Slow
-		shardPeer.Window.IsCatchUpStalled = p.Status.CatchUpStalled
+		shardPeer.Window.IsCatchUpStalled, shardPeer.Window.ThrottleRate = p.Status.CatchUpStalled, p.Status.ThrottleRate
 	}
 }
 
@@ -60,6 +60,7 @@ func (n *Node) tickPeers(now time.Duration) {
 		status.BackgroundStarved = s.DetectStarvedCatchUp(now) || status.BackgroundStarved || s.HasBacklog()
 	}
 	status.CatchUpStalled = shard.DetectStalledCatchUp(n.shards, now, n.divideGrant(now))
+	status.ThrottleRate = n.updateThrottle(now)
 	feederCount := 0
 	for _, p := range n.peers.ListPeers() {
 		if p != n.self && p.SharesGroup && p.IsHeard(now, peers.ContactTimeout) {

@@ -52,6 +52,9 @@ type Group struct {
 	excessBytes int
 	// overdueBytes is what the logs with a lag of overdueIntervals had pending then.
 	overdueBytes int
+	// pendingBytes is what all logs had pending then, if isScanned.
+	pendingBytes int
+	isScanned    bool
 
 	endList     endList
 	packs       packCollector
@@ -155,6 +158,7 @@ func (g *Group) scanLogs(isRound bool) {
 	s, elapsed := g.service, g.term.GetElapsed()
 	maps.DeleteFunc(g.trackers, func(logID uint64, t *tracker) bool { return g.state.Logs[logID] != t.log })
 	var packedIDs []uint64
+	pendingBytes := 0
 	g.excessBytes, g.overdueBytes = 0, 0
 	for _, logID := range g.state.ListLogIDs() {
 		t := g.trackers[logID]
@@ -170,6 +174,7 @@ func (g *Group) scanLogs(isRound bool) {
 			}
 		}
 		g.excessBytes += max(kindSegment.estimatePendingBytes(t.log)-s.getObjectBytes(), 0)
+		pendingBytes += kindPack.estimatePendingBytes(t.log)
 		if t.hasPending(kindPack) && t.getPendingAge(kindPack, elapsed) >= overdueIntervals*s.config.Interval {
 			g.overdueBytes += kindPack.estimatePendingBytes(t.log)
 		}
@@ -184,6 +189,7 @@ func (g *Group) scanLogs(isRound bool) {
 			g.queueChainCheck(t)
 		}
 	}
+	g.recordPendingBytes(pendingBytes)
 	s.uploads.addRequest(g, kindPack, g.sortByFileOrder(packedIDs)...)
 }
 

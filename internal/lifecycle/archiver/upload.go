@@ -33,6 +33,7 @@ type uploadQueue struct {
 	putJobs       []*putJob
 	runningCount  int
 	largeCount    int // The part of runningCount that has or awaits memory for a large append.
+	growthBytes   int // See Service.GetBacklogGrowth.
 	pausedCount   int // The part that waits for its rate, or for the memory that other uploads hold.
 	reservedBytes int
 	rate          uploadRate

@@ -37,12 +37,30 @@ type maintenanceState struct {
 	outputChangeCount  uint64 // Store.changeCount after the last merge or compaction.
 	// backlogAt is 0 unless the last plan has found sparse WAL segments to compact. It is set by the first of a series of such plans.
 	backlogAt time.Duration
+	// pinnedWALBytes is the length of the WAL ranges that had unsorted records at the last plan.
+	pinnedWALBytes uint64
 }
+
+// GetPinnedWALBytes returns the part of the WAL that only a compaction or an expiry can free.
+func (s *Store) GetPinnedWALBytes() uint64 { return s.maintenance.pinnedWALBytes }
 
 // HasBacklog reports whether a required sort is late, or sparse WAL segments have waited for their compaction without a
 // break for 30 s, by default.
 func (s *Store) HasBacklog() bool {
 	return s.sorting.isLate || s.maintenance.backlogAt != 0 && s.loop.Now() >= s.maintenance.backlogAt
+}
+
+func sumWALBytes(densities []walDensity) (sum uint64) {
+	var ranges []positionRange
+	for _, density := range densities {
+		if density.utilization > 0 {
+			ranges = append(ranges, density.ranges...)
+		}
+	}
+	for _, merged := range mergeRanges(ranges) {
+		sum += merged.end - merged.start
+	}
+	return sum
 }
 
 // GetUnsortedBytes returns Stats.UnsortedBytes, and what AddUnsortedBytes has reported since.
@@ -150,7 +168,7 @@ func (s *Store) planMaintenance() {
 	}
 	tables := s.tables.current
 	if len(tables) == 0 {
-		state.unsortedBytes, state.backlogAt = 0, 0
+		state.unsortedBytes, state.backlogAt, state.pinnedWALBytes = 0, 0, 0
 		s.refuseDemands()
 		s.options.Siblings.publishDensities(s, nil)
 		s.eraseOrWait()
@@ -183,6 +201,7 @@ func (s *Store) planMaintenance() {
 		}
 	}, func() {
 		state.unsortedBytes, state.backlogAt, state.hasOtherTask = unsortedBytes, backlogAt, !plan.isCompaction
+		state.pinnedWALBytes = sumWALBytes(densities)
 		s.options.Siblings.publishDensities(s, densities)
 		if rules.awaitedPosition != 0 && plan.isForReaders {
 			state.sortsRequiredUntil = s.loop.Now() + rules.getMergeAge()

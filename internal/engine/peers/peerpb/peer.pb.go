@@ -270,6 +270,8 @@ type Status struct {
 	BackgroundStarved bool `protobuf:"varint,84,opt,name=background_starved,json=backgroundStarved,proto3" json:"background_starved,omitempty"`
 	// A follower's catch-up waits for the sender's disk and gains too little, so floods and imports pause.
 	CatchUpStalled bool `protobuf:"varint,85,opt,name=catch_up_stalled,json=catchUpStalled,proto3" json:"catch_up_stalled,omitempty"`
+	// The rate of the sender's admission.Throttle, in cost per second and unit of weight; 0 without one.
+	ThrottleRate float64 `protobuf:"fixed64,86,opt,name=throttle_rate,json=throttleRate,proto3" json:"throttle_rate,omitempty"`
 	// The admission.Demand of the sender's leaders on the receiver's disk.
 	PointWeight float64 `protobuf:"fixed64,160,opt,name=point_weight,json=pointWeight,proto3" json:"point_weight,omitempty"`
 	BulkWeight  float64 `protobuf:"fixed64,161,opt,name=bulk_weight,json=bulkWeight,proto3" json:"bulk_weight,omitempty"`
@@ -497,6 +499,13 @@ func (x *Status) GetCatchUpStalled() bool {
 		return x.CatchUpStalled
 	}
 	return false
+}
+
+func (x *Status) GetThrottleRate() float64 {
+	if x != nil {
+		return x.ThrottleRate
+	}
+	return 0
 }
 
 func (x *Status) GetPointWeight() float64 {
@@ -1543,8 +1552,7 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x16.fairlog.peer.ResponseR\bresponse\x12N\n" +
 	"\x12clearance_question\x18\n" +
 	" \x01(\v2\x1f.fairlog.peer.ClearanceQuestionR\x11clearanceQuestion\x12H\n" +
-	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\xe6\n" +
-	"\n" +
+	"\x10clearance_answer\x18\v \x01(\v2\x1d.fairlog.peer.ClearanceAnswerR\x0fclearanceAnswer\"\x8b\v\n" +
 	"\x06Status\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x12\n" +
@@ -1573,7 +1581,8 @@ const file_internal_engine_peers_peerpb_peer_proto_rawDesc = "" +
 	"\tfair_rate\x18\x15 \x01(\x01R\bfairRate\x12\x1b\n" +
 	"\tbulk_rate\x18S \x01(\x01R\bbulkRate\x12-\n" +
 	"\x12background_starved\x18T \x01(\bR\x11backgroundStarved\x12(\n" +
-	"\x10catch_up_stalled\x18U \x01(\bR\x0ecatchUpStalled\x12\"\n" +
+	"\x10catch_up_stalled\x18U \x01(\bR\x0ecatchUpStalled\x12#\n" +
+	"\rthrottle_rate\x18V \x01(\x01R\fthrottleRate\x12\"\n" +
 	"\fpoint_weight\x18\xa0\x01 \x01(\x01R\vpointWeight\x12 \n" +
 	"\vbulk_weight\x18\xa1\x01 \x01(\x01R\n" +
 	"bulkWeight\x12\"\n" +

@@ -69,6 +69,7 @@ func (m *Status) CloneVT() *Status {
 	r.BulkRate = m.BulkRate
 	r.BackgroundStarved = m.BackgroundStarved
 	r.CatchUpStalled = m.CatchUpStalled
+	r.ThrottleRate = m.ThrottleRate
 	r.PointWeight = m.PointWeight
 	r.BulkWeight = m.BulkWeight
 	r.ElasticRate = m.ElasticRate
@@ -616,6 +617,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ThrottleRate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ThrottleRate))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.CatchUpStalled {
 		i--
@@ -1834,6 +1843,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.CatchUpStalled {
 		n += 3
+	}
+	if m.ThrottleRate != 0 {
+		n += 10
 	}
 	if m.DiskDelayMicroseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskDelayMicroseconds))
@@ -3145,6 +3157,17 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CatchUpStalled = bool(v != 0)
+		case 86:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottleRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ThrottleRate = float64(math.Float64frombits(v))
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
@@ -6527,6 +6550,17 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CatchUpStalled = bool(v != 0)
+		case 86:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottleRate", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ThrottleRate = float64(math.Float64frombits(v))
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskDelayMicroseconds", wireType)
