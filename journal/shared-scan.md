@@ -67,6 +67,6 @@ The archive, with disks of 100 MB/s that are 70% used, and 4 shards. Figures are
 
 - **The median group of an unsorted snapshot cannot be within the limit.** Its appends are spread over the whole WAL, so every group ends with the pass, after at least the limit. The rest is about 1 s until the copies start, and a pass that read 75 to 110 MB/s on these cores.
 - **Sorted snapshots also advance together,** up to 16 for each source and shard, so their median is near the last. Before, four ran at a time.
-- With 48 groups, the source read the WAL about twice, probably because the copies start at different times. That was not traced. A group of over 512 active logs takes a second pass, or the compaction.
+- With 48 groups, the source read the WAL about twice, because [the copies started at different times](bugs/urgent-snapshots-take-several-passes.md). A group of over 512 active logs still takes a second pass, or the compaction.
 - A restarted node compacts its buffered entries at the lowest priority: 900 MB had not ended after 90 s. It takes no leadership for load meanwhile, so the archive does not wait.
 - The payments' p99 beside required sorts was not measured, because the machine was too noisy.

@@ -30,7 +30,7 @@ A tester's runs with faults during catch-ups, repeated once each on the build be
 | Run | Result |
 |---|---|
 | Imports of 130 MB/s, and a link of 16 MB/s to the follower | Repeats. The follower's link is slower than the log, and imports do not wait for one slow replica (`TestImportsDoNotPauseForAFollowerThatCannotKeepUp`) |
-| 1,024 groups with large headers | Repeats: the drain above |
+| 1,024 groups with large headers | Repeats: the drain above. Now it gains, but slowly on its saturated disk of 18 MB/s: 121 groups remained after 120 s, against 1,012 after 60 s before |
 | 2,048 groups with large headers | Repeats, with saturated processors. It gained in its last 6 s. A scan of all replays for each follower was quadratic, and is gone |
 | Disks of 12 MB/s with an archive, deletions and handoffs | Repeats: the handoff above, after a replay that took 37 s on saturated disks |
 | A wipe with 2,400 tenants, moves and an archive | Ended after 70 s: [its keys](snapshot-waits-for-round-trips.md) |

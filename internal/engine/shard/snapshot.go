@@ -78,6 +78,13 @@ func (g *Group) needsSnapshotToCommit() bool {
 	return slices.ContainsFunc(g.Replica.GetFollowers(), (*replica.Follower).IsAwaitingSnapshot) && !g.hasCurrentQuorum()
 }
 
+// IsNeededForQuorum implements logcopy.Member.
+func (g *Group) IsNeededForQuorum(configuration replica.Configuration) bool {
+	return !configuration.HasQuorum(func(replicaID uint64) bool {
+		return replicaID != g.Replica.GetID() && g.Shard.peers.GetPeer(metadata.GetNodeID(replicaID)).IsHeard(g.Shard.loop.Now(), MaxStatusAge)
+	})
+}
+
 // GetState implements logcopy.Member.
 func (g *Group) GetState() *groupstate.State { return g.State }
 

@@ -62,6 +62,8 @@ type Member interface {
 	RequestSnapshotCheckpoint(done func())
 	// StepCopiedSnapshot passes Raft a snapshot whose records, keys and chunks are durable here.
 	StepCopiedSnapshot(snapshot *replica.Snapshot)
+	// IsNeededForQuorum reports whether the other voters of configuration that are running have no quorum.
+	IsNeededForQuorum(configuration replica.Configuration) bool
 	// ReadRecords is as in replica.Host.
 	ReadRecords(locations []wal.Location, done func(records [][]byte))
 

@@ -96,7 +96,7 @@ func (g *Group) serveKeyBatch(request *peerpb.Request, respond Responder) {
 		respond(nil, fairlogv1.NewRefusal(fairlogv1.Reason_INVALID_ARGUMENT, "the request's data is not 1 to %d ranges of keys", maxKeyRangeCount))
 		return
 	}
-	g.Store.Keys.ExportBatch(ranges, func(pages []keyindex.RangePages, err error) {
+	g.Store.Keys.ExportBatch(ranges, g.Store.Logs.AreCopiesUrgent(), func(pages []keyindex.RangePages, err error) {
 		_, failure := g.service.findSource(request)
 		if g.Host.CheckStorageError(err) != nil {
 			failure = g.refuseAsUnavailable("could not read the keys of group %d: %v", g.id, err)

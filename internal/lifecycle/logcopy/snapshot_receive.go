@@ -186,12 +186,13 @@ func (s *Service) startSnapshotCopies() {
 	}
 	s.snapshotMemory.setUsedBytes(memoryBytes)
 	for _, g := range s.groups {
-		next, limit := g.incoming, g.getCopyLimit()
-		if next == nil || !next.isReady() || runningCount >= limit {
+		next := g.incoming
+		if next == nil || !next.isReady() {
 			continue
 		}
 		sourceNodeID := metadata.GetNodeID(next.sourceID)
-		if countsBySource[sourceNodeID] >= limit/2 || !s.snapshotMemory.reserveBytes(next.memoryBytes) {
+		limit, sourceLimit := g.getCopyLimits()
+		if runningCount >= limit || countsBySource[sourceNodeID] >= sourceLimit || !s.snapshotMemory.reserveBytes(next.memoryBytes) {
 			continue
 		}
 		runningCount++
@@ -202,15 +203,17 @@ func (s *Service) startSnapshotCopies() {
 	}
 }
 
-// getCopyLimit returns the number of running copies below which the group's may start.
-func (g *Group) getCopyLimit() int {
+// getCopyLimits returns the numbers of running copies, in all and from its source, below which the group's may start.
+func (g *Group) getCopyLimits() (limit, sourceLimit int) {
 	switch {
 	case g.id == metadata.GroupID: // It has no logs to copy.
-		return math.MaxInt
+		return math.MaxInt, math.MaxInt
+	case g.member.IsNeededForQuorum(g.incoming.snapshot.Configuration): // A copy that waited would take another pass.
+		return 2 * maxSnapshotCopies, 2 * maxSnapshotCopies
 	case g.Loop.Now() < g.repeatUntil:
-		return 2 * maxSnapshotCopies
+		return 2 * maxSnapshotCopies, maxSnapshotCopies
 	default:
-		return maxSnapshotCopies
+		return maxSnapshotCopies, maxSnapshotCopies / 2
 	}
 }
 

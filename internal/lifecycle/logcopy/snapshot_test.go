@@ -110,6 +110,7 @@ func (n *mockNode) CaptureState() storage.Capture {
 func (n *mockNode) GetPinnedPosition() uint64                     { return math.MaxUint64 }
 func (n *mockNode) GetNodeSpaceLevel(uint32) storage.SpaceLevel   { return n.spaceLevel }
 func (n *mockNode) IsNodeInContact(uint32) bool                   { return true }
+func (n *mockNode) IsNeededForQuorum(replica.Configuration) bool  { return false }
 func (n *mockNode) DescribeCatchUp(uint32) CatchUp                { return CatchUp{} }
 func (n *mockNode) AppendCopiedData(data []byte) wal.Location     { return n.Store.WAL.Append(data) }
 func (n *mockNode) CheckStorageError(err error) error             { return err }

@@ -94,8 +94,8 @@ func (e *extent) readEntries() error {
 }
 
 // ExportBatch is Export for many short ranges, which share their disk reads if they ascend by log ID. It passes done
-// the pages of the first ranges, and at least of one.
-func (x *Index) ExportBatch(ranges []KeyRange, done func(pages []RangePages, err error)) {
+// the pages of the first ranges, and at least of one. isUrgent is as in ioscheduler.Job.
+func (x *Index) ExportBatch(ranges []KeyRange, isUrgent bool, done func(pages []RangePages, err error)) {
 	planned, extents := x.planBatch(ranges)
 	for _, e := range extents {
 		e.run.referenceCount++
@@ -108,7 +108,7 @@ func (x *Index) ExportBatch(ranges []KeyRange, done func(pages []RangePages, err
 			unread = unread[1:]
 			cost := ioscheduler.GetSequentialCost(e.getSizeBytes() + searchBlocks*blockBytes)
 			cost.OperationCount += min(cost.Bytes/(2*searchBlocks*blockBytes), 1) // The search does not read all of it.
-			x.ioScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: cost, Work: func() { e.err = e.readEntries() }, Done: readNext})
+			x.ioScheduler.Submit(ioscheduler.CatchUp, ioscheduler.Job{Cost: cost, IsUrgent: isUrgent, Work: func() { e.err = e.readEntries() }, Done: readNext})
 			return
 		}
 		if chainCount--; chainCount > 0 {

@@ -52,7 +52,7 @@ func TestExportBatchHasTheKeysOfExport(t *testing.T) {
 		}
 		for len(ranges) > 0 {
 			var pages []RangePages
-			f.ExportBatch(ranges, func(exported []RangePages, _ error) { pages = exported })
+			f.ExportBatch(ranges, false, func(exported []RangePages, _ error) { pages = exported })
 			if f.manual.RunUntilIdle(); len(pages) == 0 {
 				t.Fatalf("seed %d: ExportBatch returned no page", seed)
 			}
@@ -113,7 +113,7 @@ func TestExportBatchReadsSeveralRunsAtATime(t *testing.T) {
 	}
 	f.ioScheduler = ioscheduler.New(delayingLoop{f.manual, jobDelay})
 	values := map[Hash]Value{}
-	f.ExportBatch([]KeyRange{{LogID: 1}}, func(pages []RangePages, _ error) { f.collectPage(values, pages[0].Keys) })
+	f.ExportBatch([]KeyRange{{LogID: 1}}, false, func(pages []RangePages, _ error) { f.collectPage(values, pages[0].Keys) })
 	if f.manual.Advance(runCount / 4 * jobDelay); len(values) != 10*runCount {
 		t.Fatalf("key count after %d job delays = %d, expected %d", runCount/4, len(values), 10*runCount)
 	}

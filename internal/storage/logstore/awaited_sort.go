@@ -35,6 +35,9 @@ type sortDemand struct {
 // SetCopiesUrgent states whether commits wait for a copy. The reads of copies then precede all other jobs.
 func (s *Store) SetCopiesUrgent(isUrgent bool) { s.maintenance.hasUrgentCopies = isUrgent }
 
+// AreCopiesUrgent returns the argument of the last SetCopiesUrgent.
+func (s *Store) AreCopiesUrgent() bool { return s.maintenance.hasUrgentCopies }
+
 // refuseDemands lets the waiting reads proceed, because no compaction will sort their appends.
 func (s *Store) refuseDemands() {
 	state := &s.maintenance
