@@ -1,6 +1,6 @@
 # A catch-up lost its buffer, or never drained it
 
-Found by models: the first four by reading [the design](../out-of-order-catch-up.md), the last two on real processes. **Fixed,** except beside leaders of 2c5a5ba7.
+Found by models: the first four by reading [the design](../out-of-order-catch-up.md), the last two on real processes. **Fixed,** except for [two cases](#what-remains).
 
 **Symptom.** From about half of the disks' bandwidth, a follower did not catch up until the load fell.
 
@@ -21,7 +21,10 @@ A buffer can now outlast a confirmed loss of committed entries. So a replica dis
 - The follower's erasure waits for its catch-up, for up to 12 of its 24 hours. That of the third replica waits for up to 10 minutes, like the leader's.
 - A checkpoint has about 35 bytes for each block, which covers 1,000 appends, or at least 1 MiB.
 
-**Not fixable.** A leader of 2c5a5ba7 sends only the pass, so the first node of a rolling upgrade catches up only below half of the disks' bandwidth. So does the second in the groups that the third leads.
+## What remains
+
+- A leader of 2c5a5ba7 sends only the pass, so the first node of a rolling upgrade catches up only below half of the disks' bandwidth. So does the second in the groups that the third leads. No change to this release can help.
+- A follower that is nearly low on space has no room for a buffer, so it too gets only the pass. `TestCatchUpEndsOnAFollowerThatIsNearlyLowOnSpace` is expected to fail.
 
 ## Other runs that did not converge
 

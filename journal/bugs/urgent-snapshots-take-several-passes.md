@@ -27,5 +27,5 @@ Simulated, with disks of 20 MB/s and 480 reads a second, and an outage that span
 
 **Wrong guess.** That the copies from the lost node start again too late. An offer every 200 ms instead of every second gained nothing.
 
-**Open.** A request covers 512 logs, so a larger group takes a pass for each 512, until the third causes a compaction. Each further log in a request costs a seek in the index for every page.
+**Open.** A request covers 512 logs, so a larger group takes several passes: 141 MB and 8.5 s with 1,024 logs, against 43 MB and 2.7 s with 503. Each further log in a request costs a seek in the index for every page.
 `TestSnapshotOfAGroupWithManyLogsTakesOnePass` is expected to fail.

@@ -8,6 +8,8 @@ import (
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
+	"github.com/hollowmere/fairlog/internal/storage"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 // mostlyUsedDisks is an outage whose catch-up ends only with out-of-order entries. Its limit is 12 s.
@@ -124,5 +126,20 @@ func TestSuccessorKeepsTheEntriesOfALaggingFollowerDuringAnErasure(t *testing.T)
 		s.c.setIsolated(false)
 		s.waitForCatchUp(s.c)
 		s.assertTrue(s.counts[copiedSnapshotLog] == 0, "snapshot count = %d, expected 0", s.counts[copiedSnapshotLog])
+	})
+}
+
+// The follower has room for the retained records, but gets no entries out of order.
+func TestCatchUpEndsOnAFollowerThatIsNearlyLowOnSpace(t *testing.T) {
+	c := mostlyUsedDisks
+	c.retentionAge = 4 * time.Second
+	runLimitedDiskScript(t, c.limitedDisks, func(s *script) {
+		c.startLoad(s)
+		s.restartAfterOutage(c.outageDuration)
+		s.repeat(50*time.Millisecond, func() { s.c.disk.setFreeBytes(max(s.c.disk.memory.GetUsedBytes()/4, 28<<20)) })
+		s.advance(26 * time.Second)
+		space, isReady := s.c.process.store.GetSpace(), s.c.process.engine.GetReport().Ready
+		s.assertTrue(space.IsNearlyLow && space.Level == storage.SpaceAvailable, "space = %+v, expected it to be nearly low", space)
+		knownissue.ExpectFailure(t, "catch-up-loses-its-progress", !isReady, "ready after 26 s = %t, expected true", isReady)
 	})
 }
