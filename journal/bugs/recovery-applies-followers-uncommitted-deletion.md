@@ -26,5 +26,8 @@ all of them were killed within 2 s of the later tenant's creation, so three had 
 - A log confirms an unapplied creation only if the survivor has a command of that term, and the creation is not from a later one. One leader has then allocated both IDs.
 - Never trusting a log would rename every committed tenant that the survivor has not applied. Saving the metadata before a log's creation would delay first appends, and would not cover a follower.
 
-That costs a command of a few bytes in a group's first creation after each metadata election. At format version 4 the ID can still be reused, as in 2c5a5ba7.
+That costs a command of a few bytes in a group's first creation after each metadata election.
 Test: `TestLogOfAnotherTenantDoesNotConfirmAnUncommittedCreation`.
+
+**Below format version 5** a log has no such term, and at first still confirmed the creation. It now confirms none. So in a recovery during the upgrade, a committed tenant that the survivor has not applied
+gets a new ID, and its log returns as `recovered-ID`. Test: `TestLogWithoutACreationTermConfirmsNoUnappliedCreation`.

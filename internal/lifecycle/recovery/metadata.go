@@ -73,13 +73,13 @@ func findUnconfirmedAllocation(committed *metadata.State, commands []unappliedCo
 	if len(commands) == 0 { // A copy takes time in proportion to the tenants.
 		return -1
 	}
-	// A log from the metadata of another term can belong to that other tenant.
+	// A log from the metadata of another or an unknown term can belong to that other tenant.
 	hasTerm := slices.ContainsFunc(commands, func(unapplied unappliedCommand) bool { return unapplied.position.Term == creations.Term })
 	trial := copyMetadata(committed)
 	return slices.IndexFunc(commands, func(unapplied unappliedCommand) bool {
 		command, nextID := unapplied.decodeCommand(), trial.GetNextID()
 		_ = trial.Apply(unapplied.position.Index, command)
-		isInUse := nextID <= creations.MaxLogID && (creations.Term == 0 || hasTerm && unapplied.position.Term <= creations.Term)
+		isInUse := nextID <= creations.MaxLogID && hasTerm && unapplied.position.Term <= creations.Term
 		return !isInUse && trial.GetNextID() > nextID && command.GetFinishRestore() == nil && command.GetFinishRecovery() == nil
 	})
 }
