@@ -986,3 +986,16 @@ A copy that compares with each stream's last record passed in three of three run
 
 With pauses of up to 600 ms, `TestRecoveryWithTheCurrentKeyFileKeepsARetirement` failed in one of ten runs: `key retire` was committed, a node had not confirmed it, and the command rightly exited with 3.
 `checkCommand` now repeats such a command, as its message advises, for up to a minute and only where success is expected. A node that never confirms still fails the test. No second model has checked this.
+
+## The scripts at seeds 31 to 34
+
+Each of these failed by its setup or by the model. No assertion has changed, and no second model has checked them.
+
+| Script | Cause | Change |
+|---|---|---|
+| Four scripts of `runReassignmentScript` | The node restarted before its first checkpoint, so it assigned its groups anew and had none to move | The setup waits for a checkpoint |
+| `TestErasuresFollowALifecycleRuleAcrossLeaderChanges` | A disk pauses for ten times the duration of an erasure, which was up to 51 s. The last wait had 20 s | That wait has 2 minutes. The limit on the bucket's erasure is unchanged |
+| `TestNodeBelowTheMinimumFormatVersionChangesNoMetadata` | A checkpoint saved the version that the script had planted | The metadata is saved first |
+| `TestStatusReportsARedirectionWithoutASeal` | The leader changed during the 3.5 s | It needs one leader for that time |
+| `TestPartHasTheDateOfItsKeyHorizon` | A segment got the change instead of a pack | It checks the date in either |
+| `TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords` | The periodic audit ran between a new epoch and its first segment, when a restore is documented to fail | The audit accepts a refusal in that state, and nothing else |

@@ -26,9 +26,12 @@ func TestPartHasTheDateOfItsKeyHorizon(t *testing.T) {
 		expected := *s.getAppliedLog()
 		s.assertTrue(previous.KeyHorizonDate != 0 && expected.KeyHorizon > previous.KeyHorizon, "the keys have not expired twice")
 		s.bucket.isDown = false
-		s.waitFor("a pack with the key horizon", func() bool {
-			return slices.ContainsFunc(s.openBucketView().packed[s.tenant.id], func(part archive.Part) bool {
-				if part.DecodeLog().KeyHorizon != expected.KeyHorizon {
+		s.waitFor("a part with the key horizon", func() bool {
+			v := s.openBucketView()
+			head, err := v.archive.FindHead(s.metadata.GetTenant(s.tenant.id))
+			mustSucceed(err)
+			return slices.ContainsFunc(append(v.packed[s.tenant.id], head), func(part archive.Part) bool {
+				if part.Part == nil || part.DecodeLog().KeyHorizon != expected.KeyHorizon {
 					return false
 				}
 				actual := part.DecodeLog().KeyHorizonDate

@@ -102,7 +102,13 @@ func TestErasuresFollowALifecycleRuleAcrossLeaderChanges(t *testing.T) {
 			})
 		}
 		s.bucket.lossChance = 0
-		s.waitFor("the erasure of the disks", func() bool { return !s.metadata.IsErasurePending(tenants[1].id) })
+		// A disk pauses for ten times the duration of the first tenant's erasure.
+		s.waitUntil(checkScript, 2*time.Minute, func() string {
+			if s.metadata.IsErasurePending(tenants[1].id) {
+				return "the disks have not erased the second tenant"
+			}
+			return ""
+		})
 		s.assertTrue(slices.ContainsFunc(s.bucket.ListVersions(), func(version objectstore.MemoryVersion) bool {
 			return !version.IsCurrent && strings.Contains(version.Name, "/packs/")
 		}), "the bucket has no old pack of the remaining tenant")

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -138,6 +139,23 @@ func (t *tenant) hashKey(k *key) keyindex.Hash {
 	return keyindex.NewHasher(hashSecret).MakeKey(t.id, k.name).Hash
 }
 
+// isRefusedUntilFirstSegment reports whether an epoch has discarded the objects of t, no replica has recorded the segment
+// that replaces them, and a restore fails.
+func (v *bucketView) isRefusedUntilFirstSegment(t *tenant, logs []*groupstate.Log) bool {
+	record := v.metadata.GetTenant(t.id)
+	hasSegment := func(log *groupstate.Log) bool { return log.GetArchive().Head.LogEpoch == metadata.GetLogEpoch(record) }
+	if !slices.ContainsFunc(record.Epochs, (*metadatapb.LogEpoch).GetNeedsSegment) || slices.ContainsFunc(logs, hasSegment) {
+		return false
+	}
+	history, err := v.archive.FindHistory(record, v.packed[t.id])
+	if err != nil {
+		return errors.Is(err, archive.ErrGap)
+	}
+	endOffset, err := history.FindUnreplacedEnd(v.packed[t.id])
+	v.requireReadable(err)
+	return history.Log.EndOffset < endOffset
+}
+
 // auditArchive verifies that the bucket has all that any replica takes it to have.
 func (s *simulation) auditArchive() {
 	if s.metadata.GetArchiveID() == "" {
@@ -156,6 +174,9 @@ func (s *simulation) auditArchive() {
 		}
 		if t.hasLostObjects {
 			v.auditIncompleteArchive(t)
+			continue
+		}
+		if v.isRefusedUntilFirstSegment(t, logs) {
 			continue
 		}
 		restored, _ := v.restoreTenant(t)

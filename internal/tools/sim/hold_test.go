@@ -64,6 +64,7 @@ func TestHoldIsNotConfirmedWhileTheLeaderLacksIt(t *testing.T) {
 
 func TestNodeBelowTheMinimumFormatVersionChangesNoMetadata(t *testing.T) {
 	runScript(t, func(s *script) {
+		s.advance(3 * time.Second) // A checkpoint of unsaved metadata would keep the planted version.
 		s.c.setFormatVersion(metadata.FormatVersion2)
 		s.updateTenantAt(s.c, &fairlogv1.UpdateTenantRequest{Hold: new(true)}).expectReason(fairlogv1.Reason_UNAVAILABLE)
 		s.advance(time.Second)

@@ -40,6 +40,9 @@ func runReassignmentScript(t *testing.T, sizes settings, shardCount int, body fu
 			s.store(s.newWrite(s.tenant, 10, 50_000))
 		}
 		s.waitForRest()
+		s.waitFor("a checkpoint with the shard of each group", func() bool { // Without one, a restart assigns the groups again.
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.store.GetCheckpointCount() == 0 })
+		})
 		s.c = s.machines[len(s.machines)-1]
 		body(s)
 	})

@@ -229,8 +229,11 @@ func TestStatusReportsARedirectionWithoutASeal(t *testing.T) {
 		for _, m := range s.listMemberMachines(metadata.GroupID) { // No reversal is committed.
 			s.dropGroupMessages(m, metadata.GroupID)
 		}
-		s.advance(3500 * time.Millisecond)
-		source := s.waitForLeader()
+		var source *machine
+		for source != s.waitForLeader() { // Each leader measures the time anew.
+			source = s.waitForLeader()
+			s.advance(3500 * time.Millisecond)
+		}
 		s.assertTrue(source.findLog(scriptGroupID, s.getRecord(s.tenant).LogId).Phase == groupstate.Active, "the source is sealed")
 		s.expectProblem(source, "move_stalled", "last round")
 	})
