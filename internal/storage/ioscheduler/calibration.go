@@ -147,6 +147,9 @@ func (s *Scheduler) finishMeasurement(m *measurement, limit float64) {
 	if c := &s.capacity; isLowered && c.getLimits()[index] > 0 {
 		c.earlier[index], c.speedExponents[index] = max(c.earlier[index], cmp.Or(c.measured[index], c.declared[index])), loweredSpeedExponent
 	}
+	if index == operationResource && isLowered {
+		s.capacity.hasConfirmedOperations = false
+	}
 	s.capacity.measured[index], s.capacity.usedTimes[index] = limit, 0
 	s.budget.setLimits(s.capacity.getLimits())
 	if index+1 < resourceCount && (m.isFirst || !isLowered) {

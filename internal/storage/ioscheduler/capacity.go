@@ -31,6 +31,8 @@ type capacity struct {
 	usedTimes     [resourceCount]time.Duration
 	flushes       stallSeries
 	stallingUntil time.Duration // Shortly after the last evenly spaced stalls.
+	// hasConfirmedOperations is set once flushes have stalled at the measured limit of operations, so that it is not too low.
+	hasConfirmedOperations bool
 	// total is all I/O so far but the urgent reads, which may have a limit of their own. A running flush counts half,
 	// because a stalled one can hold much of a refill.
 	total load
@@ -79,6 +81,13 @@ func (c *capacity) isAtLimit(index int, delivered rates) bool {
 	return limit > 0 && delivered[index] >= (1-tolerance)*limit
 }
 
+// confirmsOperations reports whether only the measured limit of operations explains stalls at the delivered rates.
+// A filesystem can need no more operations for a flush on new blocks than for any other, so those rates can exceed the limit.
+func (c *capacity) confirmsOperations(delivered rates) bool {
+	return c.isAtLimit(operationResource, delivered) && !c.isAtLimit(byteResource, delivered) &&
+		delivered[operationResource] <= c.getProbedLimit(operationResource)*newBlockFlushOperationCount/flushOperationCount
+}
+
 // updateCapacity accounts for a flush that ended elapsed after the previous one. Periodic stalls at a known limit end
 // the growth of the budget. Below every known limit, they start a calibration.
 func (s *Scheduler) updateCapacity(now, elapsed, flushTime time.Duration) {
@@ -95,6 +104,7 @@ func (s *Scheduler) updateCapacity(now, elapsed, flushTime time.Duration) {
 		c.stallingUntil = now + averagingTime
 		// Large flushes make the rates of a short series vary. Beyond the budget, a lower limit would slow nothing more.
 		delivered, isExplained := c.flushes.getRates(), s.budget.weigh(s.budget.getUsage()) > 1
+		c.hasConfirmedOperations = c.hasConfirmedOperations || c.confirmsOperations(delivered)
 		for index, measured := range c.measured {
 			if !c.isAtLimit(index, delivered) {
 				continue

@@ -2,6 +2,7 @@ package ioscheduler
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -308,5 +309,39 @@ func TestDiskIsBusyWhileFloodsUseItsBudget(t *testing.T) {
 				t.Fatalf("IsBusy = %t, expected %t", !hasFloods, hasFloods)
 			}
 		}
+	})
+}
+
+func TestMeasuredLimitOfFewOperationsServesPaymentsAndJobsLikeADeclaredOne(t *testing.T) {
+	for _, operationRate := range []float64{600, 1000, 1400} {
+		v := volume{
+			byteRate: 125e6, operationRate: operationRate, refillInterval: 100 * time.Millisecond,
+			syncTime: 500 * time.Microsecond, hasNewBlocks: true, paymentRate: 6e6,
+		}
+		t.Run(fmt.Sprint(operationRate), func(t *testing.T) {
+			runModel := func(limits Limits) (alone, besideJobs result) {
+				m := newCalibratedModel(v, limits)
+				alone = m.measure(0, time.Minute)
+				m.keepBusy(CatchUp, GetSequentialCost(OperationBytes))
+				return alone, m.measure(0, time.Minute)
+			}
+			declaredAlone, declaredBesideJobs := runModel(v.getLimits())
+			alone, besideJobs := runModel(Limits{})
+			alone.checkP99(t, declaredAlone.paymentP99*5/4)
+			besideJobs.checkP99(t, 20*time.Millisecond)
+			checkAtLeast(t, "rate of jobs", besideJobs.jobRates[CatchUp].bytes, 0.8*declaredBesideJobs.jobRates[CatchUp].bytes)
+		})
+	}
+}
+
+func TestStallsFarAboveTheMeasuredOperationsDoNotConfirmThem(t *testing.T) {
+	forEachBucket(t, func(t *testing.T, v volume) {
+		m := newCalibratedModel(v, Limits{})
+		m.scheduler.capacity.measured[operationResource] = 100
+		for range 10 {
+			m.stalledUntil = m.Now() + 20*time.Millisecond
+			m.Advance(100 * time.Millisecond)
+		}
+		m.measure(0, 5*time.Second).checkP99(t, 6*time.Millisecond)
 	})
 }

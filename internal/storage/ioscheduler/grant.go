@@ -36,6 +36,9 @@ func (s *Scheduler) StartFlush(sizeBytes int, hasNewBlocks bool) time.Duration {
 	}
 	s.capacity.recordCost(Cost{sizeBytes / 2, operationCount + sizeBytes/OperationBytes})
 	interval := s.budget.chargeFlush(s.loop.Now(), sizeBytes, float64(operationCount))
+	if s.capacity.hasConfirmedOperations {
+		return interval
+	}
 	var declaredInterval time.Duration
 	if declared := s.capacity.declared[operationResource]; declared > 0 {
 		declaredInterval = time.Duration(float64(interval) * s.capacity.getLimits()[operationResource] / declared)
