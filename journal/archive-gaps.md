@@ -60,5 +60,4 @@ A reader suspected that evictions, which resume after a repair although no opera
 
 - A loss between a confirmation and the commit of its eviction, a few milliseconds, still costs the records.
 - A confirmation reads no block, so damage within a segment after its upload goes unnoticed.
-- A new leader looks only for each log's last part in a pack, and not for those of moved tenants. A restore notices any other lost pack, which the next segment replaces within an hour.
 - A search uses neither a failed upload with the missing segment's sequence number, nor a segment that an earlier repair has superseded.

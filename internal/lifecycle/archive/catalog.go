@@ -48,9 +48,9 @@ func Create(bucket objectstore.Bucket, id string) error {
 	return err
 }
 
-// CheckCreated returns nil if the bucket answers and has the archive.
+// CheckCreated returns nil if the bucket answers and has the archive's marker, with any content.
 func (a *Archive) CheckCreated() error {
-	_, err := a.ReadManifest(markerName)
+	_, err := a.bucket.GetSuffix(a.root+markerName, 1)
 	return err
 }
 

@@ -36,6 +36,9 @@ type chainState struct {
 	// repair is valid while the log's head and local start are those of repaired.
 	repair   *archive.Repair
 	repaired groupstate.Archive
+
+	arePacksChecked bool  // See listUncheckedPacks.
+	flushedAt       int64 // As packCollector.flushedAt, for this log.
 }
 
 // suspectSegments makes an audit due. sequences may be nil.

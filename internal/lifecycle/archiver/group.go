@@ -259,7 +259,7 @@ func (g *Group) isSegmentDue(t *tracker, elapsed int64) bool {
 	if s.fillsSegment(t) || s.hasSegmentBytes(t) && g.isUploadDue(t, elapsed) || g.needsNewHead(t) || s.needsFirstSegment(t) {
 		return true
 	}
-	isFlushed := t.coveredAt[kindSegment] < g.packs.flushedAt
+	isFlushed := t.coveredAt[kindSegment] < max(g.packs.flushedAt, t.chain.flushedAt)
 	maxDelay := maxSegmentDelayIntervals * s.config.Interval
 	if g.term.GetSpaceLevel() != storage.SpaceAvailable { // A few live appends keep a whole file, and a copy needs space.
 		maxDelay = collectionIntervals * s.config.Interval

@@ -49,7 +49,7 @@ func (g *Group) collectPacks(now time.Duration) {
 		}
 	}
 	period := collectionIntervals * s.config.Interval
-	if !c.mayExist { // An earlier leader's upload can still arrive.
+	if !c.mayExist && len(g.listUncheckedPacks()) == 0 { // An earlier leader's upload can still arrive.
 		period = maxSegmentDelayIntervals * s.config.Interval
 	}
 	if c.isRunning || c.listedAt != 0 && now < c.listedAt+period {
@@ -60,8 +60,8 @@ func (g *Group) collectPacks(now time.Duration) {
 	pass.isRedacting = now >= c.nextRedactionAt
 	pass.expectedNames, c.committedNames = slices.AppendSeq(c.committedNames, maps.Keys(c.keepers)), nil
 	s.runJob(pass.deletePacks, func(err error) {
-		if pass.isComplete && pass.hasLostPack() && !g.hasEnded {
-			g.suspectRollback()
+		if pass.isComplete && !g.hasEnded {
+			g.replaceMissingParts(pass)
 		}
 		if pass.isRedacting && pass.isComplete {
 			c.nextRedactionAt = now + maxSegmentDelayIntervals*s.config.Interval
@@ -83,7 +83,7 @@ func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
 		archive: s.archive.WithRetries(archive.ScanAttemptCount), metadata: s.config.Metadata,
 		local: map[uint64]groupstate.Progress{}, moved: map[uint64]groupstate.Progress{},
 		isDeleted: map[uint64]bool{}, keepers: map[string]archive.Part{}, tenantIDs: map[uint64]bool{},
-		expectedParts: map[uint64]groupstate.Progress{},
+		expectedParts: g.listUncheckedPacks(),
 		committed:     c.committed, groupID: g.id, termNumber: g.termNumber, nonce: s.config.Random.Uint64(),
 	}
 	if !readsAllPacks {
@@ -91,13 +91,8 @@ func (g *Group) newCollectionPass(readsAllPacks bool) *collectionPass {
 		maps.Copy(pass.tenantIDs, c.tenantIDs)
 	}
 	for _, log := range g.state.Logs {
-		if log.Phase != groupstate.Active || s.lacksLocation(log) {
-			continue
-		}
-		state := log.GetArchive()
-		pass.local[log.TenantID] = state.Chained
-		if c.keepers == nil && !state.Chained.Includes(state.Uploaded) && !archive.HasMoved(s.config.Metadata.GetTenant(log.TenantID)) {
-			pass.expectedParts[log.TenantID] = state.Uploaded
+		if log.Phase == groupstate.Active && !s.lacksLocation(log) {
+			pass.local[log.TenantID] = log.GetArchive().Chained
 		}
 	}
 	for name, foundAt := range c.damagedAt {
@@ -150,18 +145,14 @@ type collectionPass struct {
 	obsoleteDamagedNames, damagedNames []string
 	isRedacting, hasCopied, isComplete bool
 
-	// The pass removes what it finds from these: the packs that the term knows of, or in its first pass, by tenant ID,
-	// the progress of the last part that no segment has replaced.
+	// expectedNames has the packs that the term knows of. The pass removes those that it finds.
 	expectedNames []string
-	expectedParts map[uint64]groupstate.Progress
+	expectedParts map[uint64]*packedRange // By tenant ID.
 
 	// The name of the next copy of a pack:
 	groupID           uint32
 	termNumber, nonce uint64
 }
-
-// hasLostPack follows a complete pass.
-func (p *collectionPass) hasLostPack() bool { return len(p.expectedNames)+len(p.expectedParts) > 0 }
 
 // deletePacks continues after a damaged object, and then returns that error.
 func (p *collectionPass) deletePacks() error {
@@ -206,8 +197,8 @@ func (p *collectionPass) findKeeper(name string) (archive.Part, error) {
 	}
 	for _, part := range parts {
 		p.tenantIDs[part.TenantId] = true
-		if expected, isExpected := p.expectedParts[part.TenantId]; isExpected && part.EndOffset == expected.End.Offset && part.DecodeLog().LastTime >= expected.KeyTime {
-			delete(p.expectedParts, part.TenantId)
+		if expected := p.expectedParts[part.TenantId]; expected != nil {
+			expected.addPart(part)
 		}
 	}
 	var kept []archive.Part
