@@ -80,6 +80,26 @@ func TestRestoreThatSkipsGapsStartsAboveAMissingPack(t *testing.T) {
 	target.checkStdout("read payments", "second\n")
 }
 
+func TestRestoreRefusesATenantThatLacksTheKeysOfAReturnedPack(t *testing.T) {
+	t.Parallel()
+	source, address := startSourceWithOneRecord(t)
+	paths, _ := filepath.Glob(strings.TrimPrefix(address, "file://") + "/*/packs/1/*")
+	source.checkCommand("append payments", "second\n", 0, "")
+	source.checkCommand("trim payments 1 --yes", "", 0, "")
+	source.waitForUploads()
+	source.applyToNodes(source.Kill, 1)
+	lostDirectory := t.TempDir()
+	for _, path := range paths {
+		source.requireNoError(os.Rename(path, filepath.Join(lostDirectory, filepath.Base(path))))
+	}
+	target := startRestoreTarget(t)
+	target.checkCommand("restore --skip-gaps --archive-url "+address, "", 0, "")
+	for _, path := range paths {
+		source.requireNoError(os.Rename(filepath.Join(lostDirectory, filepath.Base(path)), path))
+	}
+	target.checkCommand("restore --archive-url "+address, "", exitFailure, "was restored with --skip-gaps")
+}
+
 func TestRestoreThatSkipsGapsContinuesEachStreamAtItsHighestVersion(t *testing.T) {
 	t.Parallel()
 	source, address := startSourceWithOneRecord(t)

@@ -123,6 +123,8 @@ func (s *State) repeatRestore(tenant, archived *metadatapb.Tenant) *fairlogv1.Fa
 	case !slices.EqualFunc(settings.Epochs, archived.Epochs, func(a, b *metadatapb.LogEpoch) bool { return a.Id == b.Id }):
 		return refuse("has the history of log epoch %d, and the request that of epoch %d, because of a recovery or --before-recovery",
 			GetLogEpoch(settings), GetLogEpoch(archived))
+	case tenant.Origin.SkipsObjects && !archived.Origin.SkipsObjects && log.GetStartOffset() <= archivedLog.GetStartOffset():
+		return refuse("was restored with --skip-gaps, and lacks objects that the archive has")
 	case IsRestoring(tenant):
 		return s.updateRestoredSettings(tenant, settings, archived)
 	case archivedLog != nil && IsRestoreEndInferred(tenant) && (log.EndOffset != archivedLog.EndOffset || log.LastTime != archivedLog.LastTime):
@@ -173,6 +175,7 @@ func (s *State) updateRestoredSettings(tenant, previous, archived *metadatapb.Te
 	current := s.tenantsByID[tenant.Id]
 	updated := proto.CloneOf(current)
 	updated.Origin.Settings, updated.Origin.LimitRate = selectSettings(archived), archived.LimitRate
+	updated.Origin.SkipsObjects = archived.Origin.SkipsObjects
 	updated.AmbiguousEndOffset = max(current.AmbiguousEndOffset, archived.AmbiguousEndOffset)
 	s.replaceTenant(current, updated)
 	s.suspendRestoredRetention()

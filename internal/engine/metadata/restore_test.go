@@ -142,6 +142,21 @@ func TestRepeatedRestoreRefusesAnotherState(t *testing.T) {
 	}
 }
 
+func TestRestoreThatHasSkippedObjectsIsNeverCompleted(t *testing.T) {
+	s, skipping := newTestState(t, 3, 2), newArchivedTenant()
+	skipping.Origin.SkipsObjects = true
+	expectRefusal := func(stage string) {
+		if actual := s.Apply(s.GetVersion()+1, newStartRestore(newArchivedTenant(), 1)); !strings.Contains(actual.GetMessage(), "--skip-gaps") {
+			t.Errorf("failure of a complete restore after the %s one = %v, expected it to name --skip-gaps", stage, actual)
+		}
+	}
+	applyAndReload(t, s, newStartRestore(newArchivedTenant(), 1), newStartRestore(skipping, 1))
+	expectRefusal("interrupted")
+	finishTestRestore(t, s)
+	expectRefusal("finished")
+	applyAndReload(t, s, newStartRestore(skipping, 1))
+}
+
 func TestResumedRestoreTakesNewSettingsButNoOtherHistory(t *testing.T) {
 	s := newTestState(t, 3, 2)
 	archived := newArchivedTenant()

@@ -177,7 +177,8 @@ func (s *Source) encodeEntry(state archivedState) ([]byte, error) {
 	entry, log := state.entry.CloneVT(), &state.history.Log
 	entry.Origin = &metadatapb.Origin{
 		ArchiveId: s.ID, TenantId: entry.Id, HashSecret: state.catalog.HashSecret, HashTenantId: entry.Id,
-		Log: &metadatapb.LogState{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LastTime: log.LastTime},
+		Log:          &metadatapb.LogState{StartOffset: log.Start.Offset, EndOffset: log.EndOffset, LastTime: log.LastTime},
+		SkipsObjects: state.history.Loss != nil,
 	}
 	for _, epoch := range entry.Epochs { // It is valid only in the archived cluster, where a move can set it.
 		epoch.MetadataVersion = 0

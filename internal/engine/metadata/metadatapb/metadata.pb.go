@@ -3913,7 +3913,9 @@ type Origin struct {
 	// From format version 3: the archived settings and epochs that the tenant was restored with.
 	Settings *Tenant `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	// In a StartRestore, the archived log. After FinishRestore, the restored one.
-	Log           *LogState `protobuf:"bytes,9,opt,name=log,proto3" json:"log,omitempty"`
+	Log *LogState `protobuf:"bytes,9,opt,name=log,proto3" json:"log,omitempty"`
+	// A run of the restore has skipped missing objects, whose keys the log can lack. Needs format version 5.
+	SkipsObjects  bool `protobuf:"varint,10,opt,name=skips_objects,json=skipsObjects,proto3" json:"skips_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4009,6 +4011,13 @@ func (x *Origin) GetLog() *LogState {
 		return x.Log
 	}
 	return nil
+}
+
+func (x *Origin) GetSkipsObjects() bool {
+	if x != nil {
+		return x.SkipsObjects
+	}
+	return false
 }
 
 // LogState identifies one state of a log's history.
@@ -5307,7 +5316,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x15UpdateArchiveLocation\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
-	"\fhas_handover\x18\x03 \x01(\bR\vhasHandover\"\xc9\x02\n" +
+	"\fhas_handover\x18\x03 \x01(\bR\vhasHandover\"\xee\x02\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\tR\tarchiveId\x12\x1b\n" +
@@ -5320,7 +5329,9 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"limit_rate\x18\x06 \x01(\x04R\tlimitRate\x12\x1b\n" +
 	"\tlog_epoch\x18\a \x01(\x04R\blogEpoch\x124\n" +
 	"\bsettings\x18\b \x01(\v2\x18.fairlog.metadata.TenantR\bsettings\x12,\n" +
-	"\x03log\x18\t \x01(\v2\x1a.fairlog.metadata.LogStateR\x03log\"i\n" +
+	"\x03log\x18\t \x01(\v2\x1a.fairlog.metadata.LogStateR\x03log\x12#\n" +
+	"\rskips_objects\x18\n" +
+	" \x01(\bR\fskipsObjects\"i\n" +
 	"\bLogState\x12!\n" +
 	"\fstart_offset\x18\x01 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
