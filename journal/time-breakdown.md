@@ -318,6 +318,6 @@ The final build has not run these faults on noisy machines, nor an earlier one o
 1. **Packets in the tunnel.** The two round trips are 84% of a typical payment. With a client for each tenant, a leader handles 80,000 to 95,000 packets a second, and a ping's median rises from 2 to between 4 and 9 ms.
    The program of the limit batches, and has no tail or TLS. With batching clients and no slow zone, the typical payment is 7.4 ms.
 2. **Stalls of the one fast link.** The slowest 1% spend about 100 ms in replication, while a ping's p99 is 9 to 12 ms beside floods, and 19 to 36 with TLS. The same episodes exist without floods, but less often.
-   Whether they are retransmissions, the kernel's congestion control or a queue of the floods was not traced.
+   A plain TCP connection [stalls alike](link-stalls.md) between some of these machines.
 3. **Machines with steal time.** From about 15% on both fast nodes of a triple, it stores less than it is offered, and its busiest payers are refused.
 4. **Urgent catch-ups on such machines** ran at 15 to 25 MB/s. [The fix for snapshots](bugs/snapshot-waits-for-round-trips.md) has not run on them.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -16,6 +15,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/node"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/engine/rollback"
+	"github.com/hollowmere/fairlog/internal/platform/congestion"
 	"github.com/hollowmere/fairlog/internal/platform/eventloop"
 	"github.com/hollowmere/fairlog/internal/server"
 	"github.com/hollowmere/fairlog/internal/server/certs"
@@ -206,7 +206,7 @@ func retryWhileLocked(open func() error) error {
 }
 
 func (d *daemon) openTransport() error {
-	listener, err := net.Listen("tcp", d.config.PeerAddress)
+	listener, err := congestion.ListenWithoutBBR(d.config.PeerAddress)
 	if err != nil {
 		return fmt.Errorf("--peer-address: %w", err)
 	}
@@ -233,11 +233,11 @@ func (d *daemon) getZoneDelay(nodeID uint32) time.Duration {
 }
 
 func (d *daemon) startServer() error {
-	grpcListener, err := net.Listen("tcp", d.config.GRPCAddress)
+	grpcListener, err := congestion.ListenWithoutBBR(d.config.GRPCAddress)
 	if err != nil {
 		return fmt.Errorf("--grpc-address: %w", err)
 	}
-	httpListener, err := net.Listen("tcp", d.config.HTTPAddress)
+	httpListener, err := congestion.ListenWithoutBBR(d.config.HTTPAddress)
 	if err != nil {
 		return fmt.Errorf("--http-address: %w", err)
 	}

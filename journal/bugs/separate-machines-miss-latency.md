@@ -6,7 +6,7 @@
 |---|---|---|
 | Floods, where the links are the limit | The median payment takes 34 to 90 ms, against 19 to 38 without them | The windows follow a baseline that the floods raise |
 | The same, after a stall of the one fast path | The busiest payers wait for seconds in the SDK, and are refused while floods are served | Admission holds payers for the floods' queue, and one leader's window can starve |
-| A slow zone | A p99 of about 190 ms, also with `--admission none` | The link between the two fast nodes stalls for 3% of the time |
+| A slow zone | A p99 of about 190 ms, also with `--admission none` | The link between the two fast nodes [stalls](../link-stalls.md) for 3% of the time, also for a plain TCP connection |
 | A second node of a triple has 40% steal time or more | Seconds, with refusals and lost leaderships. One such triple in 16 sets the p99 of 48 nodes | The group stores less than it is offered. A leader with a [limited link](../link-priority.md#not-solved) sends to both followers |
 | 2,700 clients, on generators with up to 47% steal time | The busiest payers wait for seconds in the SDK | Not traced |
 

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/platform/congestion"
 )
 
 const (
@@ -123,7 +125,7 @@ func (d *Dialer) DialAddress(ctx context.Context, address string, connectTimeout
 			target := net.JoinHostPort(ipAddresses[startedCount], port)
 			startedCount, fallback = startedCount+1, time.After(fallbackDelay)
 			go func() {
-				socket, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", target)
+				socket, err := (&net.Dialer{Timeout: connectTimeout, Control: congestion.ReplaceBBR}).DialContext(ctx, "tcp", target)
 				select {
 				case results <- result{socket, err}:
 				case <-hasReturned:
