@@ -42,17 +42,17 @@ func TestDialedAndAcceptedSocketsKeepAnyDefaultButBBR(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	dialed, err := dialer.Default.DialAddress(t.Context(), listener.Addr().String(), time.Minute)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer dialed.Close()
+	defer func() { _ = dialed.Close() }()
 	accepted, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer accepted.Close()
+	defer func() { _ = accepted.Close() }()
 	for name, socket := range map[string]net.Conn{"dialed": dialed, "accepted": accepted} {
 		if actual := getAlgorithm(t, socket); actual != expected {
 			t.Errorf("algorithm of the %s socket = %q, expected %q", name, actual, expected)
