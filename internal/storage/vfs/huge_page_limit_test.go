@@ -25,4 +25,9 @@ func TestHugePageLowersTheRuntimeLimitUntilItIsUnmapped(t *testing.T) {
 	waitForLimit(runtimeBytes - hugePageBytes)
 	runtime.KeepAlive(page)
 	waitForLimit(runtimeBytes)
+
+	page = AllocateHugePage()
+	if page.Free(); debug.SetMemoryLimit(-1) != runtimeBytes {
+		t.Fatalf("the runtime's memory limit after Free = %d, expected %d", debug.SetMemoryLimit(-1), runtimeBytes)
+	}
 }

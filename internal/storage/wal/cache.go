@@ -209,9 +209,34 @@ func (c *cache) scheduleTrim() {
 	c.hasTrimTimer, c.unusedCount, c.keptCount = true, len(c.pool), 1
 	c.loop.After(poolTrimInterval, func() {
 		c.hasTrimTimer = false
-		c.pool = slices.Delete(c.pool, 0, max(c.unusedCount-c.keptCount, 0))
+		c.trimPool(max(c.unusedCount-c.keptCount, 0))
 		c.scheduleTrim()
 	})
+}
+
+// trimPool releases up to count of the oldest pooled buffers. Those of a huge page stay until the pool has all of them,
+// because only a whole page can be freed.
+func (c *cache) trimPool(count int) {
+	if !c.usesHugePages() {
+		c.pool = slices.Delete(c.pool, 0, count)
+		return
+	}
+	pooledCounts, freedPages := map[*vfs.HugePage]int{}, map[*vfs.HugePage]bool{}
+	for _, memory := range c.pool {
+		pooledCounts[memory.page]++
+		if partCount := len(memory.page.Data) / maxBufferBytes; pooledCounts[memory.page] == partCount && count >= partCount {
+			freedPages[memory.page], count = true, count-partCount
+		}
+	}
+	if len(freedPages) == 0 {
+		return
+	}
+	c.pool = slices.DeleteFunc(c.pool, func(memory bufferMemory) bool { return freedPages[memory.page] })
+	c.loop.Go(func() {
+		for page := range freedPages {
+			page.Free()
+		}
+	}, func() {})
 }
 
 // SetCacheLimit sets the size up to which KeepCache and PinCache keep synced records in memory. The highest of all
