@@ -42,6 +42,11 @@ func (b *Builder) Reserve(sizeBytes int) (scratch []byte) {
 	return b.allocateBuffer(min(sizeBytes, BlockBytes))
 }
 
+// ComputeBuilderBytes returns the memory that Reserve allocates for sizeBytes.
+func ComputeBuilderBytes(sizeBytes int) int {
+	return bufferpool.ComputeCapacity(sizeBytes+suffixBytes) + 2*bufferpool.ComputeCapacity(min(sizeBytes, BlockBytes))
+}
+
 // Grow lets the object reach sizeBytes of incompressible content without another allocation.
 func (b *Builder) Grow(sizeBytes int) {
 	if capacity := sizeBytes + suffixBytes; cap(b.data) < capacity {

@@ -72,14 +72,21 @@ func (g *Group) redactChain(t *tracker, chain archive.Chain, chained groupstate.
 		done()
 		return
 	}
-	s.uploads.runningCount++
-	s.uploads.reservedBytes += s.getObjectBytes()
-	s.runPutJob(g, []uint64{chain.TenantID}, func() error { return chain.RedactExpired(chained, previous) }, func(err error) {
-		s.uploads.runningCount--
-		if s.uploads.reservedBytes -= s.getObjectBytes(); err == nil {
-			t.expired = chained
-		}
+	finishRedaction := func() {
+		s.releaseUpload(kindSegment, s.getObjectBytes())
 		done()
 		s.startUploads()
+	}
+	s.reserveUpload(kindSegment, s.getObjectBytes(), func() {
+		if !g.isArchivable(t) { // It has waited for memory.
+			finishRedaction()
+			return
+		}
+		s.runPutJob(g, []uint64{chain.TenantID}, func() error { return chain.RedactExpired(chained, previous) }, func(err error) {
+			if err == nil {
+				t.expired = chained
+			}
+			finishRedaction()
+		})
 	})
 }

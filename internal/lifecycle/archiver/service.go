@@ -133,6 +133,8 @@ type Service struct {
 	lastError         error
 
 	largeAppendBudget, largeDownloadBudget, largeVerificationBudget *memorybudget.Budget // Of all shards.
+	// uploadBudgets has the builders of all shards, each of which admits one upload above its part. A pack waits for no segment.
+	uploadBudgets [kindCount]*memorybudget.Budget
 
 	errorCount, uploadedBytes, uploadedObjectCount, downloadedBytes uint64
 }
@@ -143,7 +145,11 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, shardLink: shardLink{uploadDivisor: 1, readDivisor: 1}}
 	s.largeAppendBudget, s.largeDownloadBudget = memorybudget.New(config.MemoryBytes*3/2), memorybudget.New(config.MemoryBytes)
 	s.largeVerificationBudget, s.reads.jobEndedAt = memorybudget.New(config.MemoryBytes), new(atomic.Int64)
+	for kind := range s.uploadBudgets {
+		s.uploadBudgets[kind] = memorybudget.New(config.MemoryBytes)
+	}
 	if config.First != nil {
+		s.uploadBudgets = config.First.uploadBudgets
 		s.largeAppendBudget, s.largeDownloadBudget = config.First.largeAppendBudget, config.First.largeDownloadBudget
 		s.largeVerificationBudget, s.reads.jobEndedAt = config.First.largeVerificationBudget, config.First.reads.jobEndedAt
 		config.First.others = append(config.First.others, s)

@@ -146,9 +146,30 @@ func (u *upload) start() {
 	if len(u.parts) == 0 {
 		return
 	}
-	u.uploads.runningCount++
-	u.uploads.reservedBytes += u.reservedBytes
-	u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, u.startNextPart)
+	u.reserveUpload(u.kind, u.reservedBytes, func() {
+		u.config.Loop.Go(func() { u.readBuffer = u.builder.Reserve(u.reservedBytes) }, u.startNextPart)
+	})
+}
+
+// reserveUpload takes a slot of the shard, and calls granted once the node has the memory for an object of sizeBytes.
+// The caller must then call releaseUpload.
+func (s *Service) reserveUpload(kind objectKind, sizeBytes int, granted func()) {
+	q, budget, builderBytes := &s.uploads, s.uploadBudgets[kind], archive.ComputeBuilderBytes(sizeBytes)
+	q.runningCount, q.reservedBytes = q.runningCount+1, q.reservedBytes+sizeBytes
+	if budget.TryReserve(builderBytes) {
+		granted()
+		return
+	}
+	q.pausedCount++
+	budget.Reserve(s.config.Loop, builderBytes, func() {
+		q.pausedCount--
+		granted()
+	})
+}
+
+func (s *Service) releaseUpload(kind objectKind, sizeBytes int) {
+	s.uploads.runningCount, s.uploads.reservedBytes = s.uploads.runningCount-1, s.uploads.reservedBytes-sizeBytes
+	s.uploadBudgets[kind].Release(archive.ComputeBuilderBytes(sizeBytes))
 }
 
 // estimateDescriptorBytes does not encode log. Only the size of its consumers varies much.
@@ -287,10 +308,9 @@ func (u *upload) finish(isCommitted bool) {
 	u.builder.Release()
 	u.large.buffer = nil
 	u.largeAppendBudget.Release(u.large.reservedBytes)
-	if u.uploads.runningCount--; u.large.isCounted {
+	if u.releaseUpload(u.kind, u.reservedBytes); u.large.isCounted {
 		u.uploads.largeCount--
 	}
-	u.uploads.reservedBytes -= u.reservedBytes
 	var remaining []*tracker
 	for _, p := range u.parts {
 		p.tracker.isUploading[u.kind] = false

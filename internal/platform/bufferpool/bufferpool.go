@@ -31,9 +31,19 @@ type Buffer struct {
 	checksum       contentChecksum
 }
 
+func computeSizeBits(sizeBytes int) int { return max(bits.Len(uint(max(sizeBytes, 1)-1)), minSizeBits) }
+
+// ComputeCapacity returns the memory of the result of Allocate.
+func ComputeCapacity(sizeBytes int) int {
+	if sizeBits := computeSizeBits(sizeBytes); sizeBits <= maxSizeBits {
+		return 1 << sizeBits
+	}
+	return sizeBytes
+}
+
 // Allocate returns a buffer with one reference and sizeBytes of arbitrary content.
 func Allocate(sizeBytes int) *Buffer {
-	sizeBits := max(bits.Len(uint(max(sizeBytes, 1)-1)), minSizeBits)
+	sizeBits := computeSizeBits(sizeBytes)
 	if sizeBits > maxSizeBits {
 		return Wrap(make([]byte, sizeBytes))
 	}

@@ -37,6 +37,21 @@ func (b *Budget) Reserve(loop eventloop.Loop, sizeBytes int, granted func()) {
 	b.grantReservations()
 }
 
+// TryReserve reports whether it has reserved sizeBytes without a wait. The caller must then Release them.
+func (b *Budget) TryReserve(sizeBytes int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isGranted := len(b.waiters) == 0 && b.hasRoomFor(sizeBytes)
+	if isGranted {
+		b.usedBytes += sizeBytes
+	}
+	return isGranted
+}
+
+func (b *Budget) hasRoomFor(sizeBytes int) bool {
+	return b.usedBytes == 0 || b.usedBytes+sizeBytes <= b.limitBytes
+}
+
 // Release returns sizeBytes of a reservation.
 func (b *Budget) Release(sizeBytes int) {
 	b.mutex.Lock()
@@ -53,7 +68,7 @@ func (b *Budget) GetUsedBytes() int {
 }
 
 func (b *Budget) grantReservations() {
-	for len(b.waiters) > 0 && (b.usedBytes == 0 || b.usedBytes+b.waiters[0].sizeBytes <= b.limitBytes) {
+	for len(b.waiters) > 0 && b.hasRoomFor(b.waiters[0].sizeBytes) {
 		next := fifo.PopFirst(&b.waiters)
 		b.usedBytes += next.sizeBytes
 		next.loop.Post(next.granted)
