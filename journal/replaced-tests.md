@@ -999,3 +999,8 @@ Each of these failed by its setup or by the model. No assertion has changed, and
 | `TestStatusReportsARedirectionWithoutASeal` | The leader changed during the 3.5 s | It needs one leader for that time |
 | `TestPartHasTheDateOfItsKeyHorizon` | A segment got the change instead of a pack | It checks the date in either |
 | `TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords` | The periodic audit ran between a new epoch and its first segment, when a restore is documented to fail | The audit accepts a refusal in that state, and nothing else |
+
+## Socket buffers
+
+The expected failure `TestReceiveBufferOfAConnectionFitsItsMemory` asked for a receive buffer of at most 64 KiB on each socket. The [fix](bugs/socket-buffers-outside-memory-limit.md) bounds their sum instead,
+which `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` asserts. No second model has checked this.

@@ -22,7 +22,7 @@ func (d *daemon) newEngine() (*node.Node, error) {
 		Continuity: d.continuityMark, AssumeNoRollback: d.config.AssumeNoRollback,
 		MarkLocation:      d.continuityFile.FindLocation(d.continuityFile.ReadMachine(), d.store.GetMarkLocation()),
 		SurplusShardCount: len(d.runners) - d.config.ShardCount,
-		MaxTenantCount:    d.config.PlanMemory().GetMaxTenantCount(),
+		MaxTenantCount:    d.config.PlanMemory().GetMaxTenantCount(d.config.ShardCount),
 		ReplicationBytes:  d.config.PlanMemory().ReplicationBytes,
 	})
 	if err == nil {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"net"
-	"syscall"
 	"testing"
 	"time"
 
@@ -43,22 +42,6 @@ func TestHandshakeOutlastsAFloodFromItsAddress(t *testing.T) {
 		_ = started.Close()
 	}
 	knownissue.ExpectFailure(t, "handshakes-behind-one-address", !isStarted, "the first socket is among 1,000 handshakes = %t, expected true", isStarted)
-}
-
-// The size of the buffer depends on the kernel's settings.
-func TestReceiveBufferOfAConnectionFitsItsMemory(t *testing.T) {
-	f := startFixture(t)
-	bufferBytes := 0
-	for _, accepted := range f.leader.connections.listConnections() {
-		must(0, must(accepted.Conn.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
-			bufferBytes = max(bufferBytes, must(syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF)))
-		}))
-	}
-	if bufferBytes == 0 {
-		t.Fatal("the leader has no connection")
-	}
-	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", bufferBytes > connectionBytes,
-		"receive buffer = %d bytes, expected at most %d", bufferBytes, connectionBytes)
 }
 
 // Each valid call, for which its tenant pays tenantlimit.CallWork, is followed by frames that take three times as long.

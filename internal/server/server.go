@@ -57,6 +57,8 @@ type Options struct {
 	Memory               memorylimit.Plan
 	// BorrowKeyMemory, if set, is called twice a second with the result of Memory.ComputeLentBytes.
 	BorrowKeyMemory func(sizeBytes uint64)
+	// Process, if set, makes the server keep its clients within the memory that the process has left.
+	Process ProcessMemory
 	// MaxConnections limits the gRPC and HTTP connections together; 0 for DefaultMaxConnections.
 	MaxConnections int
 	// MaxCalls limits the open streams and running requests; 0 for DefaultMaxCalls.
@@ -107,6 +109,7 @@ type Server struct {
 	// lastSuspendedToken is the last one that checkSuspension has refused.
 	lastSuspendedToken atomic.Pointer[auth.Claims]
 	sweepMutex         sync.Mutex
+	lastAbortLogTime   time.Time // Of abortConnections.
 
 	readiness struct {
 		sync.Mutex
@@ -167,6 +170,9 @@ func New(options Options) (*Server, error) {
 	s.httpServer, s.directHTTP = s.newHTTPServer()
 	go func() { _ = s.httpServer.Serve(s.directHTTP) }() // It ends with Shutdown.
 	go s.runSweeps()
+	if options.Process != nil {
+		go s.runMemoryChecks(options.Process)
+	}
 	return s, nil
 }
 

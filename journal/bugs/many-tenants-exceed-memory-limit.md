@@ -14,10 +14,13 @@ Shrinking the usage histograms was rejected: without them the heap is still abou
 
 The state was later [halved, and borrows from the key index](../many-tenants.md#memory). Beside full pools, that covers about 70,000 tenants on a node of 2 GiB, and all 100,000 from 4 GiB.
 
-**Open.** Up to 1 GiB the key index has nothing to lend, so full pools beside many tenants can still exceed the limit. So can a stream cache that had filled before the tenants came.
-The offset index's 72 bytes for each log in each table are not counted either. No run has filled the pools beside many tenants. A restore, a drain or a lower limit can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
+**Beside full pools,** 45,000 tenants still got nodes of 512 MiB killed. A tenant takes up to 8.5 KB on a node that leads and archives it, and all else needs more than 128 MiB.
+The pools now [shrink to what the process has left](../memory-pressure.md), the limit starts at 192 MiB, and each further shard lowers it.
+
+**Open.** A restore, a drain, a lower limit or an earlier release can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
+The caches do not shrink with the pools, and the offset index's 72 bytes for each log in each table have no bound. No run at the tenant limit lasted over two minutes, or had a full cache of streams.
 
 **Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`, `TestMoveStaysWithinTheTargetsTenantLimit`, `TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows`.
-`TestDrainStaysWithinTheTargetsTenantLimit` is expected to fail.
+`TestShardsLowerTheTenantLimit` and `TestPoolsShrinkWithoutHeadroomAndRecover` cover the second fix. `TestDrainStaysWithinTheTargetsTenantLimit` is expected to fail.
 
-**Cost.** Below 910 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes, and no tenant moves to it.
+**Cost.** Below 974 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes, and no tenant moves to it.

@@ -18,11 +18,14 @@ const (
 	FreeDivisor = 3
 	// sharedFactor gives a shared holder's limit as a multiple of the free capacity.
 	sharedFactor = 7
+	// minCapacityDivisor bounds the effect of LimitGrowth.
+	minCapacityDivisor = 4
 )
 
 // Pool is the capacity. It and its holders are safe for concurrent use, and take no lock while nobody waits.
 type Pool struct {
-	capacity      int64
+	maxCapacity   int64
+	capacity      atomic.Int64 // See LimitGrowth.
 	used          atomic.Int64
 	holderCount   atomic.Int32 // Of the holders that have a reservation.
 	newcomerCount atomic.Int32 // The length of newcomers.
@@ -56,10 +59,25 @@ type waiter struct {
 }
 
 // New returns a Pool. capacity must be at least 1.
-func New(capacity int) *Pool { return &Pool{capacity: int64(capacity)} }
+func New(capacity int) *Pool {
+	p := &Pool{maxCapacity: int64(capacity)}
+	p.capacity.Store(p.maxCapacity)
+	return p
+}
 
-// GetCapacity returns the argument of New.
-func (p *Pool) GetCapacity() int { return int(p.capacity) }
+// LimitGrowth sets the capacity to the usage plus amount, which can be negative, but to at most the argument of New and at
+// least a quarter of that. A reservation above the capacity is then granted once the pool is empty.
+func (p *Pool) LimitGrowth(amount int) {
+	capacity := min(max(p.used.Load()+int64(amount), p.maxCapacity/minCapacityDivisor, 1), p.maxCapacity)
+	if p.capacity.Swap(capacity) < capacity {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.grantNewcomers()
+	}
+}
+
+// GetCapacity returns the argument of New, unless LimitGrowth has lowered it.
+func (p *Pool) GetCapacity() int { return int(p.capacity.Load()) }
 
 // GetUsed returns the sum of all reservations.
 func (p *Pool) GetUsed() int { return int(p.used.Load()) }
@@ -68,13 +86,17 @@ func (p *Pool) GetUsed() int { return int(p.used.Load()) }
 func (p *Pool) GetMeanUsed() int { return p.GetUsed() / max(int(p.holderCount.Load()), 1) }
 
 // limitAmount lets a reservation of any size be granted, without taking the whole capacity.
-func (p *Pool) limitAmount(amount int) int64 { return min(int64(amount), p.capacity-p.capacity/4) }
+func (p *Pool) limitAmount(amount int) int64 {
+	return min(int64(amount), p.maxCapacity-p.maxCapacity/4)
+}
 
 // GetUsed returns the sum of the holder's reservations.
 func (h *Holder) GetUsed() int { return int(h.used.Load()) }
 
 // GetLimit returns what the holder may hold while the pool's usage stays as it is.
-func (h *Holder) GetLimit() int { return int(h.computeLimit(h.Pool.capacity - h.Pool.used.Load())) }
+func (h *Holder) GetLimit() int {
+	return int(h.computeLimit(h.Pool.capacity.Load() - h.Pool.used.Load()))
+}
 
 func (h *Holder) computeLimit(free int64) int64 {
 	if h.IsShared {
@@ -85,7 +107,7 @@ func (h *Holder) computeLimit(free int64) int64 {
 
 // HasHeadroom reports whether under half of the capacity and of the holder's limit are in use.
 func (h *Holder) HasHeadroom() bool {
-	return h.Pool.used.Load() < h.Pool.capacity/2 && h.GetUsed() < h.GetLimit()/2
+	return h.Pool.used.Load() < h.Pool.capacity.Load()/2 && h.GetUsed() < h.GetLimit()/2
 }
 
 // IsDelayingOthers reports whether a reservation waits for capacity that h holds.
@@ -110,7 +132,7 @@ func (h *Holder) TryGrow(amount, newAmount int) bool {
 
 // IsScarce reports whether a holder that has nothing waits, or more than 3/4 of the capacity is in use.
 func (p *Pool) IsScarce() bool {
-	return p.newcomerCount.Load() > 0 || p.used.Load() > p.capacity-p.capacity/4
+	return p.newcomerCount.Load() > 0 || p.used.Load() > p.capacity.Load()-p.capacity.Load()/4
 }
 
 // growWithoutWaiting is growReservation for a caller that is in no queue.
@@ -125,7 +147,7 @@ func (h *Holder) growWithoutWaiting(ownAmount, amount int64) bool {
 	if first == nil || ownAmount > 0 && first.fitting.amounts[h]+first.excess.amounts[h] == 0 { // It precedes the wait.
 		return h.growReservation(ownAmount, amount)
 	}
-	spareAmount, precedingAmount := p.capacity-first.amount, p.used.Load()-first.fitting.sum-first.excess.sum
+	spareAmount, precedingAmount := max(p.capacity.Load()-first.amount, 0), p.used.Load()-first.fitting.sum-first.excess.sum
 	wasExcess := first.excess.amounts[h] > 0
 	isFitting := !wasExcess && first.fitting.sum+amount <= spareAmount
 	if !isFitting && !wasExcess && precedingAmount <= spareAmount || !h.growReservation(ownAmount, amount) {
@@ -171,14 +193,14 @@ func (s *reservationSet) applyRelease(holder *Holder) {
 	}
 }
 
-// growReservation adds amount to a reservation of ownAmount. It never exceeds the capacity. Concurrent calls of one
-// holder can each take it just above its limit.
+// growReservation adds amount to a reservation of ownAmount. Only the pool's sole reservation exceeds the capacity.
+// Concurrent calls of one holder can each take it just above its limit.
 func (h *Holder) growReservation(ownAmount, amount int64) bool {
 	for p := h.Pool; ; {
 		poolUsed, held := p.used.Load(), h.used.Load()
-		free := p.capacity - poolUsed
+		free := p.capacity.Load() - poolUsed
 		mayGrow := held+amount <= h.computeLimit(free) && p.newcomerCount.Load() == 0
-		if amount > free || held > ownAmount && !mayGrow {
+		if amount > free && poolUsed > ownAmount || held > ownAmount && !mayGrow {
 			return false
 		}
 		if p.used.CompareAndSwap(poolUsed, poolUsed+amount) {
@@ -247,6 +269,10 @@ func (h *Holder) Shrink(amount, newAmount int) {
 // grantWaiters serves the waiters of changed and then the newcomers. It requires p.mutex.
 func (p *Pool) grantWaiters(changed *Holder) {
 	changed.grantOwnWaiters()
+	p.grantNewcomers()
+}
+
+func (p *Pool) grantNewcomers() {
 	for first := p.newcomers.Front(); first != nil; first = p.newcomers.Front() {
 		first.Value.(*Holder).grantOwnWaiters()
 		if p.newcomers.Front() == first {

@@ -170,3 +170,40 @@ func TestWaiterWaitsOnlyForThePrecedingReservations(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "large-request-starves-in-pool", actual == 0, "the large holder has %d, expected 75", actual)
 }
+
+func TestLimitedGrowthLowersTheCapacityToAtLeastAQuarter(t *testing.T) {
+	pool := New(1000)
+	(&Holder{Pool: pool}).TryAcquire(400)
+	for amount, expected := range map[int]int{100: 500, -100: 300, -1000: 250, 5000: 1000} {
+		pool.LimitGrowth(amount)
+		if actual := pool.GetCapacity(); actual != expected {
+			t.Errorf("capacity after LimitGrowth(%d) = %d, expected %d", amount, actual, expected)
+		}
+	}
+	if pool.LimitGrowth(0); (&Holder{Pool: pool}).TryAcquire(1) {
+		t.Error("a pool that must not grow has granted a reservation")
+	}
+}
+
+func TestReservationAboveALoweredCapacityIsGrantedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := New(1000)
+		small, large, later := &Holder{Pool: pool}, &Holder{Pool: pool}, &Holder{Pool: pool}
+		pool.LimitGrowth(0)
+		small.TryAcquire(10)
+		go func() { _ = large.Acquire(t.Context(), 600) }()
+		synctest.Wait()
+		later.TryAcquire(10)
+		if small.Release(10); small.TryAcquire(10) {
+			t.Error("a reservation has overtaken a waiter that awaits only later ones")
+		}
+		later.Release(10)
+		go func() { _ = later.Acquire(t.Context(), 10) }()
+		if synctest.Wait(); large.GetUsed() != 600 || later.GetUsed() != 0 {
+			t.Errorf("reservations = %d and %d, expected 600 and 0", large.GetUsed(), later.GetUsed())
+		}
+		if pool.LimitGrowth(10); later.GetUsed() != 10 {
+			t.Errorf("the waiter has %d after the capacity has risen, expected 10", later.GetUsed())
+		}
+	})
+}

@@ -23,3 +23,13 @@ func TestReservationsAreGrantedInOrderAndOneAboveTheLimitAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestTryReserveAdmitsAnOversizedReservationOnlyAlone(t *testing.T) {
+	budget := New(100)
+	if !budget.TryReserve(150) || budget.TryReserve(1) {
+		t.Errorf("used bytes = %d, expected 150", budget.GetUsedBytes())
+	}
+	if budget.Release(150); !budget.TryReserve(60) || !budget.TryReserve(40) || budget.TryReserve(1) {
+		t.Errorf("used bytes = %d, expected 100", budget.GetUsedBytes())
+	}
+}

@@ -25,10 +25,12 @@ const (
 	// listedTenantBytes is a tenant's metadata, which every node has, and hostedTenantBytes the state of one that appends,
 	// on each of its replicas, of which half lead. See docs/sizing.md.
 	listedTenantBytes, hostedTenantBytes = 512, 4 << 10
-	// A node takes one tenant for each tenantLimitBytes above nonTenantBytes, the least memory for all else.
-	// See journal/bugs/many-tenants-exceed-memory-limit.md.
+	// A node takes one tenant for each tenantLimitBytes above the least memory for all else: nonTenantBytes, and shardBytes for
+	// each shard after the first. See journal/memory-pressure.md.
 	tenantLimitBytes = 2 * hostedTenantBytes
-	nonTenantBytes   = MinBytes / 2
+	nonTenantBytes   = MinBytes / 4 * 3
+	shardBytes       = 3 << 20
+	minTenantCount   = 1024
 )
 
 // Plan has the most memory that each component may hold, in bytes. The parts add up to 13/16 of
@@ -98,8 +100,10 @@ func (p Plan) WithArchive() Plan {
 }
 
 // GetMaxTenantCount returns the number of tenants that may have a replica on the node. Their state has no part of
-// its own: it borrows from the key index, and beyond that uses what the parts do not hold.
-func (p Plan) GetMaxTenantCount() int { return (p.TotalBytes - nonTenantBytes) / tenantLimitBytes }
+// its own: it borrows from the key index, and beyond that lowers ReadHeadroomBytes.
+func (p Plan) GetMaxTenantCount(shardCount int) int {
+	return max((p.TotalBytes-nonTenantBytes-(shardCount-1)*shardBytes)/tenantLimitBytes, minTenantCount)
+}
 
 // FindAvailableBytes returns the lower of the cgroup's memory.max and memory.high, or else the machine's memory.
 // It fails if that is below MinBytes.

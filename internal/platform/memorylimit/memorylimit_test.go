@@ -64,3 +64,13 @@ func TestAvailableMemoryBelowTheMinimumIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsLowerTheTenantLimit(t *testing.T) {
+	for _, c := range []struct{ totalBytes, shardCount, expected int }{
+		{MinBytes, 1, 8192}, {MinBytes, 16, 2432}, {MinBytes, 64, minTenantCount}, {1 << 30, 16, 100_736},
+	} {
+		if actual := NewPlan(c.totalBytes).GetMaxTenantCount(c.shardCount); actual != c.expected {
+			t.Errorf("tenant limit of %d bytes with %d shards = %d, expected %d", c.totalBytes, c.shardCount, actual, c.expected)
+		}
+	}
+}

@@ -105,6 +105,15 @@ func (s *Socket) HasUnreadBytes() bool {
 	return s.descriptor >= 0 && hasUnreadBytes(s.descriptor)
 }
 
+// Control calls use with the descriptor, unless the socket is closed. use must not block.
+func (s *Socket) Control(use func(descriptor int)) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	if s.descriptor >= 0 {
+		use(s.descriptor)
+	}
+}
+
 // Park leaves the socket to the Poller's handlers until one calls RequestReader, or it is closed. The last Read
 // must have returned ErrWouldBlock. Park also returns if data has arrived since then, or arrives while a handler runs.
 func (s *Socket) Park() {

@@ -169,13 +169,21 @@ func (b *Inbox) Post(account *Account, event func()) {
 	b.unlockAndPostCall()
 }
 
+// getQueue requires b.mutex. It allocates the queue at its first use, because a tenant has one shard at a time.
+func (b *Inbox) getQueue(account *Account) *accountQueue {
+	if account.queues[b.index] == nil {
+		account.queues[b.index] = &accountQueue{account: account}
+	}
+	return account.queues[b.index]
+}
+
 func (b *Inbox) addEntry(account *Account, added entry) {
-	if len(b.backlogged) == 0 && b.nextWork < roundWork && (b.pausedCount == 0 || !account.queues[b.index].isPaused) {
+	if len(b.backlogged) == 0 && b.nextWork < roundWork && (b.pausedCount == 0 || !b.getQueue(account).isPaused) {
 		b.next = append(b.next, added)
 		b.nextWork += added.work
 		return
 	}
-	queue := &account.queues[b.index]
+	queue := b.getQueue(account)
 	queue.entries = append(queue.entries, added)
 	b.scheduleQueue(queue)
 }
@@ -194,9 +202,9 @@ func (a *Account) ChargeSharedStreamWork(work time.Duration) {
 		return
 	}
 	b := a.FindInbox()
-	queue := &a.queues[b.index]
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	queue := b.getQueue(a)
 	if queue.isPaused {
 		return
 	}

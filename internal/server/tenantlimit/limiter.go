@@ -91,8 +91,8 @@ type Account struct {
 	overShareDeadline atomic.Int64  // Until when the tenant counts as over its share, by a result of the engine.
 	backlogDeadline   atomic.Int64  // Until when a low limit_rate bounds its windows, by a result that had queued.
 	uncountedRefusals atomic.Uint64
-	largePageDeadline atomic.Int64   // Until when HasReadLargePage is true.
-	queues            []accountQueue // By shard index. The mutex of that inbox protects each.
+	largePageDeadline atomic.Int64    // Until when HasReadLargePage is true.
+	queues            []*accountQueue // By shard index. See Inbox.getQueue.
 }
 
 // New returns a Limiter whose pools are empty.
@@ -110,10 +110,7 @@ func New(options Options) *Limiter {
 }
 
 func (l *Limiter) newAccount(tenantID uint64) *Account {
-	account := &Account{limiter: l, tenantID: tenantID, queues: make([]accountQueue, len(l.inboxes))}
-	for index := range account.queues {
-		account.queues[index].account = account
-	}
+	account := &Account{limiter: l, tenantID: tenantID, queues: make([]*accountQueue, len(l.inboxes))}
 	account.weight.Store(minWeight)
 	for resource := range account.holders {
 		account.holders[resource] = fairpool.Holder{Pool: l.pools[resource].Pool, IsShared: tenantID == 0}

@@ -33,6 +33,9 @@ const (
 	resourceCount
 )
 
+// ByteResources are those that divide Options.RequestBytes.
+var ByteResources = [...]Resource{AppendBytes, MessageBytes, BulkBytes, UnreadBytes, ResponseBytes, DeliveryBytes}
+
 // poolRetryDelay is the retry hint of a request that a pool refuses.
 const poolRetryDelay = 250 * time.Millisecond
 
@@ -89,6 +92,9 @@ func (l *Limiter) DescribePools() []*fairlogv1.PoolReport {
 	}
 	return reports
 }
+
+// LimitGrowth is fairpool.Pool.LimitGrowth for the pool of resource.
+func (l *Limiter) LimitGrowth(resource Resource, amount int) { l.pools[resource].LimitGrowth(amount) }
 
 // GetHolder returns the account's part of a pool.
 func (a *Account) GetHolder(resource Resource) *fairpool.Holder { return &a.holders[resource] }

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+)
+
+func TestPoolsShrinkWithoutHeadroomAndRecover(t *testing.T) {
+	f := startFixture(t)
+	resources := append([]tenantlimit.Resource{tenantlimit.Connections, tenantlimit.Calls}, tenantlimit.ByteResources[:]...)
+	listCapacities := func(divisor int) (capacities []int) {
+		for _, resource := range resources {
+			capacities = append(capacities, f.leader.getCapacity(resource)/divisor)
+		}
+		return capacities
+	}
+	full, quarter := listCapacities(1), listCapacities(4)
+	f.leader.checkMemory(-1 << 20)
+	if actual := listCapacities(1); !slices.Equal(actual, quarter) {
+		t.Errorf("capacities without headroom = %v, expected %v", actual, quarter)
+	}
+	// The append exceeds that quarter of BulkBytes.
+	record := string(make([]byte, f.leader.getCapacity(tenantlimit.BulkBytes)/2+1))
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", record)))
+	f.leader.checkMemory(1 << 40)
+	if actual := listCapacities(1); !slices.Equal(actual, full) {
+		t.Errorf("capacities with headroom = %v, expected %v", actual, full)
+	}
+}
+
+func TestExcessSocketsAreThoseOfTheLargestPayers(t *testing.T) {
+	flooder, reader := new(tenantlimit.Account), new(tenantlimit.Account)
+	for excessBytes, expected := range map[int][]int{1: {5}, 40: {5, 40}, 46: {5, 40, 60}, 106: {5, 40, 60, 30}} {
+		var actual []int
+		for _, socket := range selectExcessSockets([]measuredSocket{
+			{payer: flooder, sizeBytes: 30, hasOwner: true}, {payer: reader, sizeBytes: 60, hasOwner: true}, {sizeBytes: 1},
+			{payer: flooder, sizeBytes: 5}, {payer: flooder, sizeBytes: 40, hasOwner: true}, {payer: flooder, sizeBytes: 20, hasOwner: true},
+		}, excessBytes) {
+			actual = append(actual, socket.sizeBytes)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("sizes of the sockets for an excess of %d bytes = %v, expected %v", excessBytes, actual, expected)
+		}
+	}
+}
