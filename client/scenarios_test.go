@@ -3,18 +3,23 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/sdk"
 )
 
 // sdkScenarios specifies the behavior that all SDKs share. scripts/test-clients runs it against the others.
@@ -293,6 +298,37 @@ var sdkScenarios = map[string]func(*scenario){
 		s.getDriver().setToken("wrong")
 		s.startAppend(0, newAppend("1")).requireOutcomes("NOT_STORED UNAUTHENTICATED")
 	},
+	"other-service-at-node-address/append": func(s *scenario) {
+		restoreAddress := s.misdirectLeader()
+		call := s.startAppend(0, newAppend("1"))
+		restoreAddress()
+		call.requireOutcomes("stored")
+	},
+	"other-service-at-node-address/worker": func(s *scenario) {
+		s.update(func() { s.tenants["a"].storeAppend(newAppend("1")) })
+		restoreAddress := s.misdirectLeader()
+		worker := s.startWorker()
+		restoreAddress()
+		worker.receiveBatch()
+	},
+	"other-service-at-node-address/endpoint": func(s *scenario) {
+		s.driver = startDriver(s.t, s.nodes[3].address, s.startOtherServer(status.Error(codes.Unimplemented, "unknown service")))
+		worker := s.startIdleWorker()
+		s.nodes[3].server.Stop()
+		s.addClaimedTenant(func() {})
+		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a2")
+	},
+	"other-service-at-node-address/earlier release": func(s *scenario) {
+		s.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+			if _, isLagQuery := request.(*fairlogv1.GetConsumerLagRequest); isLagQuery {
+				return status.Error(codes.Unimplemented, "unknown method GetConsumerLag for service fairlog.v1.LogService")
+			}
+			return nil
+		})
+		if failure := s.startWorker().receiveReply(new(fairlogv1.TailResponse)); failure == nil || sdk.IsTransient(failure.Reason) {
+			s.t.Errorf("the worker ended with %v, expected a final refusal", failure)
+		}
+	},
 	"close-leaves-process-running": func(s *scenario) {
 		silent := listenLocally(s.t, "127.0.0.1:0") // The kernel completes its handshakes.
 		s.t.Cleanup(func() { _ = silent.Close() })
@@ -516,6 +552,37 @@ func (s *scenario) startOtherServer(err error) string {
 	other := startCluster(s.t)
 	other.setUnaryHook(func(context.Context, uint32, any) error { return err })
 	return other.nodes[1].address
+}
+
+// misdirectLeader gives node 1 an address that leads to a gRPC server without services. restoreAddress waits until that
+// server has refused a call, and then directs new connections to the node, as the update of a name does.
+func (s *scenario) misdirectLeader() (restoreAddress func()) {
+	other, relay, nodeAddress := listenLocally(s.t, "127.0.0.1:0"), listenLocally(s.t, "127.0.0.1:0"), s.nodes[1].address
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+		s.update(func() { s.eventCounts["other service"]++ })
+		return status.Error(codes.Unimplemented, "unknown service")
+	}), grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
+	go func() { _ = server.Serve(other) }()
+	s.t.Cleanup(func() { server.Stop(); _ = relay.Close() })
+	var target atomic.Value
+	target.Store(other.Addr().String())
+	copyBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go func() {
+		for accepted, err := relay.Accept(); err == nil; accepted, err = relay.Accept() {
+			if dialed, err := net.Dial("tcp", target.Load().(string)); err == nil {
+				go copyBytes(dialed, accepted)
+				go copyBytes(accepted, dialed)
+			}
+		}
+	}()
+	s.update(func() { s.nodes[1].address = relay.Addr().String() })
+	return func() {
+		s.waitUntil("the other server has refused a call", func() bool { return s.eventCounts["other service"] > 0 })
+		target.Store(nodeAddress)
+	}
 }
 
 // retryUntilAccepted repeats a first call that has failed, because an SDK waits for the second endpoint only for a limited time.

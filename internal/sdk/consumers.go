@@ -6,9 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 )
 
@@ -146,7 +143,7 @@ func (c *Client) DeleteConsumer(ctx context.Context, request DeleteConsumerReque
 
 // explainMissingMethod replaces the error with which a release without consumers answers their methods.
 func explainMissingMethod(method string, err error) error {
-	if status.Code(err) != codes.Unimplemented || !strings.Contains(method, "Consumer") {
+	if !isMissingMethod(err) || !strings.Contains(method, "Consumer") {
 		return err
 	}
 	return NewError(fairlogv1.NewRefusal(fairlogv1.Reason_FAILED_PRECONDITION, "the node runs a release without consumers: upgrade every node first"))

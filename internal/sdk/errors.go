@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -178,10 +179,20 @@ func GetFailure(err error) *fairlogv1.Failure {
 	if !ok {
 		reason = fairlogv1.Reason_INTERNAL
 	}
-	if rpcStatus.Code() == codes.Unimplemented {
+	if isMissingMethod(err) {
 		return fairlogv1.NewUnknown(reason, "%s: the node may run an earlier release", rpcStatus.Message())
+	} else if rpcStatus.Code() == codes.Unimplemented {
+		return fairlogv1.NewUnknown(fairlogv1.Reason_CONNECTION_LOST, "%s: %s", otherServicePrefix, rpcStatus.Message())
 	}
 	return fairlogv1.NewUnknown(reason, "%s", rpcStatus.Message())
+}
+
+// otherServicePrefix starts the message of the failure that replaces the answer of a server without fairlog's services.
+const otherServicePrefix = "the server is not a fairlog node"
+
+// isMissingMethod reports whether err is a node's answer to a method that its release lacks.
+func isMissingMethod(err error) bool {
+	return status.Code(err) == codes.Unimplemented && strings.Contains(status.Convert(err).Message(), "unknown method")
 }
 
 // findFailure returns the Failure that err carries, or nil.

@@ -266,6 +266,9 @@ func (c *Client) markNodeDown(node *node, failure *fairlogv1.Failure) {
 	if !node.isDown {
 		node.isDown, node.downTime = true, c.now
 		c.scheduleReconnection(node)
+		if strings.HasPrefix(failure.Message, otherServicePrefix) {
+			go node.closeConnections() // A probe on another connection can reach the node, and would then keep these.
+		}
 	}
 	if node.stream != nil {
 		for _, call := range node.stream.inFlight.getCalls() {

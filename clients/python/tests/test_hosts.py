@@ -197,3 +197,68 @@ def test_interrupted_blocking_tail_does_not_look_complete(client: fairlog.Client
         signal.signal(signal.SIGINT, previous_handler)
     with pytest.raises(RuntimeError, match="interrupted"):
         next(batches)
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+@pytest.mark.parametrize("is_dropped", [False, True])
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_submit_that_ends_before_its_first_step_fails_the_writer(
+    cluster: LocalCluster, tenant: str, is_dropped: bool, has_successor: bool
+) -> None:
+    async def cancel_submission(client: fairlog.AsyncClient) -> None:
+        writer = client.create_writer(tenant)
+        first, second = writer.submit([b"0"]), writer.submit([b"1"])
+        if is_dropped:
+            del second
+        else:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(second, 0)
+        await first
+        if has_successor:
+            with pytest.raises(fairlog.NotStoredError, match="PREDECESSOR_MISSING"):
+                await writer.submit([b"2"])
+        with pytest.raises(fairlog.NotStoredError, match="PREDECESSOR_MISSING"):
+            await writer.close()
+        assert [record.data for record in (await client.read(tenant)).records] == [b"0"]
+
+    run_with_client(cluster, cancel_submission)
+
+
+async def raise_later(error: fairlog.FairlogError) -> None:
+    await asyncio.sleep(0)
+    raise error
+
+
+def test_async_client_awaits_on_error(cluster: LocalCluster) -> None:
+    async def follow_missing_tenant(client: fairlog.AsyncClient) -> None:
+        with pytest.raises(fairlog.TenantNotFoundError):
+            await anext(client.tail({"missing": 0}, on_error=raise_later))
+        with pytest.raises(fairlog.TenantNotFoundError):
+            await client.consume("c", mock.AsyncMock(), tenants=["missing"], on_error=raise_later)
+
+    run_with_client(cluster, follow_missing_tenant)
+
+
+def test_tail_repeats_on_error_after_a_canceled_wait(cluster: LocalCluster) -> None:
+    async def cancel_callback(client: fairlog.AsyncClient) -> None:
+        errors: list[fairlog.FairlogError] = []
+
+        async def cancel_first_wait(error: fairlog.FairlogError) -> None:
+            errors.append(error)
+            first_wait.cancel()
+            await asyncio.sleep(0)
+
+        batches = client.tail({"missing": 0}, on_error=cancel_first_wait)
+        first_wait = asyncio.ensure_future(anext(batches))
+        await asyncio.wait([first_wait])
+        assert await anext(batches, None) is None
+        assert [error.tenant for error in errors] == ["missing", "missing"]
+
+    run_with_client(cluster, cancel_callback)
+
+
+def test_blocking_client_refuses_an_awaitable_of_on_error(client: fairlog.Client) -> None:
+    with pytest.raises(TypeError, match="on_error has returned an awaitable"):
+        next(client.tail({"missing": 0}, on_error=raise_later))
+    with pytest.raises(TypeError, match="on_error has returned an awaitable"):
+        client.consume("c", print, tenants=["missing"], on_error=raise_later)

@@ -93,10 +93,10 @@ export class Worker {
     if (errors.length > 0) throw errors[0];
   }
 
-  private readonly reportError = (error: FairlogError): void => {
+  private readonly reportError = async (error: FairlogError): Promise<void> => {
     const { onError, tenants } = this.options;
     this.commitErrors.delete(error);
-    if (onError && error.reason !== "PERMISSION_DENIED") onError(error);
+    if (onError && error.reason !== "PERMISSION_DENIED") await onError(error);
     else if (error.reason !== "TENANT_NOT_FOUND" || tenants) throw error;
   };
 

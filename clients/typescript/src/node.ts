@@ -23,6 +23,7 @@ import { type Failure, FailureSchema, Reason } from "./generated/fairlog/v1/fail
 
 const CONNECT_POLL_INTERVAL_MS = 5;
 const LOOKUP_TIMEOUT_MS = 5000;
+const REDIAL_DELAY_MS = 1000; // A connection to another service is replaced after this time.
 const TOKEN_KEY_CHECK_INTERVAL_MS = 5000;
 const MAX_RPC_TIMEOUT_MS = 86_400_000;
 const MAX_TOKEN_BYTES = 4096; // gRPC would refuse a much longer one with a status that looks temporary.
@@ -160,7 +161,7 @@ export class Node {
       this.createMetadata(token, method),
       { deadline: Date.now() + Math.ceil(Math.min(timeoutMs, MAX_RPC_TIMEOUT_MS)) },
       (error, message) => {
-        if (error) return response.reject(new AttemptError(findFailure(error), token));
+        if (error) return response.reject(new AttemptError(this.convertError(lane, error), token));
         this.responseTime = performance.now();
         response.resolve(message as MessageShape<Output>);
       },
@@ -188,7 +189,7 @@ export class Node {
       onMessage(message);
     });
     rpc.on("error", (error: Error | grpc.ServiceError) => {
-      if ("metadata" in error) failure = findFailure(error);
+      if ("metadata" in error) failure = this.convertError(lane, error);
     });
     rpc.on("end", () => onEnd(failure));
     this.trackRpc(rpc);
@@ -217,6 +218,19 @@ export class Node {
     for (const rpc of this.rpcs) rpc.cancel();
     for (const channel of this.channels.values()) channel.close();
     this.channels.clear();
+  }
+
+  /** Returns the failure of an RPC on `lane`. If another service has the address, the node is unreachable. */
+  private convertError(lane: Lane, status: grpc.StatusObject): Failure {
+    // A node of an earlier release only lacks a method.
+    if (status.code !== grpc.status.UNIMPLEMENTED || status.details.includes("unknown method")) {
+      return findFailure(status);
+    }
+    // The next channel looks the name up again, which can lead to the node by then.
+    const channel = this.channels.get(lane);
+    setTimeout(() => channel?.close(), REDIAL_DELAY_MS).unref();
+    const message = `the server at ${this.address} is not a fairlog node: ${status.details}`;
+    return createUnknownFailure(Reason.CONNECTION_LOST, message);
   }
 
   private trackRpc(rpc: grpc.Call): void {

@@ -157,7 +157,7 @@ export class Tail {
           }
           if (event.cursor && !this.removeCursor(event.cursor)) continue;
           if (!this.options.onError || event.tenantError.reason === "UNAUTHENTICATED") throw event.tenantError;
-          this.options.onError(event.tenantError);
+          await this.options.onError(event.tenantError);
         } else if ("failure" in event) {
           for (const cursor of event.stream.cursors.values()) {
             if (cursor.stream === event.stream) cursor.interruptAttempt(event.failure, event.stream.token);

@@ -165,8 +165,11 @@ export interface TailOptions extends TenantSelection, Pick<ReadOptions, "maxByte
   streamPrefix?: string;
   /** 100 to 600,000. An idle tenant then has a batch without records at the start and in each interval. */
   heartbeatIntervalMs?: number;
-  /** Receives an error that ends one tenant while the others go on. Without it, the iterator throws that error. */
-  onError?: (error: FairlogError) => void;
+  /**
+   * Receives an error that ends one tenant while the others go on, and is awaited.
+   * Without it, the iterator throws that error.
+   */
+  onError?: (error: FairlogError) => unknown;
 }
 
 /** Whole appends of one tenant, and the position at which to resume after them. */

@@ -140,3 +140,13 @@ test("consume ends with its signal during a takeover", async () => {
   controller.abort();
   await worker;
 });
+
+test("a tail and a worker await onError", async () => {
+  const onError = async (error: FairlogError): Promise<void> => {
+    await sleep(1);
+    throw error;
+  };
+  const expected = { name: "TenantNotFoundError" };
+  await assert.rejects(client.tail({ missing: 0 }, { onError }).next(), expected);
+  await assert.rejects(client.consume("projector", listData, { tenants: ["missing"], onError }), expected);
+});

@@ -8,7 +8,7 @@ from collections import OrderedDict
 import grpc
 
 from fairlog._append import Append
-from fairlog._call import CANCELED, TOKEN_REASONS, AttemptError, find_failure
+from fairlog._call import CANCELED, TOKEN_REASONS, AttemptError
 from fairlog._errors import create_refusal
 from fairlog._node import Lane, Node
 from fairlog._tasks import handle_cancellation
@@ -129,7 +129,7 @@ class AppendStream:
                 watcher.cancel()
                 rpc.cancel()
         except grpc.aio.AioRpcError as error:
-            failure = find_failure(error)
+            failure = self.node.convert_error(Lane.MAIN, error)
         except AttemptError as error:
             failure = error.failure
         finally:

@@ -244,7 +244,8 @@ class AsyncClient:
 
         Args:
             on_error: Receives an error that ends one `tenant`, such as `OffsetTrimmedError`, while the others go on.
-                Without it, the iterator raises that error. The iterator ends once no tenant is left.
+                Without it, the iterator raises that error. The iterator ends once no tenant is left. It can be a
+                coroutine function.
         """
         return AsyncTailIterator(self._create_tail(positions or {}, max_bytes, options), on_error)
 
@@ -268,6 +269,7 @@ class AsyncClient:
         Args:
             on_error: Receives an error that ends one `tenant`, such as `GenerationMismatchError`, while the others go
                 on. Without it, the call raises that error, except that of a deleted tenant which `tenants` lacks.
+                It can be a coroutine function.
         """
         return self._create_worker(consumer, options).run_handler(handler, on_error)
 

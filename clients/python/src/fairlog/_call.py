@@ -49,6 +49,11 @@ class AttemptError(Exception):
         self.token = token
 
 
+def is_other_service(error: grpc.aio.AioRpcError) -> bool:
+    """Report whether the server lacks fairlog's services. A node of an earlier release only lacks a method."""
+    return error.code() == grpc.StatusCode.UNIMPLEMENTED and "unknown method" not in (error.details() or "")
+
+
 def find_failure(error: grpc.aio.AioRpcError) -> Failure:
     """Return the `Failure` in the status details of `error`. Without one, the outcome is unknown."""
     for name, value in error.trailing_metadata() or ():

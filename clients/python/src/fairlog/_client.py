@@ -3,7 +3,6 @@
 import asyncio
 import concurrent.futures
 import functools
-import inspect
 import os
 import threading
 from collections.abc import Callable, Coroutine, Generator, Mapping, Sequence
@@ -19,6 +18,7 @@ from fairlog._consumers import ConsumerLag
 from fairlog._errors import FairlogError
 from fairlog._tail import Tail, report_error
 from fairlog._tail_iterator import TailIterator
+from fairlog._tasks import refuse_awaitable
 from fairlog._types import (
     AppendOptions,
     AppendResult,
@@ -219,7 +219,7 @@ class Client:
                 if isinstance(event, TailBatch):
                     yield event
                 else:
-                    report_error(event, on_error)
+                    refuse_awaitable(report_error(event, on_error), "on_error")
         finally:
             # This does not wait, because the garbage collector can run it on any thread.
             self._thread.loop.call_soon_threadsafe(tail.stop_followers)
@@ -237,12 +237,12 @@ class Client:
         with report_final_error() as final_errors:
             try:
                 while event := self._thread.wait_for_result(worker.tail.receive_event()):
-                    if not isinstance(event, TailBatch):
-                        worker.report_error(event, on_error)
-                    elif event.records and inspect.isawaitable(handler(event)):
-                        raise TypeError("handler has returned an awaitable: use AsyncClient.consume")
-                    else:
+                    if isinstance(event, TailBatch):
+                        if event.records:
+                            refuse_awaitable(handler(event), "handler")
                         self._thread.loop.call_soon_threadsafe(worker.record_handled, event)
+                    else:
+                        refuse_awaitable(worker.report_error(event, on_error), "on_error")
             finally:
                 final_errors.append(self._thread.wait_for_result(worker.finish()))
 

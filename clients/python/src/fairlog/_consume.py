@@ -13,6 +13,7 @@ from fairlog._dispatcher import Dispatcher
 from fairlog._errors import FairlogError, OutcomeUnknownError, create_argument_error, create_refusal
 from fairlog._put_batcher import PutBatcher
 from fairlog._tail import Tail, report_error
+from fairlog._tasks import await_result
 from fairlog._types import ConsumeOptions, Consumer, Position, RetryPolicy, TailBatch, TailOptions
 from fairlog.v1.failure_pb2 import Reason
 
@@ -82,18 +83,19 @@ class Worker:
                             await handler(event)
                         self.record_handled(event)
                     else:
-                        self.report_error(event, on_error)
+                        await await_result(self.report_error(event, on_error))
             finally:
                 final_errors.append(await self.finish())
 
-    def report_error(self, error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> None:
-        """Handle the error that has ended one tenant. It can run on any thread."""
+    def report_error(self, error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> object:
+        """Handle the error that has ended one tenant, and return the result of `on_error`. It can run on any thread."""
         with contextlib.suppress(ValueError):
             self._commit_errors.remove(error)
         if error.reason == "PERMISSION_DENIED":
             raise error
         if on_error or error.reason != "TENANT_NOT_FOUND" or self._has_named_tenants:
-            report_error(error, on_error)
+            return report_error(error, on_error)
+        return None
 
     async def _put_position(self, current: Consumer, position: Position, key: str) -> Consumer:
         """Repeat a put until its outcome is known."""

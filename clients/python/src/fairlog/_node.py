@@ -12,18 +12,19 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from fairlog._call import AttemptError, Call, find_failure
+from fairlog._call import AttemptError, Call, find_failure, is_other_service
 from fairlog._errors import create_refusal
 from fairlog._fork import fork_guard
 from fairlog._tasks import start_task
 from fairlog.v1.cluster_pb2 import GetRoutesRequest, GetRoutesResponse
-from fairlog.v1.failure_pb2 import Reason
+from fairlog.v1.failure_pb2 import UNKNOWN, Failure, Reason
 
 Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
 
 CONNECT_POLL_INTERVAL = 0.005
 LOOKUP_TIMEOUT = 5.0
+REDIAL_DELAY = 1.0  # A connection to another service is replaced after this time.
 TOKEN_KEY_CHECK_INTERVAL = 5.0
 MAX_RPC_TIMEOUT = 86_400.0
 MAX_TOKEN_BYTES = 4096  # gRPC would refuse a much longer one with a status that looks temporary.
@@ -126,6 +127,7 @@ class Node:
         self.watcher: asyncio.Task[None] | None = None
         self.response_time = -math.inf
         self._channels: dict[Lane, grpc.aio.Channel] = {}
+        self._redials: dict[Lane, asyncio.Task[None]] = {}
 
     def create_metadata(self, token: str, *, is_for_any_node: bool = False) -> tuple[tuple[str, str], ...]:
         """Name the recipient of a call. Any other node refuses it and closes the connection, so gRPC dials again."""
@@ -142,13 +144,28 @@ class Node:
 
     async def connect_channel(self, lane: Lane) -> grpc.aio.Channel:
         """Return a channel that has a connection. A failure to connect is a refusal, because nothing was sent."""
-        channel = self._get_channel(lane)
-        while (state := channel.get_state(try_to_connect=True)) != grpc.ChannelConnectivity.READY:
+        while (state := self._get_channel(lane).get_state(try_to_connect=True)) != grpc.ChannelConnectivity.READY:
             if state in (grpc.ChannelConnectivity.TRANSIENT_FAILURE, grpc.ChannelConnectivity.SHUTDOWN):
                 raise AttemptError(create_refusal(Reason.UNAVAILABLE, f"no connection to node {self.address}"))
             # wait_for_state_change would leave a watcher in gRPC for each attempt that ends first.
             await asyncio.sleep(CONNECT_POLL_INTERVAL)
-        return channel
+        return self._get_channel(lane)
+
+    def convert_error(self, lane: Lane, error: grpc.aio.AioRpcError) -> Failure:
+        """Return the failure of an RPC on `lane`. If another service has the address, the node is unreachable."""
+        if not is_other_service(error):
+            return find_failure(error)
+        if lane not in self._redials or self._redials[lane].done():
+            self._redials[lane] = self.session.start_task(self._discard_channel(lane))
+        message = f"the server at {self.address} is not a fairlog node: {error.details()}"
+        return Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message=message)
+
+    async def _discard_channel(self, lane: Lane) -> None:
+        """Make the next call of `lane` look the name up again, which can lead to the node by then."""
+        await asyncio.sleep(REDIAL_DELAY)
+        if channel := self._channels.pop(lane, None):
+            channel._channel.close()  # `channel.close` would raise CancelledError in the tasks of its calls.
+            fork_guard.record_close(channel)
 
     def _get_channel(self, lane: Lane) -> grpc.aio.Channel:
         if lane not in self._channels:
@@ -179,7 +196,7 @@ class Node:
             cancel_rpc(rpc)
             raise
         except grpc.aio.AioRpcError as error:
-            raise AttemptError(find_failure(error), token) from None
+            raise AttemptError(self.convert_error(lane, error), token) from None
         self.record_response()
         return response
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 
 import grpc
 
-from fairlog._call import CANCELED, TRANSIENT_REASONS, AttemptError, Call, find_failure
+from fairlog._call import CANCELED, TRANSIENT_REASONS, AttemptError, Call
 from fairlog._consumers import ConsumerCalls, check_start
 from fairlog._discovery import Discovery
 from fairlog._dispatcher import Dispatcher, send_unary
@@ -313,7 +313,7 @@ class Tail:
                 watcher.cancel()
                 cancel_rpc(rpc)
         except grpc.aio.AioRpcError as error:
-            failure = find_failure(error)
+            failure = node.convert_error(Lane.TAIL, error)
             if failure.reason == Reason.UNAUTHENTICATED and node.session.is_token_replaced(stream.token):
                 failure.reason = Reason.UNAVAILABLE  # A tail outlasts any number of tokens. A lookup checks the next.
         except AttemptError as error:
@@ -348,7 +348,8 @@ class Tail:
         return TailBatch(event.tenant, records, cursor.position, max(event.end_offset, event.next_offset))
 
 
-def report_error(error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> None:
+def report_error(error: FairlogError, on_error: Callable[[FairlogError], object] | None) -> object:
+    """Return the result of `on_error`, which can be awaitable."""
     if not on_error:
         raise error
-    on_error(error)
+    return on_error(error)

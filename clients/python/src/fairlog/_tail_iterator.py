@@ -6,6 +6,7 @@ from typing import Any, NoReturn
 
 from fairlog._errors import FairlogError
 from fairlog._tail import Tail, report_error
+from fairlog._tasks import await_result
 from fairlog._types import TailBatch
 
 
@@ -16,15 +17,18 @@ class AsyncTailIterator(AsyncGenerator[TailBatch, None]):
         self._tail, self._on_error = tail, on_error
         self._stop_tail = weakref.finalize(self, tail.stop_from_any_thread)
         self._error: Exception | None = None
+        self._unreported_error: FairlogError | None = None  # `on_error` gets it again if the wait was canceled.
 
     async def asend(self, _: None) -> TailBatch:
         if self._error:
             raise self._error
         try:
-            while self._stop_tail.alive and (event := await self._tail.receive_event()):
+            while self._stop_tail.alive and (event := self._unreported_error or await self._tail.receive_event()):
                 if isinstance(event, TailBatch):
                     return event
-                report_error(event, self._on_error)
+                self._unreported_error = event
+                await await_result(report_error(event, self._on_error))
+                self._unreported_error = None
         except Exception as error:
             self._error = error
             self._stop_tail()

@@ -24,6 +24,20 @@ def handle_cancellation(task: asyncio.Task[Any], callback: Callable[[], object])
     task.add_done_callback(lambda _: task.cancelled() and callback())
 
 
+async def await_result(result: object) -> None:
+    """Await the result of a callback that can be a coroutine function."""
+    if inspect.isawaitable(result):
+        await result
+
+
+def refuse_awaitable(result: object, callback_name: str) -> None:
+    """Check the result of a blocking client's callback, whose work would be skipped if it is awaitable."""
+    if inspect.iscoroutine(result):
+        result.close()
+    if inspect.isawaitable(result):
+        raise TypeError(f"{callback_name} has returned an awaitable: use AsyncClient")
+
+
 async def raise_error(error: Exception) -> NoReturn:
     raise error
 

@@ -12,7 +12,7 @@ import xxhash
 
 from fairlog._append import Append
 from fairlog._append_stream import WINDOW_FULL
-from fairlog._call import AttemptError, find_failure
+from fairlog._call import AttemptError
 from fairlog._node import MAX_RPC_TIMEOUT, Lane, Node, cancel_rpc
 from fairlog._types import AppendResult
 from fairlog.v1 import log_pb2, log_pb2_grpc
@@ -144,12 +144,17 @@ class _Exchange:
         self, append: Append, node: Node, header: log_pb2.UploadHeader, body: memoryview
     ) -> log_pb2.AppendResult | Failure:
         try:
+            # HAProxy resets a stream whose response ends before its request. gRPC then drops the messages that no read
+            # awaits. So a read precedes each write, and the request ends with its last chunk.
+            read = self._start_read()
             await self._write_message(log_pb2.UploadRequest(header=header))
-            while (response := await self._rpc.read()) is not grpc.aio.EOF:
+            while (data := await read) is not grpc.aio.EOF:
+                response = log_pb2.UploadResponse.FromString(data)
                 node.record_response()
                 if response.HasField("result"):
                     result: log_pb2.AppendResult = response.result
                     return result
+                read = self._start_read()
                 end_bytes = min(response.granted_bytes, len(body))
                 while self.sent_bytes < end_bytes and not (self._rpc.done() or self.outcome.cancelled()):
                     chunk = body[self.sent_bytes : min(end_bytes, self.sent_bytes + MAX_CHUNK_BYTES)]
@@ -159,9 +164,16 @@ class _Exchange:
                     # The loop reports its exceptions, which must not hide the outcome.
                     if append.on_progress and not self.outcome.cancelled():
                         asyncio.get_running_loop().call_soon(append.on_progress, self.sent_bytes, len(body))
+                if self.sent_bytes == len(body):
+                    await self._close_requests()
+            await self._rpc.read()  # Raises the status.
         except grpc.aio.AioRpcError as error:
-            return find_failure(error)
+            return node.convert_error(Lane.UPLOAD, error)
         return Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message="the upload has ended without a result")
+
+    def _start_read(self) -> asyncio.Task[bytes]:
+        """Receive one serialized message. `read` would start only after the response's headers have arrived."""
+        return self._session.start_task(self._rpc._cython_call.receive_serialized_message())
 
     async def _write_message(self, message: log_pb2.UploadRequest) -> None:
         async with self._write_lock:

@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
-from collections import deque
+import inspect
+import itertools
+import math
+import weakref
+from collections import OrderedDict, deque
 from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, Self, Unpack
@@ -63,6 +67,8 @@ class AsyncWriter:
         self._retained_end = Position()
         self._current_epoch = 0
         self._submission_lock = asyncio.Lock()
+        self._submission_indexes = itertools.count(1)
+        self._unstarted_submissions: OrderedDict[int, weakref.ref[Coroutine[Any, Any, object]]] = OrderedDict()
         self._progress = asyncio.Event()
         self._delivered_count = 0
 
@@ -85,21 +91,26 @@ class AsyncWriter:
         It waits only while the writer has `max_pending_appends` or 64 MiB pending. If it raises or is canceled, the
         append was not issued, and has failed the writer. Canceling the future does not cancel the append.
         """
+        index = next(self._submission_indexes)
         try:
-            return self._submit_append(self._create_append(records, options))
+            submission = self._submit_append(self._create_append(records, options), index)
         except Exception as error:
-            return self._submit_append(error)
+            submission = self._submit_append(error, index)
+        self._unstarted_submissions[index] = weakref.ref(submission)
+        return submission
 
     def _create_append(self, records: Sequence[bytes], options: AppendOptions) -> Append:
         if options.get("after_key") is not None:
             raise create_argument_error("append has an after_key, which the writer sets itself")
         return Append(self._tenant, records, options, self._retry)
 
-    async def _submit_append(self, append: Append | Exception) -> asyncio.Future[AppendResult]:
+    async def _submit_append(self, append: Append | Exception, index: int = 0) -> asyncio.Future[AppendResult]:
         """Issue `append` behind the earlier submissions, or raise the error that has replaced it."""
+        self._unstarted_submissions.pop(index, None)
         self._dispatcher.bind_loop()
         try:
             async with self._submission_lock:
+                self._check_submissions(index)
                 if isinstance(append, Exception):
                     raise append
                 while len(self._pending) >= self._max_pending_appends or self._pending_bytes >= MAX_PENDING_BYTES:
@@ -108,6 +119,14 @@ class AsyncWriter:
         except BaseException as error:
             self._record_submit_error(error)
             raise
+
+    def _check_submissions(self, end_index: float) -> None:
+        """Fail the writer if a submission before `end_index` was canceled or dropped before its first step."""
+        for index, reference in self._unstarted_submissions.items():
+            if index >= end_index or self._refusal:
+                break
+            if not (submission := reference()) or inspect.getcoroutinestate(submission) == inspect.CORO_CLOSED:
+                self._record_submit_error(asyncio.CancelledError("submit has ended before its first step"))
 
     def _record_submit_error(self, error: BaseException) -> None:
         """Refuse the appends behind one that was not issued."""
@@ -134,6 +153,7 @@ class AsyncWriter:
         """Wait for the outcomes of the appends submitted so far, and raise the error of the first that has failed."""
         self._dispatcher.bind_loop()
         async with self._submission_lock:
+            self._check_submissions(math.inf)
             submitted_count = self._delivered_count + len(self._pending)
         while self._delivered_count < submitted_count:
             await self._wait_for_progress()
@@ -143,6 +163,7 @@ class AsyncWriter:
     async def close(self) -> None:
         """Refuse further appends, and flush."""
         async with self._submission_lock:
+            self._check_submissions(math.inf)
             self._refusal = self._refusal or _WRITER_CLOSED
         await self.flush()
 
