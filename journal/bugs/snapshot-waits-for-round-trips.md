@@ -1,6 +1,6 @@
 # A snapshot waited for its link window, and for each read of its keys
 
-Found by models: the first on 12 noisy machines, the second in a refill beside moves on kernel-throttled disks. **Fixed.**
+Found by models: the first on 12 noisy machines, the second in a refill beside moves on kernel-throttled disks. Both causes are **fixed.**
 
 ## An urgent snapshot on a link with jitter
 
@@ -36,3 +36,5 @@ After 10 s the fetch fails, and each log takes its own.
 **Fix.** A batch submits eight reads at a time, which the I/O scheduler's window then limits.
 
 **Test.** `TestExportBatchReadsSeveralRunsAtATime`.
+
+**What remains.** The whole refill of about 300 MB took 38 and 39 s, against 32 and 42 s before, so no gain was shown. Before, the records took 8 to 29 s, at sources whose operations were used up.
