@@ -74,7 +74,38 @@ func TestAppendsInTransitAreNotResentAfterTheirAttempt(t *testing.T) {
 	})
 }
 
-// The mock has no framed streams, like a node behind an HTTP/2 proxy.
+// reportingUplink receives reportCount empty messages of results, one in each interval, before those of the node.
+type reportingUplink struct {
+	grpc.ClientStream
+	reportCount int
+	interval    time.Duration
+}
+
+func (r *reportingUplink) RecvMsg(message any) error {
+	if r.reportCount == 0 {
+		return r.ClientStream.RecvMsg(message)
+	}
+	r.reportCount--
+	time.Sleep(r.interval)
+	return grpccodec.Codec{}.Unmarshal(nil, message)
+}
+
+func TestMessageWithReportedProgressIsNotResentAfterItsAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, config := startMemoryCluster(t)
+		config.DialOptions = append(config.DialOptions, grpc.WithStreamInterceptor(func(
+			ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			stream, err := open(ctx, description, connection, method, options...)
+			return &reportingUplink{stream, 6, 2 * time.Second}, err // They need 12 s, and an attempt has 5 s.
+		}))
+		_, err := m.newClient(config).Append(t.Context(), newRequest("a", "1"))
+		requireNoError(t, err)
+		requireEqual(t, "number of sends", len(m.getRequests()), 1)
+	})
+}
+
+// The mock has no framed streams, and reports no progress, like a node behind a proxy that has not passed on any frame.
 func TestMessageThatOutlastsItsAttemptIsStoredThroughAProxy(t *testing.T) {
 	var sendCount int
 	var err error

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/wire/framed"
 )
@@ -27,7 +29,14 @@ const (
 	intervalPerStream  = 125 * time.Microsecond
 	minDefaultInterval = time.Millisecond
 	maxDefaultInterval = 4 * time.Millisecond
+	// slowUplinkRoundTrip applies from a report of progress until a faster call. A probe waits behind the message, and a
+	// proxy passes that on in frames of 16 KiB, so the node's silence must be permitted to last for seconds.
+	slowUplinkRoundTrip = 500 * time.Millisecond
 )
+
+// ReportProgressHeader is the gRPC metadata key with which, at the value "1", an AppendStream asks for empty messages
+// of results while one of its own messages arrives slowly.
+const ReportProgressHeader = "fairlog-report-progress"
 
 // appendStream is one AppendStream RPC, with a sender and a receiver goroutine.
 type appendStream struct {
@@ -50,6 +59,8 @@ type appendStream struct {
 	// The highest request that the node has answered, and the time of its last results.
 	answeredID uint64
 	resultTime time.Duration
+	// progressTime is that of the last message without results, or 0. See ReportProgressHeader.
+	progressTime time.Duration
 
 	// encodedID is the last request that the sender has finished reading. A call with a higher ID must not change.
 	encodedID atomic.Uint64
@@ -171,7 +182,7 @@ func (s *appendStream) startRPC(ctx context.Context, token string) (messageStrea
 	if err != nil {
 		return nil, err
 	}
-	rpc, err := fairlogv1.NewLogServiceClient(connection).AppendStream(ctx)
+	rpc, err := fairlogv1.NewLogServiceClient(connection).AppendStream(metadata.AppendToOutgoingContext(ctx, ReportProgressHeader, "1"))
 	if err != nil {
 		s.node.closeFailedConnection(laneMain)
 		return nil, err
@@ -390,6 +401,11 @@ func (s *appendStream) applyResults(results []*fairlogv1.AppendResult) {
 			}
 		}
 	}
+	if len(results) == 0 {
+		s.node.roundTrip = max(s.node.roundTrip, slowUplinkRoundTrip)
+		s.progressTime, s.node.isDown = c.now, false
+		return
+	}
 	if !s.hasResult && !s.isIdle {
 		c.wakeStream(s)
 	}
@@ -401,6 +417,8 @@ func (s *appendStream) applyResults(results []*fairlogv1.AppendResult) {
 func (s *appendStream) isInTransit(call *call) bool {
 	timeout := s.client.config.SilenceTimeout
 	isArriving := s.framed != nil && s.framed.arrivalTime.Load() > int64(max(time.Since(processStartTime)-timeout, 0))
+	// A proxy passes a message on in large parts.
+	isArriving = isArriving || s.progressTime > 0 && s.client.now-s.progressTime < call.policy.Timeout
 	return s.answeredID < call.requestID && (isArriving || s.answeredID > 0 && s.client.now-s.resultTime < timeout)
 }
 

@@ -3,11 +3,13 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
 	"github.com/hollowmere/fairlog/internal/engine/nodeapi"
@@ -37,12 +39,13 @@ const (
 // appendStream is one AppendStream call. A batchReader submits its appends, the event loop
 // completes them, and the handler's goroutine sends the results.
 type appendStream struct {
-	server      *Server
-	caller      *caller
-	sendWakeup  chan struct{}
-	spaceWakeup chan struct{}
-	polled      *polledStream // Nil unless the streamPoller has its socket.
-	resultQueue *socketpoll.Queue[*polledStream]
+	server        *Server
+	caller        *caller
+	sendWakeup    chan struct{}
+	spaceWakeup   chan struct{}
+	polled        *polledStream // Nil unless the streamPoller has its socket.
+	resultQueue   *socketpoll.Queue[*polledStream]
+	isProgressDue atomic.Bool // See progressReader.
 
 	sendMutex      sync.Mutex // Held from takeResults until the results are written.
 	takenCompleted []*streamAppend
@@ -168,7 +171,12 @@ func (s *Server) serveAppendStream(call grpc.ServerStream) error {
 	if err := call.SendHeader(nil); err != nil {
 		return err
 	}
-	return newBatchReader(ctx, s.newAppendStream(getCaller(ctx))).runStream(newMessageReader(ctx), call, new(sync.WaitGroup))
+	stream := s.newAppendStream(getCaller(ctx))
+	var source messageSource = newMessageReader(ctx)
+	if slices.Contains(grpcmetadata.ValueFromIncomingContext(ctx, sdk.ReportProgressHeader), "1") {
+		source = &progressReader{messageSource: source, stream: stream}
+	}
+	return newBatchReader(ctx, stream).runStream(source, call, new(sync.WaitGroup))
 }
 
 // runStream serves an accepted stream of either transport, and returns its status. Its reader, in reading, ends after the next message.
@@ -211,6 +219,10 @@ func (a *appendStream) sendResults(ctx context.Context, sink messageSink) error 
 		}
 		a.takeResults(false)
 		err := a.writeTakenResults(sink)
+		if err == nil && a.isProgressDue.Load() {
+			a.isProgressDue.Store(false)
+			err = sink.SendMsg(new(fairlogv1.AppendResultBatch))
+		}
 		isFinished, endError := a.isFinished()
 		if a.sendMutex.Unlock(); err != nil || isFinished {
 			return cmp.Or(err, endError)
