@@ -38,6 +38,8 @@ type peerClient struct {
 	nodeID    uint32
 	clusterID string
 
+	tailReadSlots leaderSlots // Only those of Server.peers are used.
+
 	mutex  sync.Mutex
 	client *sdk.Client // Created on first use, because an added node starts without metadata.
 	closed bool
@@ -79,6 +81,15 @@ func (p *peerClient) getClient() (*sdk.Client, *fairlogv1.Failure) {
 		p.client = created
 	}
 	return p.client, nil
+}
+
+// getCachedLeader returns the node to which the next call of tenant would go, or 0.
+func (p *peerClient) getCachedLeader(tenant string) uint32 {
+	core, failure := p.getClient()
+	if failure != nil {
+		return 0
+	}
+	return core.GetCachedLeader(tenant)
 }
 
 func (p *peerClient) connectNode(ctx context.Context, nodeID uint32) (grpc.ClientConnInterface, *fairlogv1.Failure) {

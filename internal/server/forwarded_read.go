@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
@@ -48,6 +49,28 @@ func (s *Server) selectReadPeers(account *tenantlimit.Account) *peerClient {
 	return s.peers
 }
 
+// maxTailReadsPerLeader leaves some of tenantlimit.ForwardedReads to the other leaders while two are silent.
+const maxTailReadsPerLeader = 12
+
+// leaderSlots limits the forwarded reads of tails to maxTailReadsPerLeader for each leading node.
+type leaderSlots struct {
+	byNodeID sync.Map // Of a chan struct{} with an element for each running read.
+}
+
+func (l *leaderSlots) acquireSlot(ctx context.Context, nodeID uint32) (release func(), _ *fairlogv1.Failure) {
+	stored, exists := l.byNodeID.Load(nodeID)
+	if !exists {
+		stored, _ = l.byNodeID.LoadOrStore(nodeID, make(chan struct{}, maxTailReadsPerLeader))
+	}
+	slots := stored.(chan struct{})
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, newThrottled("the forwarded reads of tails to the tenant's leader are at their limit")
+	}
+}
+
 // minForwardedHoldTime is how long a forwarded read keeps a reservation that others wait for. It doubles with each repetition.
 const minForwardedHoldTime = time.Second
 
@@ -72,12 +95,19 @@ func (s *Server) readFromLeaderOrYield(
 
 // readFromLeader is readLocally for a tenant that another node leads.
 func (s *Server) readFromLeader(ctx context.Context, request *fairlogv1.ReadRequest, mode readMode, target *page) (int, *fairlogv1.Failure) {
+	peers := s.selectReadPeers(target.account)
+	if mode.isSingleAttempt && !mode.isArchived && target.account.IsShared() { // Only that account reads from several leaders.
+		release, failure := s.peers.tailReadSlots.acquireSlot(ctx, peers.getCachedLeader(request.Tenant))
+		if failure != nil {
+			return 0, failure
+		}
+		defer release()
+	}
 	slot := mode.selectSlot(tenantlimit.ForwardedReads, tenantlimit.ForwardedArchivedReads)
 	if failure := startRead(ctx, target.account, slot); failure != nil {
 		return 0, failure
 	}
 	defer target.account.Release(slot, 1)
-	peers := s.selectReadPeers(target.account)
 	if peers == s.largePagePeers {
 		usualBytes := usualForwardedFactor * int(request.MaxBytes)
 		if target.reservedBytes == 0 && usualBytes > freeForwardedBytes && target.account.GetHolder(tenantlimit.ResponseBytes).HasHeadroom() {

@@ -48,7 +48,7 @@ type tailStream struct {
 	deliveries        *deliveryQueue
 	subscriptions     *subscriptionSet
 	archiveQueue      archiveQueue
-	groupQueues       groupQueues
+	leaderQueues      leaderQueues
 	retryQueue        archiveQueue // For the forwarded positions whose leader has not answered, if groupQueues has no worker left.
 	// readBytes starts small and doubles while the client keeps up, so that a client that never reads holds little memory.
 	// It is the stream's, because a position that had to double its own would wait for all others at each step.
@@ -181,10 +181,12 @@ func (s *Server) runTail(ctx context.Context, request *fairlogv1.TailRequest, ou
 	for _, queue := range []*archiveQueue{&stream.archiveQueue, &stream.retryQueue} {
 		queue.maxWorkerCount, queue.startWorker, queue.servePosition = workerCount, startWorker, stream.servePosition
 	}
-	stream.groupQueues = groupQueues{
-		sharedWorkerCount: workerCount, calls: c.account.GetHolder(tenantlimit.Calls), startWorker: startWorker, servePosition: stream.servePosition,
-		queues: map[groupQueueKey]*groupQueue{},
-	}
+	stream.leaderQueues = leaderQueues{byNodeID: map[uint32]*groupQueues{}, newQueues: func() *groupQueues {
+		return &groupQueues{
+			sharedWorkerCount: workerCount, calls: c.account.GetHolder(tenantlimit.Calls), startWorker: startWorker, servePosition: stream.servePosition,
+			queues: map[groupQueueKey]*groupQueue{},
+		}
+	}}
 	startWorker(stream.sendDeliveries)
 	if discovery != nil {
 		startWorker(discovery.run)
@@ -297,7 +299,8 @@ func (t *tailStream) tryAddToGroupQueue(position *tailPosition) bool {
 		return false
 	}
 	tenant := t.server.metadata.GetTenant(position.tenantID)
-	return tenant != nil && t.groupQueues.tryAddPosition(groupQueueKey{metadata.GetServingGroupID(tenant), position.isRetried}, position)
+	queues := t.leaderQueues.getQueues(t.server.selectReadPeers(t.caller.account).getCachedLeader(position.name))
+	return tenant != nil && queues.tryAddPosition(groupQueueKey{metadata.GetServingGroupID(tenant), position.isRetried}, position)
 }
 
 func (t *tailStream) markReady(position *tailPosition) {

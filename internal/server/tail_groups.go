@@ -7,14 +7,33 @@ import (
 )
 
 const (
-	// maxGroupWorkerCount leaves half of tenantlimit.ForwardedReads to other calls.
+	// maxGroupWorkerCount limits the workers of one Tail for one leading node.
 	maxGroupWorkerCount = 16
 	// minWorkersPerGroup keeps one tenant's slow read from delaying its group.
 	minWorkersPerGroup = 2
+	// scarceWorkerCount replaces maxGroupWorkerCount while half of tenantlimit.Calls are in use. One group cannot take all.
+	scarceWorkerCount = 2 * minWorkersPerGroup
 )
 
-// groupQueues serves the positions of one Tail whose reads may be forwarded. Such a read takes seconds while its leader does
-// not answer, so each group has its own queue and workers. A worker holds one of tenantlimit.Calls, which bounds its page's memory.
+// leaderQueues has the groupQueues of one Tail for each leading node, so that a silent one occupies only its own workers.
+type leaderQueues struct {
+	newQueues func() *groupQueues
+
+	mutex    sync.Mutex
+	byNodeID map[uint32]*groupQueues // 0 stands for an unknown leader.
+}
+
+func (l *leaderQueues) getQueues(nodeID uint32) *groupQueues {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.byNodeID[nodeID] == nil {
+		l.byNodeID[nodeID] = l.newQueues()
+	}
+	return l.byNodeID[nodeID]
+}
+
+// groupQueues serves the positions of one Tail whose reads may be forwarded to one node. Such a read takes seconds while its
+// group does not answer, so each group has its own queue and workers. A worker holds one of tenantlimit.Calls, which bounds its page's memory.
 type groupQueues struct {
 	// sharedWorkerCount is the total up to which a group gets more than minWorkersPerGroup.
 	sharedWorkerCount int
@@ -38,13 +57,14 @@ type groupQueue struct {
 	workerCount int
 }
 
-// tryAddPosition returns false, and does not retain position, if tenantlimit.Calls has no worker for the queue of key.
+// tryAddPosition returns false, and does not retain position, if tenantlimit.Calls has no room for a first worker.
 func (g *groupQueues) tryAddPosition(key groupQueueKey, position *tailPosition) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	queue := g.queues[key]
 	needsWorker := queue == nil || !key.isRetried && (queue.workerCount < minWorkersPerGroup || g.workerCount < g.sharedWorkerCount)
-	if needsWorker && g.workerCount < maxGroupWorkerCount && g.calls.HasHeadroom() && g.calls.TryAcquire(1) {
+	mayAddWorker := g.workerCount < scarceWorkerCount || g.workerCount < maxGroupWorkerCount && g.calls.HasHeadroom()
+	if needsWorker && mayAddWorker && g.calls.TryAcquire(1) {
 		if queue == nil {
 			queue = new(groupQueue)
 			g.queues[key] = queue
@@ -52,7 +72,7 @@ func (g *groupQueues) tryAddPosition(key groupQueueKey, position *tailPosition) 
 		queue.workerCount++
 		g.workerCount++
 		g.startWorker(func() error { return g.servePositions(key) })
-	} else if queue == nil && g.workerCount == maxGroupWorkerCount {
+	} else if queue == nil && g.workerCount > 0 {
 		queue = new(groupQueue)
 		g.queues[key], g.waitingKeys = queue, append(g.waitingKeys, key)
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -209,22 +208,45 @@ func TestOneGroupWithoutALeaderDelaysNoneOfMoreGroupsThanWorkers(t *testing.T) {
 	})
 }
 
-func TestFirstAttemptsOfEightGroupsDelayNoOtherGroup(t *testing.T) {
-	isServed := false
-	synctest.Test(t, func(*testing.T) {
+func TestGroupsOfASilentNodeDelayNoOtherNodesGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		readEnds := map[string]chan struct{}{"available": make(chan struct{}), "unavailable": make(chan struct{})}
 		close(readEnds["available"])
 		defer close(readEnds["unavailable"])
-		queues, servedCount := newGroupQueues(readEnds)
-		for index := range uint32(8 * minWorkersPerGroup) {
-			queues.tryAddPosition(groupQueueKey{groupID: index % 8}, &tailPosition{name: "unavailable"})
+		var servedCount *atomic.Int32 // Of the newest queues.
+		leaders := leaderQueues{byNodeID: map[uint32]*groupQueues{}, newQueues: func() (queues *groupQueues) {
+			queues, servedCount = newGroupQueues(readEnds)
+			return queues
+		}}
+		const groupCount = 2 * maxGroupWorkerCount
+		for index := range uint32(groupCount * minWorkersPerGroup) {
+			leaders.getQueues(1).tryAddPosition(groupQueueKey{groupID: index % groupCount}, &tailPosition{name: "unavailable"})
 		}
 		synctest.Wait()
-		queues.tryAddPosition(groupQueueKey{groupID: 8}, &tailPosition{name: "available"})
-		synctest.Wait()
-		isServed = servedCount.Load() == 1
+		leaders.getQueues(2).tryAddPosition(groupQueueKey{groupID: groupCount}, &tailPosition{name: "available"})
+		if synctest.Wait(); servedCount.Load() != 1 {
+			t.Errorf("servedCount = %d, expected 1", servedCount.Load())
+		}
 	})
-	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isServed, "the available group is served = %t, expected true", isServed)
+}
+
+func TestUnansweredTailReadsAtOneLeaderLeaveForwardedReadsFree(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	positions := []*fairlogv1.TailPosition{{Tenant: "alpha"}, {Tenant: "beta"}}
+	for _, position := range positions { // The follower caches their leader.
+		must(f.follower.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: position.Tenant}))
+	}
+	answers, streamCount := make(chan func(), 10_000), f.follower.getCapacity(tenantlimit.ForwardedReads)
+	f.runOnLoop(func() { f.leader.mock.readAnswers = answers })
+	for range streamCount {
+		must(must(f.follower.log.Tail(f.admin, &fairlogv1.TailRequest{HeartbeatIntervalMs: 10_000, Positions: positions})).Header())
+	}
+	f.waitUntil("the leader has received reads", func() bool { return len(answers) >= maxTailReadsPerLeader })
+	// A position whose attempt has timed out can lack a cached leader, and then has slots of its own.
+	if actual := f.follower.getUsed(tenantlimit.ForwardedReads); actual > 2*maxTailReadsPerLeader {
+		t.Errorf("forwarded reads = %d, expected at most %d", actual, 2*maxTailReadsPerLeader)
+	}
 }
 
 func TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse(t *testing.T) {
@@ -237,7 +259,9 @@ func TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse(t *testing.T) {
 		}
 	}
 	isQueued := queues.tryAddPosition(groupQueueKey{groupID: 1}, new(tailPosition))
-	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isQueued, "the read avoids the stream's own worker = %t, expected true", isQueued)
+	if !isQueued {
+		t.Error("the read avoids the stream's own worker = false, expected true")
+	}
 }
 
 func TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader(t *testing.T) {

@@ -24,4 +24,30 @@ At 32 KB/s, a Go `Writer` with 400 appends of 1 KB still failed after 30 s: each
 An append in flight now starts its next attempt without a resend while the node has answered no later request, and has just sent results or a `Ping` that is no echo. The case then succeeds.
 Python and TypeScript already kept late results and their part of the window, and now omit a queued resend once its append has a result.
 The tests are `TestAppendsInTransitAreNotResentAfterTheirAttempt` and `TestOnlyAPingThatIsNoEchoShowsAnAppendInTransit`.
-It costs two stores for each result. Behind an HTTP/2 proxy there are no such pings, so a message that needs longer than an attempt is still sent again, and can time out. `TestMessageThatOutlastsItsAttemptIsStoredThroughAProxy` is the expected failure.
+It costs two stores for each result.
+
+## Behind an HTTP/2 proxy
+
+A gRPC stream has no such pings, and the Go SDK's probe waits behind the message on the same connection. So it still took the node for silent.
+
+**Fix.** With the metadata `fairlog-report-progress: 1`, a node sends an empty `AppendResultBatch` at most every 100 ms while a message keeps arriving. The Go SDK then marks the node up,
+permits 5 s of silence until a call has been faster, and continues the attempt without a resend. Python and TypeScript stored the first, third and last case below without it.
+
+A `Writer` through HAProxy 2.6 and a throttled relay, with the time and the sent bytes as a multiple of the records, in one run each:
+
+| Uplink, KB/s | Appends | Before | After |
+|---|---|---|---|
+| 100 | 10 of 60 KB | 19.6 s, 3.0. In another run 9.2 s, 1.4 | 6.5 s, 1.0 |
+| 20 | 400 of 1 KB | Unknown after 30 s | 45.7 s, 2.3 |
+| 32 | 400 of 1 KB | Unknown after 30 s. In another run 73 s, 5.7 | 28.9 s, 2.2 |
+| 12 | 1 of 60 KB | Unknown after 30 s | 18.4 s, 3.6 |
+| 8 | 2 of 60 KB | Unknown after 30 s | Unknown after 30 s |
+
+**Failed attempt.** The reports alone. HAProxy passes on whole frames of 16 KiB, so at 32 KB/s they were 530 ms apart, which still counted as silence.
+
+**Tests.** `TestMessageWithReportedProgressIsNotResentAfterItsAttempt`, `TestGRPCStreamReportsProgressOnlyOnRequest` and `TestProgressIsReportedOnlyForAnIncompleteMessage`.
+
+**Cost.** A node reads such a stream in parts of 4 KiB. A node that fails during a slow message is noticed after 5 s.
+
+**Open.** Below about 32 KB/s, the first frame needs longer than `SilenceTimeout`, and the node knows nothing until then. So the SDK sends its first window again, and ignores the results of the first copy.
+A fix would keep those results, as Python and TypeScript do. `TestMessageThatOutlastsItsAttemptIsStoredThroughAProxy` is the expected failure.

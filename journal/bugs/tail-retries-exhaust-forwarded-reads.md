@@ -26,4 +26,9 @@ The longest delay of an available tenant's record, on six nodes with nine stream
 | Killed afterwards | 4.9 s | under 0.01 s |
 | Paused afterwards | 19.5 s | 0.2 s. With a record every 20 ms, 0.48, 0.51 and 0.55 s |
 
-**Limit.** A read that has been sent to a silent leader holds both until the client detects the silence, as in the last row.
+**Third fix.** A read that had been sent to a silent leader held both until the client detected the silence, as in the last row. The tails of several tenants now have at most 12 reads at each leader, so two silent nodes leave four of the shared account's 28.
+`TestUnansweredTailReadsAtOneLeaderLeaveForwardedReadsFree` shows it, and [the other file](tail-with-deadline-stalls-on-one-group.md) has the measurement.
+
+**Cost.** Those tails read from one leader with 12 concurrent reads instead of 28, and 12 slow reads there delay their others.
+
+**Limit.** Three silent leaders can still take all 28, and so can unary reads and the tails of single tenants. A limit for each leader would have to be divided fairly among their accounts, and would halve one tenant's concurrent reads.

@@ -18,5 +18,17 @@ On six nodes, a new stream's first record of the healthy tenant took under 0.1 s
 
 **Third fix.** A position [waits for a leader without a worker](tail-retries-exhaust-forwarded-reads.md).
 
-**Limit.** Reads that have been sent to the silent leaders of eight groups can occupy all 16 workers until the silence is detected, which took about 0.5 s. None starts while half of the node's `calls` are in use: the reads then share the stream's workers, as after the first fix.
-`TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` and `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` are expected to fail.
+**Fourth fix.** Reads that had been sent to the silent leaders of eight groups could occupy all 16 workers until the silence was detected, and no worker started while half of the node's `calls` were in use.
+Each leading node now has its own queues and workers, of which four start even then. On three nodes with 36 groups, an HTTP tail of 144 tenants with heartbeats every 100 ms had these longest delays of a healthy tenant's record when a node was paused:
+
+| Streams | Before, s | After, s |
+|---|---|---|
+| 1 | 0.137 | 0.011, 0.010 |
+| 3 | 0.202 | 0.024, 0.024 |
+
+With heartbeats every 200 or 800 ms, the earlier code had no such delay in three runs.
+`TestGroupsOfASilentNodeDelayNoOtherNodesGroup` and `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` show it.
+
+**Cost.** A forwarded Tail holds up to 16 calls for each leading node. While half of `calls` are in use, it reads from each with four workers, instead of from all with up to eight.
+
+**Limit.** A tenant's first read through a node, whose leader is not cached yet, shares the workers of all such reads.
