@@ -16,8 +16,10 @@
 
 **Rejected.** Continuing whenever only the marker is left. A takeover whose keys have expired leaves the same keys, and its lines would be stored twice.
 
-**Open.** An import that reached no leader still ends if its token cannot read, or if that next append is trimmed or has lost its key too. It now says that it cannot rule out a resumption.
-`TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead` is expected to fail.
+**Third fix.** Whether the log ends with the last append is now also asked without a read, so an import that is its log's only writer continues with any token. `TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead` shows it.
+
+**Open.** Beside another writer, an import that reached no leader for the whole lifetime of a key still ends if its token cannot read, or if that next append is trimmed or has lost its key too. It says that it cannot rule out a resumption.
+In the last two cases the tenant's state equals that after a takeover. The first needs a call that returns an append's key without its records. `TestIdleImportThatReachedNoLeaderContinuesBesideAnotherWriter` is expected to fail.
 
 **Tests.** `TestIdleImportWhoseOwnMarkerOutlastsItsKeys` and `idle_import_test.go`. On three nodes that were built with advanced clocks, a pipe that was stopped 0.5 s after its line failed before the second fix, and continued with it.
 

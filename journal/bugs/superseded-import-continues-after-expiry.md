@@ -13,4 +13,11 @@ other three lines again, and exited with 0. That takes 2 hours with a `max_key_a
 
 **Second fix.** A pipe with a random ID was exempt, although it prints that ID and can be resumed. The exemption is deleted, so the cost applies to every import. `TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired` shows it.
 
+**Third fix.** An idle import fences a new random key every 10 minutes. It then checks that the takeover's first key is missing, and that its previous fence or its last key remains. Keys expire in order, so that chain proves that no takeover has been stored and has expired.
+An import that keeps reaching its leader thus continues beside any writer, with any token. `TestOwnershipOfAnIdleImportWithFencesBesideAnotherWriter` shows it with a mock. Real keys last an hour, so only the answers to a fence's probes were checked on real nodes.
+
+It costs an idle pipe one fence and three queries in 10 minutes.
+
+**Rejected.** Renewing the import's marker instead. That would replace a takeover's marker, and destroy the previous fence before it has been checked.
+
 **Review by another model.** The refusal for a random ID was only read: real keys last at least an hour.

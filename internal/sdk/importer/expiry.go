@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"math"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	finalMarkerTimeout = 2 * time.Second
 	// pendingMarkerInterval is the period of the marker's renewal while an append has no result.
 	pendingMarkerInterval = time.Second
+	// idleFenceInterval is the period of an idle import's fences. A key lasts at least an hour.
+	idleFenceInterval = 10 * time.Minute
 )
 
 // beforeAllKeys is a FirstSentTime with which a missing key is KeyExpired if the tenant has forgotten any.
@@ -156,6 +159,9 @@ func (m *Importer) checkNoLaterRun(ctx context.Context) error {
 	} else if hasPendingAppend { // A later run could start after it, with another key than takeoverKey.
 		return ErrOwnershipUnknown
 	}
+	if m.hasIdleFence(ctx, last) || m.isAtLogEnd(ctx) {
+		return nil
+	}
 	// Keys expire in order, so takeoverKey was never stored if the log's next append still has its key.
 	page, err := m.client.Read(ctx, client.ReadRequest{Tenant: m.options.Tenant, Position: last.nextPosition, MaxBytes: 1})
 	switch reason := client.GetFailure(err).GetReason(); {
@@ -171,6 +177,48 @@ func (m *Importer) checkNoLaterRun(ctx context.Context) error {
 		return ErrOwnershipUnknown
 	}
 	return err
+}
+
+// advanceIdleFence fences a new key, and makes it idleFenceKey if no later run has started before that. Keys expire in
+// order, so a takeoverKey that is missing while the previous fence or the last key remains has never been stored.
+func (m *Importer) advanceIdleFence(ctx context.Context) {
+	last := m.getLastAppend()
+	if last.key == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, finalMarkerTimeout)
+	defer cancel()
+	request := m.newKeyRequest("import-idle/" + rand.Text())
+	request.FirstSentTime = time.Now()
+	fence, err := m.client.ResolveKey(ctx, request)
+	if err != nil || fence.State != client.KeyNotStored {
+		return
+	}
+	if key, err := m.client.LookupKey(ctx, m.newKeyRequest(last.takeoverKey)); err != nil || key.State != client.KeyNotFound {
+		return
+	}
+	if !m.hasIdleFence(ctx, last) && m.checkLastKey(ctx) != nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.last.key == last.key {
+		m.last.idleFenceKey, m.last.idleFenceToken = request.Key, fence.FenceToken
+	}
+}
+
+// hasIdleFence reports whether the fence of last.idleFenceKey is known not to have expired.
+func (m *Importer) hasIdleFence(ctx context.Context, last storedAppend) bool {
+	if last.idleFenceKey == "" {
+		return false
+	}
+	probe := m.newAppend(last.idleFenceKey, [][]byte{nil})
+	if _, err := m.sendProbe(ctx, probe); !errors.Is(err, client.ErrKeyFenced) {
+		return false
+	}
+	probe.FenceToken = last.idleFenceToken // A delayed attempt of ResolveKey can have replaced the fence with a newer one.
+	_, err := m.sendProbe(ctx, probe)
+	return errors.Is(err, errNoKeyState)
 }
 
 func isBulk(records [][]byte) bool {
@@ -266,9 +314,15 @@ func (m *Importer) checkLastKey(ctx context.Context) error {
 
 // renewMarkerAfterAppends renews the marker after each signal of m.appendSignal, and while an append is pending, until ctx ends.
 func (m *Importer) renewMarkerAfterAppends(ctx context.Context) {
+	idleFenceTicker := time.NewTicker(idleFenceInterval)
+	defer idleFenceTicker.Stop()
 	for {
 		select {
 		case <-m.appendSignal:
+			idleFenceTicker.Reset(idleFenceInterval)
+		case <-idleFenceTicker.C:
+			m.advanceIdleFence(ctx)
+			continue
 		case <-time.After(pendingMarkerInterval):
 			if m.pendingCount.Load() > 0 {
 				m.tryRenewMarker(ctx)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,8 +86,65 @@ func TestOwnershipOfAnIdleImportThatReachedNoLeaderBeforeTheExpiry(t *testing.T)
 
 func TestIdleImportThatReachedNoLeaderContinuesWithATokenThatCannotRead(t *testing.T) {
 	node := startNodeThatRefusesReads(t)
-	err := checkOwnershipAfterExpiry(t, node, startIdleImport(t, node))
+	if err := checkOwnershipAfterExpiry(t, node, startIdleImport(t, node)); err != nil {
+		t.Errorf("checkOwnership = %v, expected nil", err)
+	}
+}
+
+func TestIdleImportThatReachedNoLeaderContinuesBesideAnotherWriter(t *testing.T) {
+	node := startNodeThatRefusesReads(t)
+	err := checkOwnershipAfterExpiry(t, node, startIdleImport(t, node, "other"))
 	knownissue.ExpectFailure(t, "idle-pipe-finds-its-own-marker", errors.Is(err, ErrOwnershipUnknown), "checkOwnership = %v, expected nil", err)
+}
+
+func TestOwnershipOfAnIdleImportWithFencesBesideAnotherWriter(t *testing.T) {
+	const takeoverKey = "import/test/1/1"
+	// Each step is "fence", "delayed fence", "takeover", or the expiry of the oldest key that remains.
+	for name, test := range map[string]struct {
+		steps    []string
+		expected error
+	}{
+		"fences outlast the last key":    {steps: []string{"fence", "expiry", "fence", "expiry", "fence", "expiry"}},
+		"last fence has expired":         {[]string{"fence", "expiry", "expiry"}, ErrOwnershipUnknown},
+		"fence follows an expiry":        {[]string{"fence", "takeover", "expiry", "expiry", "expiry", "fence"}, ErrOwnershipUnknown},
+		"delayed attempt fences again":   {[]string{"fence", "takeover", "delayed fence", "expiry", "expiry"}, ErrOwnershipUnknown},
+		"takeover follows the fence":     {[]string{"fence", "expiry", "takeover"}, ErrSuperseded},
+		"fence follows a takeover":       {[]string{"fence", "takeover", "fence", "expiry", "expiry", "expiry"}, ErrOwnershipUnknown},
+		"first fence follows a takeover": {[]string{"takeover", "fence", "expiry", "expiry"}, ErrOwnershipUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNodeThatRefusesReads(t)
+			job := startIdleImport(t, node, "other")
+			node.ExpireKey(markerKey, time.Time{})
+			keys := []string{job.last.key}
+			for _, step := range test.steps {
+				switch step {
+				case "fence":
+					if job.advanceIdleFence(t.Context()); job.last.idleFenceKey != "" && !slices.Contains(keys, job.last.idleFenceKey) {
+						keys = append(keys, job.last.idleFenceKey)
+					}
+				case "delayed fence":
+					request := job.newKeyRequest(job.last.idleFenceKey)
+					request.FirstSentTime = time.Now()
+					if _, err := job.client.ResolveKey(t.Context(), request); err != nil {
+						t.Fatal(err)
+					}
+					keys = append(slices.DeleteFunc(keys, func(key string) bool { return key == request.Key }), request.Key)
+				case "takeover":
+					if _, err := job.client.Append(t.Context(), job.newAppend(takeoverKey, [][]byte{nil})); err != nil {
+						t.Fatal(err)
+					}
+					keys = append(keys, takeoverKey)
+				default:
+					node.ExpireKey(keys[0], time.Now().Add(-time.Minute))
+					keys = keys[1:]
+				}
+			}
+			if err := job.checkOwnership(t.Context(), job.last.key, [][]byte{nil}); !errors.Is(err, test.expected) {
+				t.Errorf("checkOwnership = %v, expected %v", err, test.expected)
+			}
+		})
+	}
 }
 
 func TestIdleImportEndsAfterATakeoverWhoseMarkersHaveExpired(t *testing.T) {

@@ -100,11 +100,13 @@ type Importer struct {
 
 // storedAppend is the last append that the import has stored or verified. The zero value means that there is none.
 type storedAppend struct {
-	key           string
-	nextPosition  client.Position
-	resultTime    time.Time
-	takeoverKey   string // The first key of a process that resumes the import after this append.
-	verifiedToken uint64 // Set by verifyOwnMarker.
+	key            string
+	nextPosition   client.Position
+	resultTime     time.Time
+	takeoverKey    string // The first key of a process that resumes the import after this append.
+	verifiedToken  uint64 // Set by verifyOwnMarker.
+	idleFenceKey   string // Set by advanceIdleFence. No later run had stored takeoverKey when it got idleFenceToken.
+	idleFenceToken uint64
 }
 
 func (m *Importer) getLastAppend() storedAppend {
