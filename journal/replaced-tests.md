@@ -1004,3 +1004,8 @@ Each of these failed by its setup or by the model. No assertion has changed, and
 
 The expected failure `TestReceiveBufferOfAConnectionFitsItsMemory` asked for a receive buffer of at most 64 KiB on each socket. The [fix](bugs/socket-buffers-outside-memory-limit.md) bounds their sum instead,
 which `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` asserts. No second model has checked this.
+
+## A silent node's groups in a forwarded tail
+
+`TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` was an expected failure, in which eight silent groups and an available one shared one `groupQueues`. Each leading node now has its own.
+`TestGroupsOfASilentNodeDelayNoOtherNodesGroup` has 32 silent groups at one node, and the available one at another. It no longer covers eight groups that stop answering at a node which still serves a ninth. No second model has checked this.

@@ -31,4 +31,4 @@ With heartbeats every 200 or 800 ms, the earlier code had no such delay in three
 
 **Cost.** A forwarded Tail holds up to 16 calls for each leading node. While half of `calls` are in use, it reads from each with four workers, instead of from all with up to eight.
 
-**Limit.** A tenant's first read through a node, whose leader is not cached yet, shares the workers of all such reads.
+**Limit.** A tenant's first read through a node, whose leader is not cached yet, shares the workers of all such reads. Six groups that lose their quorum together can delay another group of the same leading node until that node has stepped down in them.
