@@ -456,7 +456,12 @@ func (t *tailStream) handleFailure(position *tailPosition, failure *fairlogv1.Fa
 	}
 	// A client would reopen the stream of all its tenants for one that this node still leads.
 	isStillLeader := failure.Reason == fairlogv1.Reason_UNAVAILABLE && failure.LeaderNodeId == t.server.options.NodeID
-	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT || isStillLeader
+	// A leader resets a forwarded read whose page has held scarce memory for too long, as on a slow link.
+	isReset := failure.Reason == fairlogv1.Reason_INTERNAL
+	if isReset {
+		t.readBytes.Store(smallResponseBytes)
+	}
+	isBusy := failure.Reason == fairlogv1.Reason_THROTTLED || failure.Reason == fairlogv1.Reason_TIMEOUT || isStillLeader || isReset
 	if isBusy || isMisrouted(failure) && t.caller.mayForward {
 		retryPosition := t.markReady
 		if position.isRetried && position.mayForward && !isStillLeader { // A read would hold one of tenantlimit.ForwardedReads while no leader answers.
