@@ -103,7 +103,7 @@ At 250,000 a second, payments were refused as `DISK_FULL` from 337 s on, 5.7 mil
 | The uploads probably waited for processors | The nodes that lagged most had the longest run queues, or steal time. An upload copies one log after another, with at least three handoffs for each. The phases of an upload were not timed |
 | **The floods did not give way** | They stored 144 MB/s in the first 260 s, and 157 afterwards. None was refused as `DISK_FULL`, because low space refuses the largest tenants, and a flood with 5 s of retention is small |
 
-`disk_used_bytes` counts the holes that a nearly full node has punched: it showed 40.6 GB for a directory of 19.8 GB. `disk_free_bytes` was right.
+`disk_used_bytes` [counted the holes](used-bytes-count-holes.md) that a nearly full node had punched: it showed 40.6 GB for a directory of 19.8 GB. `disk_free_bytes` was right.
 
 ## Starved sorts and uploads
 

@@ -29,7 +29,7 @@ func (p *planner) chooseHolePunching(durable durableView) (task *zeroing) {
 		deadBytes := stored.getDataBytes() - min(stored.getDataBytes(), stored.liveBytes)
 		if newBytes := deadBytes - min(deadBytes, stored.examinedDeadBytes); newBytes > max(mostBytes, stored.getFileBytes()) {
 			task, mostBytes = newZeroing(durable, index), newBytes
-			task.isPunching, task.deadBytes = true, deadBytes
+			task.isPunching, task.deadBytes, task.holeBytes = true, deadBytes, map[uint64]uint64{}
 		}
 		if usage := &p.usages[currentIndex]; usage.liveRecordCount != stored.liveRecordCount {
 			usage.isSparse = false
@@ -45,22 +45,37 @@ func (s *Store) startHolePunching(task *zeroing) {
 	}
 	s.runZeroing(task, func(err error) {
 		if err == nil {
-			task.source.examinedDeadBytes, task.source.holeBytes = task.deadBytes, task.holeBytes
+			task.source.examinedDeadBytes, task.source.holeBytes = task.deadBytes, 0
+			for number, holeBytes := range task.holeBytes {
+				task.source.holeBytes += holeBytes
+				s.tables.setHoleBytes(number, holeBytes)
+			}
 		} else if vfs.IsNoSpace(err) && s.options.OnNoSpace != nil { // A copy-on-write filesystem needs space to record a hole.
 			s.options.OnNoSpace()
 		}
 	})
 }
 
+// setHoleBytes records the holes of a data file, which outlast the tables that list it.
+func (set *tableSet) setHoleBytes(number, holeBytes uint64) {
+	if set.holeBytesByFile == nil {
+		set.holeBytesByFile = map[uint64]uint64{}
+	}
+	set.dataFileBytes += set.holeBytesByFile[number] - holeBytes
+	if set.holeBytesByFile[number] = holeBytes; holeBytes == 0 {
+		delete(set.holeBytesByFile, number)
+	}
+}
+
 // punchNext frees the start of the first gap. On a filesystem without holes it ends the task.
 func (z *zeroing) punchNext() error {
 	start, end := z.gaps[0].start, min(z.gaps[0].end, z.gaps[0].start+punchStepBytes)
-	_, fileOffset := splitDataPosition(start)
+	number, fileOffset := splitDataPosition(start)
 	err := z.changeFirstGap(end, func(file vfs.File) error { return file.PunchHole(int64(fileOffset), int64(end-start)) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		z.gaps = nil
 		return nil
 	}
-	z.holeBytes += end - start
+	z.holeBytes[number] += end - start
 	return err
 }

@@ -1,8 +1,11 @@
 package logstore
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestLowSpaceFreesDeadRangesWithoutCopying(t *testing.T) {
@@ -69,4 +72,41 @@ func TestHolePunchingWaitsForReadsThatPrecedeTheTrim(t *testing.T) {
 		}
 		h.verifyLogs()
 	}
+}
+
+func TestCompactedBytesExcludeHolesAfterTheirTableIsRewritten(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 10, time.Millisecond)
+	h.writeSteadily(100, 10_000)
+	h.runIdle(3 * time.Minute)
+	h.store.SetSpaceLow(true)
+	h.trimLog(3, h.logs[3].end.Offset)
+	h.runCheckpoint()
+	h.loop.Advance(time.Second)
+	h.store.SetSpaceLow(false)
+	punched := slices.Clone(h.store.tables.current)
+	for range 8 {
+		h.writeSteadily(100, 10_000)
+		h.runIdle(3 * time.Minute)
+	}
+	if slices.ContainsFunc(punched, func(old *table) bool { return old.holeBytes > 0 && slices.Contains(h.store.tables.current, old) }) {
+		t.Fatal("no merge has replaced a table with holes")
+	}
+	stats := h.store.GetStats()
+	if actual, expected := h.store.options.WAL.GetDiskBytes()+stats.IndexBytes+stats.CompactedBytes, uint64(h.fs.GetUsedBytes()); actual != expected {
+		t.Errorf("bytes by the stats = %d, expected the disk's %d", actual, expected)
+	}
+}
+
+func TestCompactedBytesExcludeHolesAfterARestart(t *testing.T) {
+	h := newHarness(t, 1, 1<<20, 10, time.Millisecond)
+	h.writeSteadily(100, 10_000)
+	h.runIdle(3 * time.Minute)
+	h.store.SetSpaceLow(true)
+	h.trimLog(3, h.logs[3].end.Offset)
+	h.runCheckpoint()
+	h.loop.Advance(time.Second)
+	expected := h.store.GetStats().CompactedBytes
+	h.crashAndRestart()
+	actual := h.store.GetStats().CompactedBytes
+	knownissue.ExpectFailure(t, "used-bytes-count-holes", actual > expected, "CompactedBytes after a restart = %d, expected %d", actual, expected)
 }

@@ -19,8 +19,9 @@ type tableSet struct {
 
 	referenced         []*table // Every table whose referenceCount is above 0.
 	dataFileReferences map[dataFile]int
-	dataFileBytes      uint64
-	liveRanges         []positionRange // The union of the walRanges of referenced, or nil if it is stale.
+	dataFileBytes      uint64            // Without holeBytesByFile.
+	holeBytesByFile    map[uint64]uint64 // Of the holes that were punched since Open, by the number of the data file.
+	liveRanges         []positionRange   // The union of the walRanges of referenced, or nil if it is stale.
 
 	obsoleteFiles      []string
 	isRemoving         bool
@@ -60,6 +61,7 @@ func (s *Store) releaseTables(tables []*table) {
 		for _, file := range released.dataFiles {
 			if set.dataFileReferences[file]--; set.dataFileReferences[file] == 0 {
 				delete(set.dataFileReferences, file)
+				set.setHoleBytes(file.number, 0)
 				set.dataFileBytes -= file.sizeBytes
 				s.removeFile(getDataFileName(file.number))
 			}

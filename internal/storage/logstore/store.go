@@ -361,9 +361,6 @@ func (s *Store) GetStats() Stats {
 		DamagedAppendCount:     uint64(len(s.repairs.damages)),
 		RepairedAppendCount:    s.repairs.repairedCount,
 	}
-	for _, current := range s.tables.current {
-		stats.CompactedBytes -= current.holeBytes
-	}
 	for _, referenced := range s.tables.referenced {
 		if referenced.memtable != nil {
 			stats.MemoryBytes += uint64(referenced.memtable.getSizeBytes())

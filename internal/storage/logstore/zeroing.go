@@ -34,9 +34,9 @@ type zeroing struct {
 	index  int // Of source in view.
 	source *table
 	files  fileCache
-	// isPunching frees the whole blocks of those bytes instead, which needs no space. holeBytes counts them.
+	// isPunching frees the whole blocks of those bytes instead, which needs no space. holeBytes counts them by file number.
 	isPunching bool
-	holeBytes  uint64
+	holeBytes  map[uint64]uint64
 	deadBytes  uint64 // The estimate for which the table was chosen.
 
 	hasInputs   bool
