@@ -245,7 +245,7 @@ func (d *daemon) startServer() error {
 		NodeID: d.config.NodeID, Engine: d.engine, Shards: d.engine.ListShards(), Metadata: d.metadata, Keys: d.keys, Logger: d.config.Logger,
 		GetClusterTime: d.engine.GetClusterTime, HasClusterTime: d.engine.HasClusterTime,
 		HasUnsavedRevocation: d.engine.HasUnsavedRevocation, CheckDivergence: d.engine.CheckDivergence, ConfirmMovedDisk: d.engine.ConfirmMovedDisk,
-		Memory: d.config.PlanMemory(), Process: d.config.PlanMemory(), MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
+		Memory: d.config.PlanMemory(), Process: processMemory{d.config.PlanMemory(), d.transport}, MaxConnections: d.config.MaxConnections, MaxCalls: d.config.MaxCalls,
 		GetProcessReport: d.getProcessReport, StatusPage: statuspage.Handler(), Usage: d.usage, BorrowKeyMemory: d.store.LendKeyMemory,
 	}
 	if d.certificates != nil {

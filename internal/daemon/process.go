@@ -5,10 +5,20 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
+	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 )
 
 // rusageBlockBytes is the unit of Rusage.Inblock and Rusage.Oublock.
 const rusageBlockBytes = 512
+
+// processMemory implements server.ProcessMemory.
+type processMemory struct {
+	memorylimit.Plan
+	transport *transport.TCP
+}
+
+func (m processMemory) MeasurePeerSockets() int { return m.transport.MeasureSocketBytes() }
 
 func (d *daemon) getProcessReport() *fairlogv1.ProcessReport {
 	var usage syscall.Rusage

@@ -18,8 +18,11 @@ const (
 	socketPeakDecayTime = 30 * time.Second
 )
 
-// ProcessMemory is the memory of the process that a Server runs in. A memorylimit.Plan implements it.
+// ProcessMemory is the memory of the process that a Server runs in.
 type ProcessMemory interface {
+	// MeasurePeerSockets returns the memory of the sockets that do not belong to the Server.
+	MeasurePeerSockets() int
+	// The others are methods of memorylimit.Plan.
 	ReadHeadroomBytes() int
 	SetSocketBytes(sizeBytes int)
 }
@@ -34,7 +37,8 @@ func (s *Server) runMemoryChecks(process ProcessMemory) {
 		case <-s.stopped.Done():
 			return
 		}
-		socketBytes := s.checkMemory(process.ReadHeadroomBytes())
+		socketBytes := process.MeasurePeerSockets()
+		socketBytes += s.checkMemory(process.ReadHeadroomBytes() - socketBytes)
 		peakSocketBytes = max(socketBytes, int(float64(peakSocketBytes)*(1-interval.Seconds()/socketPeakDecayTime.Seconds())))
 		process.SetSocketBytes(peakSocketBytes)
 	}

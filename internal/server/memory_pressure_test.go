@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
@@ -27,6 +28,23 @@ func TestPoolsShrinkWithoutHeadroomAndRecover(t *testing.T) {
 	f.leader.checkMemory(1 << 40)
 	if actual := listCapacities(1); !slices.Equal(actual, full) {
 		t.Errorf("capacities with headroom = %v, expected %v", actual, full)
+	}
+}
+
+// mockProcess has headroom only without its peers' sockets.
+type mockProcess struct{ socketBytes atomic.Int64 }
+
+func (*mockProcess) MeasurePeerSockets() int        { return 1 << 30 }
+func (*mockProcess) ReadHeadroomBytes() int         { return 1 << 29 }
+func (p *mockProcess) SetSocketBytes(sizeBytes int) { p.socketBytes.Store(int64(sizeBytes)) }
+
+func TestSocketsOfPeersLowerTheHeadroomAndTheRuntimeLimit(t *testing.T) {
+	f, process := startFixture(t), new(mockProcess)
+	expected := f.leader.getCapacity(tenantlimit.BulkBytes) / 4
+	go f.leader.runMemoryChecks(process)
+	f.waitUntil("the sockets count against the runtime's limit", func() bool { return process.socketBytes.Load() >= 1<<30 })
+	if actual := f.leader.getCapacity(tenantlimit.BulkBytes); actual != expected {
+		t.Errorf("capacity of bulk_bytes = %d, expected %d", actual, expected)
 	}
 }
 

@@ -20,8 +20,9 @@ type vectorSocket interface {
 // connection is a socket to one peer for one class. Both ends may send on it.
 type connection struct {
 	socket  vectorSocket
-	tls     *tlsStream // Nil without TLS.
-	link    *link      // Set once the peer is authenticated.
+	raw     syscall.RawConn // Of socket.
+	tls     *tlsStream      // Nil without TLS.
+	link    *link           // Set once the peer is authenticated.
 	wasUsed atomic.Bool
 
 	processID uint64 // Of the peer.
@@ -54,7 +55,7 @@ func newConnection(socket net.Conn) (*connection, error) {
 	if err := errors.Join(err, optionErr); err != nil {
 		return nil, fmt.Errorf("set the retransmission timeout: %w", err)
 	}
-	c := &connection{socket: newRawSocket(socket, raw), closed: make(chan struct{})}
+	c := &connection{socket: newRawSocket(socket, raw), raw: raw, closed: make(chan struct{})}
 	c.wasUsed.Store(true)
 	return c, nil
 }
