@@ -391,7 +391,8 @@ func TestSourceThatHasLostItsSealByAFalseConfirmationStoresNoAppend(t *testing.T
 		restored, lagging := followers[0], followers[1]
 		earlierDisk := restored.takeBackup()
 		lagging.setIsolated(true)
-		s.startLastRound()
+		s.startMoveToGroup(moveTargetID)
+		s.waitFor("the redirection", func() bool { return metadata.IsRedirected(s.getRecord(s.tenant)) })
 		s.dropTargetRequests(peerpb.Request_CHANGE_METADATA)
 		s.waitForSeal()
 		s.appendRecords(2) // At the target.
