@@ -58,7 +58,7 @@ func (n *Node) measureSelf(now time.Duration) {
 	status.LeaderCount, status.Load = load.LeaderCount, uint64(load.PointRate)
 	status.CommitDelayMicroseconds = uint64(load.WeightedDelay / max(load.MeasuredRate, 1))
 	status.DiskDelayMicroseconds = uint64(max(n.store.WAL.GetDelay(), n.store.GetStalledReadAge()).Microseconds())
-	isReady := n.isReady()
+	isReady := n.isReadyWithin(electionGracePeriod) // Otherwise each transfer would cancel the planned ones.
 	if !isReady {
 		n.balance.unreadyAt = now
 	}

@@ -86,6 +86,24 @@ func TestUniformSlownessMovesNoLeader(t *testing.T) {
 	})
 }
 
+// A peer cancels its planned transfers to a node that is not stable.
+func TestFollowerStaysStableDuringTheTransfersOfItsGroup(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, m := range s.machines {
+			m.disk.syncDelay = 10 * time.Millisecond
+		}
+		s.advance(2 * time.Second)
+		s.workload.isRunning = true
+		s.repeat(5*time.Millisecond, func() {
+			s.assertTrue(!s.workload.isRunning || s.a.process.engine.GetPeers(0).GetPeer(s.c.id).Status.Stable, "node %d is not stable", s.c.id)
+		})
+		for index := range 100 {
+			s.moveLeader([]*machine{s.b, s.a}[index%2])
+			s.advance(7 * time.Millisecond)
+		}
+	})
+}
+
 func TestRestartedNodeRegainsItsLeadershipsWithinSeconds(t *testing.T) {
 	runBalanceScript(t, 30, 200*time.Millisecond, func(s *script) {
 		s.b.stopNode(false)
