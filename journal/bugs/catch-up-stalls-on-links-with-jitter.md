@@ -38,3 +38,11 @@ So the 42 MB/s of that case on the 12 machines have another cause, which was not
 **Cost.** A link that has jitter and is also saturated gets a longer queue, of up to eight times the jitter that it had before the catch-up. A follower that is spare from its start is never measured.
 
 **Test.** `TestCatchUpUsesTheBandwidthOfLinksWithJitter`.
+
+## A shard without samples
+
+Found by a model that ran that test at other seeds: 5 of 15 took 3.1 to 6.8 times the limit. **Fixed:** 20 seeds take 1.4 to 1.6.
+
+Each shard has its own window, whose means start at 0. A shard that leads no group gets one sample a second, so it assumed a tenth of the jitter after its node had run for seconds.
+When it then took over a group, its window stayed below 400 KiB. Each second, a window now adopts the means of the node's other window on that link with the most samples (`TestIdleShardAdoptsTheUsualExcessOfItsLink`).
+The p99 on a saturated link is unchanged at 15 seeds. A node that has led no group at all still needs about a minute.

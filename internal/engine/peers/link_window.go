@@ -51,6 +51,7 @@ type LinkWindow struct {
 	// usualExcess is the mean delay above the baseline in rounds without spare bytes, so it outlasts a catch-up and the outage before it. On a link
 	// with jitter, most delays are far above the baseline, and would cut the window faster than it grows.
 	usualExcess, usualDeviation time.Duration
+	usualSampleCount            int // At most usualRoundCount.
 	suspendedBytes              int // The sizeBytes before a round that probes the noise, or 0.
 
 	quorumBytes int // Sent outside the window since the last queue probe began.
@@ -132,9 +133,18 @@ func (w *LinkWindow) recordPing(now, sentAt, latencyTarget time.Duration) {
 // updateUsualExcess ignores a round of a congested link or an outage.
 func (w *LinkWindow) updateUsualExcess(latencyTarget time.Duration) {
 	if excess := w.roundDelay - w.baseline; excess <= congestionFactor*latencyTarget {
+		w.usualSampleCount = min(w.usualSampleCount+1, usualRoundCount)
 		change := excess - w.usualExcess
 		w.usualExcess += change / usualRoundCount
 		w.usualDeviation += (change.Abs() - w.usualDeviation) / usualRoundCount
+	}
+}
+
+// adoptUsualExcess takes the estimate of another shard's window on the same link, if that has more samples. The means
+// start at 0, and a shard that leads no group gets only one sample a second.
+func (w *LinkWindow) adoptUsualExcess(other *LinkWindow) {
+	if other.usualSampleCount > w.usualSampleCount {
+		w.usualExcess, w.usualDeviation, w.usualSampleCount = other.usualExcess, other.usualDeviation, other.usualSampleCount
 	}
 }
 
@@ -151,9 +161,12 @@ func (s *Set) ConfirmSpareBytes() {
 }
 
 // MeasureLinks pings each node that shares a group, so that a link's baseline is known before it has a queue.
-// The catch-up of a node that was silent starts from the minimum window.
+// The catch-up of a node that was silent starts from the minimum window. The loops must be paused.
 func (s *Set) MeasureLinks(now time.Duration) {
 	for _, p := range s.peers {
+		for _, other := range p.shardPeers {
+			p.Link.adoptUsualExcess(&other.Link)
+		}
 		if !p.IsHeard(now, calleeSilenceTimeout) && p.heardAt > 0 {
 			p.Link.sizeBytes, p.Link.suspendedBytes = minLinkWindowBytes, 0
 		} else if p.heardAt > 0 && p.SharesGroup {

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/storage"
 )
 
 // runLink keeps window full for duration, and returns the last delay.
@@ -89,5 +91,20 @@ func TestLinkWindowPermitsOnlyARateThatWasCarriedWithoutAQueue(t *testing.T) {
 	}
 	if window.recordQuorumRate(bytesPerSecond, 2*time.Millisecond, latencyTarget); window.sizeBytes != 600_000 {
 		t.Errorf("sizeBytes after a ping without a queue = %d, expected the 600000 bytes of 6 ms", window.sizeBytes)
+	}
+}
+
+func TestIdleShardAdoptsTheUsualExcessOfItsLink(t *testing.T) {
+	network := startNetwork(t)
+	network.startShardedNode(1, 2, storage.Boot{ID: 10, Number: 1})
+	idle := network.nodes[1].sets[1]
+	actual, expected := &idle.GetPeer(2).Link, &network.nodes[1].set.GetPeer(2).Link
+	for round := range usualRoundCount {
+		expected.roundDelay = time.Duration(round%10) * time.Millisecond
+		expected.updateUsualExcess(20 * time.Millisecond)
+	}
+	idle.MeasureLinks(time.Second)
+	if actual.usualExcess == 0 || actual.usualExcess != expected.usualExcess || actual.usualDeviation != expected.usualDeviation {
+		t.Fatalf("window = %+v, expected the usual excess and deviation of %+v", actual, expected)
 	}
 }
