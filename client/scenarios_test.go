@@ -258,6 +258,16 @@ var sdkScenarios = map[string]func(*scenario){
 			s.t.Errorf("2 appends were sent %d times, expected no resend after a late result", actual)
 		}
 	},
+	"timeout-hides-refusal": func(s *scenario) {
+		s.storeAppend("1")
+		s.injectFaults(refuseWith(fairlogv1.Reason_THROTTLED, time.Millisecond), fault{dropResult: true})
+		line := driverRequest{Method: "Append", Timeout: 1, AttemptTimeout: 2}
+		failure := s.getDriver().startCall(line, newAppend("2")).receiveReply(new(fairlogv1.AppendResponse))
+		// A paused driver can time out before it has received the refusal.
+		if hasRetried := len(s.getRequests()) > 2; failure == nil || hasRetried && !strings.Contains(failure.Message, "injected") {
+			s.t.Errorf("failure = %v, expected one with the message of the refusal", failure)
+		}
+	},
 	"token-with-newline-times-out": func(s *scenario) {
 		s.getDriver().setToken(mockToken + "\n")
 		s.storeAppend("1")

@@ -12,4 +12,4 @@
 
 **Test.** tests/channel.test.ts, and the row `close-leaves-process-running` of `TestSDKScenarios`.
 
-**Cost.** The resolver interface is experimental, so the SDK requires grpc-js 1.14.x. Behind `https_proxy`, grpc-js dials by itself: the channel is still replaced, but [its socket is not destroyed](typescript-keeps-pending-proxy-socket.md).
+**Cost.** The resolver interface is experimental, so the SDK requires grpc-js 1.14.x. Sockets to `https_proxy` needed [another fix](typescript-keeps-pending-proxy-socket.md).
