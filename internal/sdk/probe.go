@@ -169,6 +169,9 @@ func (c *Client) probeNode(node *node) {
 		c.scheduleReconnection(node)
 	}
 	timeout := c.getSilenceTimeout(node) / 2
+	if node.stream.hasIncompleteMessage() { // A slow uplink stalls more often than a node, and cannot carry a window twice.
+		timeout = max(timeout, reconnectFactor*c.config.SilenceTimeout)
+	}
 	if wasDown { // The backoff lengthens the probe until a distant node can answer it.
 		timeout = max(timeout, downProbeTimeout, node.reconnectTime-c.now)
 	}

@@ -128,3 +128,20 @@ func TestNodeThatAnswersAnotherClientOfTheProcessIsNotMarkedDown(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeWaitsLongerBehindAnIncompleteMessage(t *testing.T) {
+	const silenceTimeout = 200 * time.Millisecond
+	c, node := startFramedNode(t).newClient(t, unansweredToken, silenceTimeout)
+	waitUntil(c, func() bool { return c.openStream(node).framed != nil })
+	c.lock()
+	node.stream.inFlight.addCall(&call{})
+	node.stream.framed.arrivalTime.Store(int64(time.Since(processStartTime)))
+	startTime, stream := time.Now(), node.stream
+	c.probeNode(node)
+	stream.inFlight = inFlightTable{}
+	c.mutex.Unlock()
+	waitUntil(c, func() bool { return !node.isProbing })
+	if actual, expected := time.Since(startTime), reconnectFactor*silenceTimeout; actual < expected {
+		t.Errorf("the probe ended after %v, expected at least %v", actual, expected)
+	}
+}

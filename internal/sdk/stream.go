@@ -422,6 +422,16 @@ func (s *appendStream) isInTransit(call *call) bool {
 	return s.answeredID < call.requestID && (isArriving || s.answeredID > 0 && s.client.now-s.resultTime < timeout)
 }
 
+// hasIncompleteMessage reports whether the node has shown a slow message's arrival since its last results, which are still
+// awaited. s may be nil. It requires Client.mutex.
+func (s *appendStream) hasIncompleteMessage() bool {
+	if s == nil || s.framed == nil || s.inFlight.getCount() == 0 {
+		return false
+	}
+	arrivalTime := s.framed.arrivalTime.Load()
+	return arrivalTime > 0 && processStartTime.Add(time.Duration(arrivalTime)).Sub(s.client.startTime) > s.resultTime
+}
+
 // dependsOnToken reports whether failure refuses an append that a stream with another token might store. A
 // token for a deleted tenant stays valid, so the node never ends its stream.
 func dependsOnToken(failure *fairlogv1.Failure) bool {

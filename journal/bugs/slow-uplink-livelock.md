@@ -26,6 +26,16 @@ Python and TypeScript already kept late results and their part of the window, an
 The tests are `TestAppendsInTransitAreNotResentAfterTheirAttempt` and `TestOnlyAPingThatIsNoEchoShowsAnAppendInTransit`.
 It costs two stores for each result.
 
+## A stall of a slow uplink
+
+The script for the case above failed once on overloaded processors. One injected stall of 0.8 s had the same effect: the SDK marked the leader down, and sent the window to both followers, whose copies then shared the uplink with the first one.
+Three runs took 36 s, took 93 s, and failed with 205 of 400 appends.
+
+While the node has reported a message's arrival and has sent no results since, a probe now waits four times `SilenceTimeout`. Six runs with such a stall at different times then took 15 s each, and sent nothing twice.
+The test is `TestProbeWaitsLongerBehindAnIncompleteMessage`.
+
+A node that goes silent during a message of over 100 ms is thus marked down after 2.25 s instead of 0.5 s, unless a replica names its successor in the first 0.5 s. A stall of over 2 s, or one directly after results, still causes the copies.
+
 ## Behind an HTTP/2 proxy
 
 A gRPC stream has no such pings, and the Go SDK's probe waits behind the message on the same connection. So it still took the node for silent.
