@@ -141,16 +141,10 @@ func (s *Scheduler) chooseLimit(m *measurement, delivered rates) float64 {
 // finishMeasurement sets the measured limit of m's resource, which is 0 without a token bucket.
 func (s *Scheduler) finishMeasurement(m *measurement, limit float64) {
 	index := m.resourceIndex
-	var limits rates
-	limits[index] = limit
-	isLowered := limit > 0 && !s.capacity.isAtLimit(index, limits)
-	if c := &s.capacity; isLowered && c.getLimits()[index] > 0 {
-		c.earlier[index], c.speedExponents[index] = max(c.earlier[index], cmp.Or(c.measured[index], c.declared[index])), loweredSpeedExponent
-	}
+	isLowered := s.capacity.setMeasuredLimit(index, limit)
 	if index == operationResource && isLowered {
 		s.capacity.hasConfirmedOperations = false
 	}
-	s.capacity.measured[index], s.capacity.usedTimes[index] = limit, 0
 	s.budget.setLimits(s.capacity.getLimits())
 	if index+1 < resourceCount && (m.isFirst || !isLowered) {
 		byteRate := (s.capacity.total.bytes - m.startTotal.bytes) / (s.loop.Now() - m.start).Seconds()

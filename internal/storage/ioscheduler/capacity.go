@@ -21,7 +21,8 @@ const (
 // rates has an amount per second for each resource. 0 is unknown.
 type rates [resourceCount]float64
 
-// capacity is what is known of a disk's limits. Only a calibration lowers a measured one, so no delay of another cause can.
+// capacity is what is known of a disk's limits. Only what a saturated disk delivers lowers a measured one: in a calibration,
+// or while its queue grows.
 type capacity struct {
 	declared, measured rates
 	earlier            rates // The limits that calibrations have lowered.
@@ -31,6 +32,8 @@ type capacity struct {
 	usedTimes     [resourceCount]time.Duration
 	flushes       stallSeries
 	stallingUntil time.Duration // Shortly after the last evenly spaced stalls.
+	queue         queueSeries
+	queuedUntil   time.Duration // Shortly after queue has last grown.
 	// hasConfirmedOperations is set once flushes have stalled at the measured limit of operations, so that it is not too low.
 	hasConfirmedOperations bool
 	// total is all I/O so far but the urgent reads, which may have a limit of their own. A running flush counts half,
@@ -88,6 +91,17 @@ func (c *capacity) confirmsOperations(delivered rates) bool {
 		delivered[operationResource] <= c.getProbedLimit(operationResource)*newBlockFlushOperationCount/flushOperationCount
 }
 
+// setMeasuredLimit reports whether limit, which is 0 without a token bucket, is below the known one.
+func (c *capacity) setMeasuredLimit(index int, limit float64) (isLowered bool) {
+	var limits rates
+	limits[index] = limit
+	if isLowered = limit > 0 && !c.isAtLimit(index, limits); isLowered && c.getLimits()[index] > 0 {
+		c.earlier[index], c.speedExponents[index] = max(c.earlier[index], cmp.Or(c.measured[index], c.declared[index])), loweredSpeedExponent
+	}
+	c.measured[index], c.usedTimes[index] = limit, 0
+	return isLowered
+}
+
 // updateCapacity accounts for a flush that ended elapsed after the previous one. Periodic stalls at a known limit end
 // the growth of the budget. Below every known limit, they start a calibration.
 func (s *Scheduler) updateCapacity(now, elapsed, flushTime time.Duration) {
@@ -99,6 +113,12 @@ func (s *Scheduler) updateCapacity(now, elapsed, flushTime time.Duration) {
 		if c.isMeasured(index) && s.budget.resources[index].weigh(s.budget.getUsage()) > 1-tolerance {
 			c.growBudget(index, min(elapsed, idleTimeout))
 		}
+	}
+	// A disk without a known limit may be shared, and has no grant.
+	byteRate, limit := c.queue.recordFlush(now, flushTime, delayTargetDivisor*s.window.delayTarget, c.total), c.getKnownLimit(byteResource)
+	if limit > 0 && byteRate > minQueueFraction*limit {
+		c.queuedUntil = now + averagingTime
+		c.setMeasuredLimit(byteResource, min(byteRate, limit))
 	}
 	if c.flushes.recordOperation(now-flushTime, now, s.getMinStallTime(), c.total) && c.flushes.periodCount >= suspectPeriodCount-1 {
 		c.stallingUntil = now + averagingTime

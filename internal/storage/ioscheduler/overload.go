@@ -4,13 +4,13 @@ package ioscheduler
 // elasticRate. wasOverloaded is the previous result.
 //
 // An overload refuses appends, so it starts only if the queue cannot drain by itself: bytes arrive faster than the disk's
-// limit, and evenly spaced stalls that miss the latency target confirm that limit.
+// limit, and evenly spaced stalls that miss the latency target confirm that limit. Or the flushes keep getting longer.
 func (s *Scheduler) IsOverloaded(elasticRate float64, wasOverloaded bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, c := s.loop.Now(), &s.capacity
 	s.budget.advance(now)
 	isStalling := now < c.stallingUntil && c.flushes.stallTime >= delayTargetDivisor*s.window.delayTarget
-	isQueueGrowing := isStalling && s.budget.walArrivalRate >= c.getKnownLimit(byteResource)
+	isQueueGrowing := now < c.queuedUntil || isStalling && s.budget.walArrivalRate >= c.getKnownLimit(byteResource)
 	return (wasOverloaded || isQueueGrowing) && s.budget.resources[byteResource].weigh(load{bytes: s.budget.walBytes - elasticRate}) > 1
 }

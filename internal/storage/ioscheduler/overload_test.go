@@ -1,10 +1,9 @@
 package ioscheduler
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestOnlyPaymentsThatStallTheDiskOverloadIt(t *testing.T) {
@@ -55,9 +54,33 @@ func TestDiskThatFallsFarBelowThePaymentsIsOverloaded(t *testing.T) {
 	v := volume{byteRate: 80e6, operationRate: 3000, refillInterval: 100 * time.Millisecond, syncTime: time.Millisecond, paymentRate: 51e6}
 	m, isOverloaded := newCalibratedModel(v, Limits{}), false
 	m.byteRate = 32e6
-	for range 50 {
+	for deadline := m.Now() + 2*time.Second; m.Now() < deadline && !isOverloaded; {
 		m.Advance(100 * time.Millisecond)
-		isOverloaded = isOverloaded || m.scheduler.IsOverloaded(0, false)
+		isOverloaded = m.scheduler.IsOverloaded(0, false)
 	}
-	knownissue.ExpectFailure(t, "established-shares-keep-a-degraded-disk-full", !isOverloaded, "IsOverloaded = false for 5 s, expected true")
+	if actual := float64(m.scheduler.GetReport().Bytes); !isOverloaded || actual > 1.25*m.byteRate || actual < m.byteRate/2 {
+		t.Errorf("IsOverloaded within 2 s = %t with a budget of %.0f, expected true and 0.5 to 1.25 times %.0f", isOverloaded, actual, m.byteRate)
+	}
+}
+
+func TestLongerLatencyAndLongStallsStartNoOverload(t *testing.T) {
+	forEachBucket(t, func(t *testing.T, v volume) {
+		random := rand.New(rand.NewPCG(v.seed, 1))
+		for name, startFault := range map[string]func(m *model){
+			"slow syncs": func(m *model) { m.syncTime = 150 * time.Millisecond },
+			"stalls": func(m *model) {
+				m.addStalls(func() (interval, length time.Duration) {
+					return time.Duration(50+random.IntN(500)) * time.Millisecond, time.Duration(20+random.IntN(380)) * time.Millisecond
+				})
+			},
+		} {
+			m := newCalibratedModel(v, v.getLimits())
+			startFault(m)
+			for range 300 {
+				if m.Advance(100 * time.Millisecond); m.scheduler.IsOverloaded(0, false) {
+					t.Fatalf("%s: IsOverloaded = true at %v, expected false", name, m.Now())
+				}
+			}
+		}
+	})
 }
