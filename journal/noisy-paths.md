@@ -95,4 +95,4 @@ The limit also allows only 0.5 points more payments over 20 ms. In the model, fl
 
 ## Cost
 
-[An overload by established tenants](bugs/overload-after-a-stall-is-tolerated.md) is throttled about 10 s later on a noisy path. Floods beside many payers get a third to two thirds less there.
+[An overload by established tenants](bugs/overload-after-a-stall-is-tolerated.md) is throttled about 5 s later on a noisy path. Floods beside many payers get a third to two thirds less there.

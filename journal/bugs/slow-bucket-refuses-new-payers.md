@@ -20,6 +20,12 @@ The rule hardly slowed the backlog either: the least window of imports is one ch
 **Fix.** The wait of an upload no longer counts. The archive is behind only once its backlog takes an eighth of the free space.
 No run on processes had shown [a gain of that rule alone](floods-starve-archive-and-sorting.md#the-archives-lag-on-processes). In the simulator, on a long path with one shard, it kept a backlog's growth at 5.5 instead of about 28 MB/s. That is lost.
 
-**Open.** A starved catch-up, a late compaction and a backlog that fills the disk still lower the fair rate in the same way. The last includes a long history that is archived for the first time.
+A starved catch-up, a late compaction and a backlog that fills the disk still lowered the fair rate in the same way. While floods give way, a tenant whose queue has been empty within a second now has 8 times its weight in the fair queue.
+The floods' total is unchanged, so the background work loses nothing. In the model, a new payer of 1.3 MB/s beside 30 floods gets all of it, with a p99 under 20 ms. It has not run on processes.
 
-**Tests.** `TestArchiveSlowsImportsOnlyIfItsBacklogFillsTheDisk` fails with the rule. `TestNewPayerBesideFloodsKeepsItsRateWhileBackgroundWorkIsStarved` is expected to fail.
+**Cost.** Meanwhile, closed loops so shallow that their queues drain gain on deep ones.
+
+**Open.** A payer that needs over 8 times a flood's lowered rate is still throttled, and so is any new payer while floods pause for a catch-up.
+
+**Tests.** `TestArchiveSlowsImportsOnlyIfItsBacklogFillsTheDisk` fails with the rule, and `TestNewPayerBesideFloodsKeepsItsRateWhileBackgroundWorkIsStarved` without the weight.
+`TestNewPayerBesideFloodsKeepsItsRateWhileThosePause` is expected to fail.

@@ -45,7 +45,12 @@ func (t *Tenant) getInShareTag() float64 {
 
 // schedulePromotion makes the oldest append due once the share has covered it, counted from promotionStart.
 func (t *Tenant) schedulePromotion() {
-	t.group.schedule(promotionQueue, &t.shareEntry, t.promotionStart+float64(t.points.GetFirst().Cost)/t.shareRate)
+	rate := t.shareRate
+	// While the shares exceed the capacity, an equal fraction of each would drain no backlog, however small.
+	if t.group.scheduler.hasOverduePromotion && !t.group.path.isNoisy {
+		rate = min(rate, fairRateFactor*t.guaranteedRate)
+	}
+	t.group.schedule(promotionQueue, &t.shareEntry, t.promotionStart+float64(t.points.GetFirst().Cost)/rate)
 }
 
 // dequeueWaitingPoint is dequeuePoint for a tenant in a queue. The lead that it gains in each is bounded.
@@ -59,7 +64,7 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	item := t.dequeuePoint(band)
 	if t.pointEntry.queue != nil {
 		startTag := min(max(t.pointEntry.tag, s.pointTime), s.pointTime+maxPointBytes)
-		t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.weight)
+		t.group.schedule(pointQueue, &t.pointEntry, startTag+float64(item.Cost)/t.getQueueWeight())
 		t.promotionStart = min(max(t.shareEntry.tag, s.promotionTime-s.getSeconds(maxLagTime)), s.promotionTime)
 		if t.promotionStartedAt = s.now; !t.points.IsEmpty() {
 			t.schedulePromotion()
@@ -67,6 +72,15 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	}
 	t.schedulePoints()
 	return item
+}
+
+// getQueueWeight returns the tenant's weight in the point queue. While floods give way, their rate is no measure of what
+// the disks can store, so a tenant whose queue keeps draining gets more of it. The floods' total stays the same.
+func (t *Tenant) getQueueWeight() float64 {
+	if g := t.group; g.isGivingWay() && g.scheduler.now-t.emptyAt < MaxQueueTime {
+		return fairRateFactor * t.weight
+	}
+	return t.weight
 }
 
 func (t *Tenant) unscheduleEmptyFlows() {

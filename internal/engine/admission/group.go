@@ -58,6 +58,7 @@ type Group struct {
 	interruptedTime  time.Duration // The total time for which it was blocked or lagged by maxLagTime, or its node ran no round.
 	outageTime       time.Duration // The total time for which it was blocked, or its entries waited without any commit.
 	lastCommitAt     time.Duration
+	lastCommitDelay  time.Duration
 
 	cumulative     [bandCount]int // Includes what is admitted and not yet proposed.
 	inShareBytes   int            // Of the next entry.
@@ -122,10 +123,15 @@ func (g *Group) RecordCommit(now time.Duration, index uint64) {
 func (g *Group) releaseCredit(now time.Duration, index uint64) {
 	for ; g.flushedCount < len(g.ledger) && g.ledger[g.flushedCount].index <= index; g.flushedCount++ {
 		if entry := &g.ledger[g.flushedCount]; g.path != nil {
-			if gap := now - max(g.lastCommitAt, entry.proposedAt); gap > g.scheduler.getTime(minInterruptionTime)+g.path.baseline {
+			gap, minGap := now-max(g.lastCommitAt, entry.proposedAt), g.scheduler.getTime(minInterruptionTime)
+			if gap > minGap+g.path.baseline {
 				g.outageTime += gap
+			}
+			// The flushes of a queue are up to its delay apart. Omitting those gaps would multiply the rate that feeds it.
+			if gap > minGap+max(g.path.baseline, g.lastCommitDelay) {
 				g.path.inShare.endOutage(now)
 			}
+			g.lastCommitDelay = now - entry.proposedAt
 			g.path.recordCommit(g.scheduler, now, entry)
 		}
 		g.lastCommitAt = now

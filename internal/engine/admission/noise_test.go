@@ -140,6 +140,39 @@ func TestOverloadByEstablishedTenantsEndsOnANoisyPath(t *testing.T) {
 		"worst p99 of a second = %v, expected at most %v", firstP99, admission.MaxQueueTime/2)
 }
 
+// startEstablishedOverload returns a cluster whose established tenants write 200 MB/s, which is two thirds of the disks.
+func startEstablishedOverload(seed uint64) (*cluster, *population) {
+	c, payments := startSeededPayments(seed, hardware{flushLatency: time.Millisecond, bandwidth: 300e6})
+	c.addPopulation(load{tenantCount: 200, rate: 10_000, cost: 20_000, windowCount: 13, hasGrantedWindow: true})
+	c.runFor(3 * time.Second)
+	return c, payments
+}
+
+func TestQueueOfAnOverloadDoesNotOutlastTheNoiseOfAStall(t *testing.T) {
+	runCases(t, map[string]uint64{"seed 1": 1, "seed 13": 13, "seed 17": 17}, func(t *testing.T, seed uint64) {
+		c, payments := startEstablishedOverload(seed)
+		for _, n := range c.nodes {
+			n.disk.bucketsFullAt, n.bandwidth = c.now+150*time.Millisecond, 150e6
+		}
+		c.runFor(6 * time.Second)
+		c.runFor(2 * time.Second)
+		payments.expectLatency(t, 2*latencyTarget)
+	})
+}
+
+func TestSmallBacklogsDrainFirstWhenTheSharesExceedSlowDisks(t *testing.T) {
+	runCases(t, map[string]uint64{"seed 1": 1, "seed 12": 12, "seed 17": 17}, func(t *testing.T, seed uint64) {
+		c, payments := startEstablishedOverload(seed)
+		for _, n := range c.nodes {
+			n.bandwidth, n.isSlow = 100e6, true
+		}
+		c.runFor(3 * time.Second)
+		payments.expectLatency(t, admission.MaxQueueTime)
+		c.runFor(2 * time.Second)
+		payments.expectLatency(t, latencyTarget)
+	})
+}
+
 func TestFloodsShareByWeightOnANoisyPath(t *testing.T) {
 	t.Parallel()
 	c := newNoisyCluster(*seed, admission.Fair, machineNoise{stealFraction: 0.25, diskStallInterval: 3 * time.Second})

@@ -17,12 +17,20 @@ func TestNewPayerBesideFloodsKeepsItsRateWhileBackgroundWorkIsStarved(t *testing
 		payer := c.addPopulation(load{tenantCount: 1, rate: 1000})
 		c.runFor(2 * time.Second)
 		c.runFor(time.Second)
-		minGoodput := 0.9 * payer.rate * float64(payer.cost)
-		if !isStarved {
-			payer.expectGoodput(t, minGoodput)
-			return
-		}
-		actual := payer.getGoodput()
-		knownissue.ExpectFailure(t, "slow-bucket-refuses-new-payers", actual < minGoodput, "goodput = %.0f, expected at least %.0f", actual, minGoodput)
+		payer.expectGoodput(t, 0.9*payer.rate*float64(payer.cost))
+		payer.expectLatency(t, latencyTarget)
 	})
+}
+
+func TestNewPayerBesideFloodsKeepsItsRateWhileThosePause(t *testing.T) {
+	t.Parallel()
+	c, _ := startSeededPayments(1, smallDisk)
+	c.addPopulation(load{tenantCount: 30, concurrency: 256})
+	c.nodes[0].isCatchUpStalled = true
+	c.runFor(3 * time.Second)
+	payer := c.addPopulation(load{tenantCount: 1, rate: 1000})
+	c.runFor(2 * time.Second)
+	c.runFor(time.Second)
+	actual, minGoodput := payer.getGoodput(), 0.9*payer.rate*float64(payer.cost)
+	knownissue.ExpectFailure(t, "slow-bucket-refuses-new-payers", actual < minGoodput, "goodput = %.0f, expected at least %.0f", actual, minGoodput)
 }

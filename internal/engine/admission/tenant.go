@@ -50,7 +50,8 @@ type Tenant struct {
 	promotionStartedAt time.Duration
 
 	points    flow
-	isArrival bool // It is in Scheduler.arrivals.
+	emptyAt   time.Duration // When points was last empty.
+	isArrival bool          // It is in Scheduler.arrivals.
 	// shareEntry is in the in-share queue, the promotion queue or Group.limitedTenants.
 	shareEntry, pointEntry queueEntry
 	pointLimit, bulkLimit  Bucket
@@ -107,6 +108,9 @@ func (t *Tenant) GetLastShare() (rate uint64, isExceeded bool) {
 
 // EnqueuePoint queues a point append behind the tenant's earlier ones.
 func (t *Tenant) EnqueuePoint(item *Item) {
+	if t.points.IsEmpty() {
+		t.emptyAt = item.ArrivedAt
+	}
 	if s := t.group.scheduler; t.points.IsEmpty() && !t.isArrival {
 		s.arrivals, t.isArrival = append(s.arrivals, t), true
 	}
