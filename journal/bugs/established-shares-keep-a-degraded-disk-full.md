@@ -29,3 +29,6 @@ That workload ran on modelled token buckets, on four shared cores:
 A disk that falls below an eighth of its limit, or below a quarter of its load, still waits for a calibration.
 
 **Tests.** `TestDiskThatFallsFarBelowThePaymentsIsOverloaded` fails without the fix. `TestLongerLatencyAndLongStallsStartNoOverload` passes at 150 seeds.
+
+**On a noisy path.** `noisy-step.yaml` ran on token buckets of 200 MB/s and four cores. Three traced runs started no overload, refused nothing, and had a p99 of 142 to 247 ms, against 248 and 299 before.
+An untraced pair at a load average of 100 refused 284,261 payments, against 24,276 before. That run fell behind in the first second of its step, as [steps on busy processors](step-on-busy-processors-is-throttled.md) do, but this rule is not excluded as a cause.
