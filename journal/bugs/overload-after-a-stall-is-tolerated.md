@@ -6,6 +6,9 @@
 Without those rules they had at most one refusal. Afterwards the busiest tenants are throttled as before.
 Two hundred floods that grow past the disks in 25 s, beside a stall of 50 ms every 3 s, gave up to 1 s for 7 s, against 96 ms.
 
+**On processes,** 24 tenants grew to 1.5 times modelled disks of 100 MB/s in 35 s, and all disks stalled for 100 ms every 5 s. The payments' p99 reached 418 ms, and was then 20 to 70 ms between the stalls until the run ended.
+It was about 13 ms without stalls, or with those of one disk. Each is one run.
+
 **Cause.** For its first seconds, that looks like a machine that has lost half of its speed for 3 s, on which throttling refuses payers that `--admission none` serves.
 
 **Tried.** A byte window in place of the limit on the lag oscillated as much. Ending the noise ten times as fast under a long queue refused payers alone at four of five seeds.

@@ -17,4 +17,8 @@ The goroutines stayed at 119 to 153. From the second profile to the last, no all
 which grow with the stored keys. So a leak of over about 20 KB for each leader change is unlikely, and a smaller one is not excluded.
 With faults 5 s apart, one group had an outage of 2,081 ms, where the workload allows 1,500. It was not traced.
 
+**A third run** of 53940893 took 30 minutes, with 2,022 leader changes, three shards, a tail, and half of the disks' bandwidth, on three cores of a busy host. Resident memory grew by factors of 1.05, 1.03 and 1.08.
+Between the means of four early and four late heap profiles, only the key filters grew by over 4 MB, by up to 10. The floods had 29 to 39 MB/s in each 90 s, without a trend.
+Two checks failed: the payments' p99 was 20.6 ms, and the floods' last minute had 0.90 of their first. The host's load varied between the two, and that was not traced further.
+
 **Tests.** The workload's `memory_growth` check.
