@@ -97,7 +97,9 @@ type Node struct {
 	erasure            erasureWatch
 
 	adoptionWaiters []adoptionWaiter
-	serialWorkCount int // See startSerialWork.
+	// contradictedLogIDs is as in recovery.Survivor.
+	contradictedLogIDs []uint64
+	serialWorkCount    int // See startSerialWork.
 	// omittedTrimOffsets has, by tenant ID, the highest trim that the recoveries on this disk have not applied.
 	omittedTrimOffsets map[uint64]uint64
 }

@@ -292,6 +292,7 @@ func (n *Node) checkAdoptions() {
 	n.adoptionWaiters = nil
 	getLogs := func(groupID uint32) *logstore.Store { return n.findShard(groupID).Indexes.Logs }
 	survivor := recovery.Survivor{Metadata: n.metadata, States: map[uint32]*groupstate.State{}, GetLogs: getLogs}
+	survivor.ContradictedLogIDs = n.contradictedLogIDs
 	for _, g := range n.groups {
 		if record := n.metadata.GetGroup(g.ID); isRecoveredHere(n.metadata.GetNode(n.id), record) {
 			survivor.States[g.ID] = g.State
@@ -323,8 +324,21 @@ func (n *Node) checkAdoptions() {
 		}
 		return
 	}
-	command := &metadatapb.Command{Operation: &metadatapb.Command_AdoptLogs{AdoptLogs: request}}
-	n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.retryAdoptions(ready) })
+	survivor.FindContradictedSource(request.Adoptions, func(logID uint64, err error) {
+		if logID != 0 {
+			n.contradictedLogIDs = append(n.contradictedLogIDs, logID)
+		}
+		// A concurrent comparison can have let the target's salvage start.
+		isContradicted := func(adoption *metadatapb.AdoptLogs_Adoption) bool {
+			return slices.Contains(n.contradictedLogIDs, adoption.LogId)
+		}
+		if slices.ContainsFunc(request.Adoptions, isContradicted) || n.getMetadataShard().CheckStorageError(err) != nil {
+			n.retryAdoptions(ready)
+			return
+		}
+		command := &metadatapb.Command{Operation: &metadatapb.Command_AdoptLogs{AdoptLogs: request}}
+		n.ProposeMetadata(command, func(*fairlogv1.Failure) { n.retryAdoptions(ready) })
+	})
 }
 
 func (n *Node) retryAdoptions(waiters []adoptionWaiter) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/metadata/metadatapb"
 	"github.com/hollowmere/fairlog/internal/storage/logstore"
+	"github.com/hollowmere/fairlog/internal/storage/record"
 )
 
 // Survivor is what one node has of the groups that it rebuilds.
@@ -20,6 +22,8 @@ type Survivor struct {
 	CopyingGroupIDs []uint32
 	// SalvagingGroupIDs are the groups whose Salvage runs. It empties a log before it replaces it by the archive's.
 	SalvagingGroupIDs []uint32
+	// ContradictedLogIDs has the results of FindContradictedSource, which are not adopted.
+	ContradictedLogIDs []uint64
 }
 
 // AwaitsCopy reports whether a group has a log that cannot yet be compared with its tenant's current one.
@@ -47,6 +51,38 @@ func (s *Survivor) ListAdoptions() []*metadatapb.AdoptLogs_Adoption {
 	return slices.DeleteFunc(s.listBetterLogs(), s.isCurrentLogInSalvage)
 }
 
+// FindContradictedSource passes done the first of the logs of adoptions that is the source of a move, and lacks the last append of
+// its target, or else 0. Such a source is longer only by appends that were never committed.
+func (s *Survivor) FindContradictedSource(adoptions []*metadatapb.AdoptLogs_Adoption, done func(logID uint64, err error)) {
+	for index, adoption := range adoptions {
+		tenant := s.Metadata.GetTenantByLog(adoption.CurrentLogId)
+		sources, targets := s.GetLogs(adoption.GroupId), s.GetLogs(tenant.GetGroupId())
+		endOffset := targets.GetEndOffset(adoption.CurrentLogId)
+		if adoption.LogId > adoption.CurrentLogId || endOffset <= max(sources.GetStartOffset(adoption.LogId), targets.GetStartOffset(adoption.CurrentLogId)) {
+			continue
+		}
+		finish := func(isPrefix bool, err error) {
+			switch {
+			case err == nil && !isPrefix:
+				done(adoption.LogId, nil)
+			case err == nil || errors.Is(err, logstore.ErrDamaged): // No replica is left to repair it.
+				s.FindContradictedSource(adoptions[index+1:], done)
+			default:
+				done(0, err)
+			}
+		}
+		readAppend(targets, adoption.CurrentLogId, endOffset-1, func(last *record.Append, err error) {
+			if last == nil {
+				finish(true, err)
+			} else {
+				verifyPrefix(sources, adoption.LogId, last, logstore.Boundary{}, finish)
+			}
+		})
+		return
+	}
+	done(0, nil)
+}
+
 func (s *Survivor) isCurrentLogInSalvage(adoption *metadatapb.AdoptLogs_Adoption) bool {
 	return slices.Contains(s.SalvagingGroupIDs, s.Metadata.GetTenantByLog(adoption.CurrentLogId).GroupId)
 }
@@ -57,7 +93,8 @@ func (s *Survivor) listBetterLogs() (adoptions []*metadatapb.AdoptLogs_Adoption)
 		for _, logID := range s.States[groupID].ListLogIDs() {
 			tenant := s.Metadata.GetTenant(s.States[groupID].Logs[logID].TenantID)
 			isRebuilt := tenant != nil && s.States[tenant.GroupId] != nil && !metadata.IsRestoring(tenant)
-			if !isRebuilt || slices.Contains(s.CopyingGroupIDs, tenant.GroupId) || !isInCurrentEpoch(tenant, logID) || !s.hasRecords(groupID, logID) {
+			if !isRebuilt || slices.Contains(s.CopyingGroupIDs, tenant.GroupId) || !isInCurrentEpoch(tenant, logID) || !s.hasRecords(groupID, logID) ||
+				slices.Contains(s.ContradictedLogIDs, logID) {
 				continue
 			}
 			best, isListed := byTenantID[tenant.Id]

@@ -46,3 +46,41 @@ func TestRecoveryAdoptsNoTargetBeforeItHasCopiedALongerSource(t *testing.T) {
 		s.expectReadable(0, endOffset+1)
 	})
 }
+
+// Node C has led the source, whose uncommitted appends outnumber the committed ones that it has in the target.
+func TestRecoveryAdoptsNoSourceThatItsTargetContradicts(t *testing.T) {
+	sizes := makeScriptSettings()
+	sizes.groupCount = targetGroupID
+	runScriptWith(t, sizes, func(s *script) {
+		s.moveLeader(s.c)
+		s.c.setIsolated(true)
+		for range 5 {
+			s.submitTo(s.c, s.newPayment())
+		}
+		s.advance(2 * time.Second)
+		for groupID, leader := range []*machine{s.a, s.b, s.a} { // Groups with one leader share their frames.
+			s.waitFor("the transfer", func() bool {
+				current := s.findLeader(uint32(groupID))
+				if current != nil && current != leader {
+					s.transferLeader(current, uint32(groupID), leader.id)
+				}
+				return current == leader
+			})
+		}
+		s.dropGroupMessages(s.c, scriptGroupID)
+		s.c.setIsolated(false)
+		s.appendRecords(2)
+		s.moveToTargetGroup()
+		record, expected := s.c.process.metadata.GetTenant(s.tenant.id), s.tenant.endOffset
+		s.assertTrue(record.GroupId == targetGroupID && s.c.process.getEndOffset(record.LogId) == expected, "node C lacks the target")
+		s.a.stopForGood()
+		s.b.stopForGood()
+		s.healNetwork()
+		s.advance(3 * time.Second)
+		s.metadata = s.c.process.metadata
+		s.recoverLostGroups()
+		s.appendRecords(1)
+		s.expectEpochStart(expected)
+		s.expectReadable(0, expected+1)
+	})
+}
