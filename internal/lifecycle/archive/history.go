@@ -32,6 +32,8 @@ type History struct {
 	// extendsReplica is set if the blocks are added to a replica's log, which can have appends beyond Log.
 	extendsReplica bool
 	skipsGaps      bool
+	// replaced has the parts that the chain covers, in order, if skipsGaps is set. They can have the appends of a missing segment.
+	replaced []Part
 
 	// Set by IncludeEarlierFences.
 	keptFenceTimes  map[keyindex.Hash]int64
@@ -69,12 +71,16 @@ func (a *Archive) findHistory(tenant *metadatapb.Tenant, packed []Part, knownOff
 		h.includePart(candidate.Part, true) // Segments can have expired by the trim and the key horizon of any of them.
 	}
 	h.head, h.Log.EndOffset = head, max(h.Log.EndOffset, knownOffset)
-	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool { return part.IsDiscarded(tenant) || head.Covers(part) })
+	h.packed = slices.DeleteFunc(h.packed, func(part Part) bool { return part.IsDiscarded(tenant) })
+	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
+	if skipsGaps {
+		h.replaced = slices.DeleteFunc(slices.Clone(h.packed), func(part Part) bool { return !head.Covers(part) || len(part.AppendBlocks) == 0 })
+	}
+	h.packed = slices.DeleteFunc(h.packed, head.Covers)
 	lastEpoch := head.GetLogEpoch()
 	for _, part := range h.packed {
 		lastEpoch = max(lastEpoch, part.LogEpoch)
 	}
-	slices.SortStableFunc(h.packed, func(a, b Part) int { return cmp.Compare(a.PreviousOffset, b.PreviousOffset) })
 	var included, keyParts []Part // The latter follow a gap, and have no append at which the log could start.
 	for _, part := range h.packed {
 		if part.hasUnfinishedTrim() {
@@ -194,7 +200,8 @@ func (h *History) iterateParts(yield func(Part, error) bool) {
 	}
 }
 
-// iterateSegments yields the needed segments of the chain in order, and a *GapError for the missing ones. It ends after another error.
+// iterateSegments yields the needed segments of the chain in order, and a *GapError for the missing ones, which
+// follows the replaced parts with their appends. It ends after another error.
 func (h *History) iterateSegments(yield func(Part, error) bool) {
 	if h.chain.Head.Sequence == 0 {
 		return
@@ -208,6 +215,11 @@ func (h *History) iterateSegments(yield func(Part, error) bool) {
 			return link.Sequence > sequence && (sequence > 0 || isNeeded(link, &log))
 		})
 		gap, isGap := errors.AsType[*GapError](err)
+		for _, part := range h.replaced {
+			if isGap && part.EndOffset > gap.StartOffset && part.PreviousOffset < gap.EndOffset && !yield(part, nil) {
+				return
+			}
+		}
 		switch {
 		case !yield(found.Part, err) || err != nil && !isGap:
 			return

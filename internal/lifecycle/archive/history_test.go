@@ -79,3 +79,27 @@ func TestHistoryOfARestoredTenantNeedsItsRecordsAndKeys(t *testing.T) {
 		}
 	}
 }
+
+// A pack stays in the bucket for a time after a segment has replaced it.
+func TestRestoreThatSkipsGapsUsesAPackWithTheRecordsOfALostSegment(t *testing.T) {
+	bucket := new(objectstore.Memory)
+	chain, _ := putChain(t, bucket, 4)
+	name := chain.getName(groupstate.SegmentID{LogEpoch: 1, Sequence: 3})
+	parts, err := chain.Archive.ReadParts(name)
+	requireNoError(t, err)
+	builder, part, _ := buildPart(t, DecodeBoundary(parts[0].AppendBlocks[0].Start))
+	packName := GetPackName(1, 1, 1)
+	_, err = chain.Archive.PutObject(builder, &archivepb.Manifest{Name: packName, Parts: []*archivepb.Part{part}})
+	requireNoError(t, err)
+	for _, c := range []struct{ lostSequence, expectedStart uint64 }{{3, 0}, {2, 2}} {
+		requireNoError(t, bucket.Delete(chain.Archive.root+chain.getName(groupstate.SegmentID{LogEpoch: 1, Sequence: c.lostSequence})))
+		history, err := Open(bucket, testArchiveID, 1).FindHistoryAboveGaps(testTenant, []Part{{part, packName}})
+		requireNoError(t, err)
+		for _, err := range history.IterateBlocks(0) {
+			requireNoError(t, err)
+		}
+		if log := history.Log; log.Start.Offset != c.expectedStart || log.EndOffset != 4 || history.Loss == nil {
+			t.Errorf("offsets = %d to %d and loss = %v, expected %d to 4 and a loss", log.Start.Offset, log.EndOffset, history.Loss, c.expectedStart)
+		}
+	}
+}
