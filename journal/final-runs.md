@@ -29,7 +29,7 @@ What the runs of 850983e4 leave open:
 
 - **Steal time hit its third turn,** with 32 to 56% in the first four workloads, which all failed. The batch after it had 11 to 21%. So only `flood-alternating` passed three of three runs, and `retained`, `capacity` and `cpu-overload` have no run on a quiet host. 2c5a5ba7's first turn had 6 to 47% in the same four.
 - **`dense`** passed once. Its second run missed only the worst tenant's limit, at 1.3% steal time.
-- **`production`** peaks at 3.9 to 4.7 GiB on a node, against 1.4 to 1.5 for 2c5a5ba7. These runs did not trace it; busy nodes now [collect garbage less often](append-cost.md).
+- **`production`** peaks at 3.9 to 4.7 GiB on a node, against 1.4 to 1.5 for 2c5a5ba7. Busy nodes now [collect garbage less often](append-cost.md), and [the WAL's released pages awaited those collections](bugs/wal-pages-await-collection.md).
 - **Floods of small records** had a p99 over 20 ms in 7 of 8 pairs on a quiet host, with at most 23.2. **The degraded disk** had it in 2, with at most 266, and 2.15% of its payments over 20 ms.
 
 ## Format version 4

@@ -42,6 +42,9 @@ imports of 16 MB by SDK and 4 MB by HTTP, 60 floods, tails and reads of all of t
 **The wrong guess** was that shrinking the pools would suffice. They were at their minimum in the runs that were still killed. A tenant takes about 8.5 KB on a node that leads and archives it, and all else about 170 MiB,
 or 200 with 16 shards. So the tenant limit had to fall too.
 
+In such cgroups, all 81 behaviors of `neighbor` at 1 GiB, and 13 at 256 MiB with 600 connections, had no kill and no failed call of the other tenant. Anonymous, socket and kernel memory together peaked at 683 and 222 MiB.
+
 ## Cost
 
+At 30,000 appends/s of 700 bytes and a limit of 512 MiB, three alternating runs took 88.2, 88.0 and 88.2 µs of CPU for each before, and 87.4, 88.1 and 87.1 after. The effect of the limit on unsent data on large reads was not measured.
 An append reads its pool's capacity with an atomic load. A check makes one system call for each socket, in an interval of at least 50 µs for each.

@@ -1,4 +1,4 @@
-# One node's memory grew in the soak test (open)
+# One node's memory grew in the soak test (no leak was found)
 
 **Found by** the model that ran [`soak.yaml` for 30 minutes](../many-tenants.md#soak), once.
 
@@ -20,5 +20,10 @@ With faults 5 s apart, one group had an outage of 2,081 ms, where the workload a
 **A third run** of 53940893 took 30 minutes, with 2,022 leader changes, three shards, a tail, and half of the disks' bandwidth, on three cores of a busy host. Resident memory grew by factors of 1.05, 1.03 and 1.08.
 Between the means of four early and four late heap profiles, only the key filters grew by over 4 MB, by up to 10. The floods had 29 to 39 MB/s in each 90 s, without a trend.
 Two checks failed: the payments' p99 was 20.6 ms, and the floods' last minute had 0.90 of their first. The host's load varied between the two, and that was not traced further.
+
+**A third run** had a light load on 128 groups, so that a small leak would show. In 3,619 leader changes, the only allocation site that grew on all nodes was the offset index's page cache, by 5 to 10 MB of its 16 MiB.
+The live heap stayed at about 35 MB while the resident memory varied between 157 and 278 MiB. The first run's growth would need 76 KB for each change.
+
+**The probable cause** is garbage, and [the WAL's pages that awaited a collection](wal-pages-await-collection.md). Another model repeated the whole soak: after 2,022 leader changes, memory had grown by 3 to 8%.
 
 **Tests.** The workload's `memory_growth` check.
