@@ -10,6 +10,7 @@ Only separate machines can answer:
 3. Why do [earlier runs](separate-machines.md) refuse payments, and copy snapshots to healthy followers?
 4. With TLS, a client for each tenant and a tail, where does the time go before and after the work on catch-up and admission, and does the cluster return to three replicas after faults at its full rate?
 5. Where do `dense`, `peak` and `cpu-overload` spend their processors and their slowest 1%, on 32 cores that run nothing else? That needs one machine.
+6. With the throttle for background work, and urgent pages sent at once, do those faults refuse payments or stop groups, also on links with jitter?
 
 The smallest cluster for that has 12 nodes, four generators for the payments and two for their neighbors. The third question needs three nodes and two generators, and the fourth six generators for the payments.
 
