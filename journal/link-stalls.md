@@ -49,3 +49,19 @@ Nodes and the Go SDK replace BBR by Reno on their sockets, and leave any other a
 | Advise operators to change the default | The default would stay wrong on hosts that use BBR |
 
 The cost, which was not measured: on a long path that loses packets, imports and reads get the throughput of a loss-based algorithm instead of BBR's. The Python and TypeScript SDKs cannot set the option, so their own hosts' default applies to what they send.
+
+## Faults on slow links
+
+[The faults at the full rate](time-breakdown.md#faults-at-that-rate) ran twice more, on twelve machines without steal time. Every answer was verified.
+
+| | e31ff65d | 544fee01, which shares a link's jitter between shards |
+|---|---|---|
+| Nodes of the cut zone that had caught up after 6 s; after 26 s | 2 of 4; 3 | 2 of 4; 3 |
+| Longest outage at the next fault, ms | 6,170 | 3,358 |
+| Refused; unknown, of 42 million | 222,197; 45,464 | 34,589; 49,627 |
+
+The same node was last in both, and in a third run with traces. Wrong guess: that its link windows had collapsed. They had 0.4 to 3.6 MB, and its pings took 30 to 59 ms instead of 2, so the path to that machine was full.
+It received about 140 MB/s, of which the load took 105. Another node's link to one peer carried about 65 MB/s for the control program. In the second run, the catch-up over that link raised the leader's commits to 200 ms, and about 9,000 payments were refused.
+The second outage was 272 MB over one link, at about 80 MB/s.
+
+In the first run, four groups needed a second snapshot 10 s after their first. Not traced; these volumes have 8 GiB, so the WAL that is kept for a follower covers about 15 s.

@@ -102,5 +102,5 @@ The snapshots take two passes: those that came from the lost node start again be
 - The payments' p99 is above 20 ms while a source's disk is saturated.
 - After a handoff for a cause other than load, a successor that lacks the entries offers a new snapshot. It drops that once the follower's log reaches its own.
 - Kernel-throttled disks and refills of hours have not run with this.
-- [Quiet machines](time-breakdown.md#faults-at-that-rate) caught up in 4 to 8 s. Noisy ones ran once, with the first version of [the fix for jitter](bugs/catch-up-stalls-on-links-with-jitter.md). An outage of 5 s ended in 8 s instead of 30. After a partition of 12 s, the lag still shrank by only 20 to 35 MB/s, and a second fault stopped groups for 11.7 s.
+- [Quiet machines](time-breakdown.md#faults-at-that-rate) caught up in 4 to 8 s, and [over full links](link-stalls.md#faults-on-slow-links) in over 26. Noisy ones ran once, with the first version of [the fix for jitter](bugs/catch-up-stalls-on-links-with-jitter.md). An outage of 5 s ended in 8 s instead of 30. After a partition of 12 s, the lag still shrank by only 20 to 35 MB/s, and a second fault stopped groups for 11.7 s.
   One urgent snapshot of about 50 MB took 11 s, and urgent replays ran at 15 to 25 MB/s. [The first is fixed](bugs/snapshot-waits-for-round-trips.md), and the second did not repeat in the simulator.

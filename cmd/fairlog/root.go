@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&globalFlags.token, "token", "", "bearer token ($FAIRLOG_TOKEN)")
 	flags.StringVar(&globalFlags.caFile, "ca-file", "", "PEM file of the cluster's certificate authority; enables TLS ($FAIRLOG_CA_FILE)")
 	flags.StringVar(&globalFlags.clusterFile, "cluster-file", "", "cluster.json written by 'fairlog dev', used without --endpoints ($FAIRLOG_CLUSTER_FILE)")
-	flags.DurationVar(&globalFlags.timeout, "timeout", 0, "time limit of each request, retries included (default 30s; 10m for a bulk append; 5s to reach the cluster)")
+	flags.DurationVar(&globalFlags.timeout, "timeout", 0, "time limit of each request, retries included (default 30s; 10m for a bulk append; 1m without progress for a restore; 5s to reach the cluster)")
 	flags.BoolVar(&globalFlags.json, "json", false, "print results as JSON")
 	return command
 }

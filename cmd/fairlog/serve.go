@@ -108,7 +108,7 @@ file, such as data_dir. A flag overrides its variable, which overrides the file.
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow non-loopback addresses without TLS")
 	flags.StringVar(&policyName, "admission", "fair", "'fair', or 'none' to measure what admission control gains")
 	flags.Var((*byteCountValue)(&config.MemoryLimitBytes), "memory-limit",
-		"limit of all of the node's memory (default: the cgroup's limit, or else the machine's memory)")
+		"limit of the node's memory, without the page cache (default: the cgroup's limit, or else the machine's memory)")
 	flags.Var((*byteCountValue)(&config.DiskLimits.BytesPerSecond), "disk-bandwidth", "bytes per second that the data directory's volume is provisioned for, such as 125MiB/s")
 	flags.Var((*decimalValue)(&config.DiskLimits.OperationsPerSecond), "disk-iops", "operations per second that the data directory's volume is provisioned for")
 	flags.StringVar(&config.ArchiveURL, "archive-url", "", "s3://BUCKET/PREFIX or file:///DIRECTORY of the archive, the same on every node")

@@ -33,14 +33,14 @@ type tenantSettings struct {
 func addTenantSettingFlags(command *cobra.Command) *tenantSettings {
 	settings := &tenantSettings{}
 	flags := command.Flags()
-	flags.Uint32Var(&settings.weight, "weight", 0, "relative share of spare capacity, 1 to 10000; a new tenant has 1")
+	flags.Uint32Var(&settings.weight, "weight", 0, "relative part of the guaranteed and the spare capacity, 1 to 10000; a new tenant has 1")
 	flags.Var(&settings.reservedRate, "reserved-rate", "reserved point cost per second, such as 5MB")
-	flags.Var(&settings.limitRate, "limit-rate", "highest cost per second; 0 for no limit")
+	flags.Var(&settings.limitRate, "limit-rate", "highest cost per second, for point and for bulk appends each; 0 for no limit")
 	flags.Var(&settings.storageQuota, "storage-quota", "stored size at which appends are refused; 0 for no quota")
 	flags.Var(&settings.retentionBytes, "retention-bytes", "trim the oldest records above this size; 0 for no limit")
 	flags.Var(&settings.retentionAge, "retention-age", "trim records older than this, such as 30d; 0 for no limit")
 	flags.Var(&settings.keyRetention, "key-retention", "how long the keys of trimmed records are kept; at least 24h")
-	flags.Var(&settings.maxKeyAge, "max-key-age", "keep keys only this long, even if their records remain; at least 1h, 0 for no limit")
+	flags.Var(&settings.maxKeyAge, "max-key-age", "forget keys about an hour after this age, even if their records remain; at least 1h, 0 for no limit")
 	return settings
 }
 

@@ -457,6 +457,7 @@ type Deletion struct {
 	TenantId   uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	DeleteTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=delete_time,json=deleteTime,proto3" json:"delete_time,omitempty"`
 	// Set once no node and no object of the archive, or old version of one, holds records or keys of the tenant.
+	// An upload that the bucket completes later, as from a paused and removed node, is deleted within about an hour.
 	EraseTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=erase_time,json=eraseTime,proto3" json:"erase_time,omitempty"`
 	// The nodes that have not confirmed the erasure of their files.
 	PendingNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=pending_node_ids,json=pendingNodeIds,proto3" json:"pending_node_ids,omitempty"`

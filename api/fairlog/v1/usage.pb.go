@@ -265,7 +265,7 @@ type UsageRow struct {
 	LateInShareCount uint64 `protobuf:"varint,20,opt,name=late_in_share_count,json=lateInShareCount,proto3" json:"late_in_share_count,omitempty"`
 	// unavailable_ms or cluster_failure_count is not 0.
 	// Or over 1% of the in-share point appends were late. Or over 1% of the appends failed as UNAVAILABLE,
-	// LEADERSHIP_LOST, DISK_FULL or INTERNAL. If within_share is set, late appends count as failed.
+	// LEADERSHIP_LOST, DISK_FULL, FAILED_PRECONDITION or INTERNAL. If within_share is set, late appends count as failed.
 	MissedTarget bool `protobuf:"varint,21,opt,name=missed_target,json=missedTarget,proto3" json:"missed_target,omitempty"`
 	// Failed attempts, by Reason name.
 	RefusalCounts map[string]uint64 `protobuf:"bytes,22,rep,name=refusal_counts,json=refusalCounts,proto3" json:"refusal_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

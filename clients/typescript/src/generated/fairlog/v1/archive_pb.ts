@@ -268,6 +268,7 @@ export type Deletion = Message<"fairlog.v1.Deletion"> & {
 
   /**
    * Set once no node and no object of the archive, or old version of one, holds records or keys of the tenant.
+   * An upload that the bucket completes later, as from a paused and removed node, is deleted within about an hour.
    *
    * @generated from field: google.protobuf.Timestamp erase_time = 4;
    */

@@ -254,7 +254,7 @@ export type UsageRow = Message<"fairlog.v1.UsageRow"> & {
   /**
    * unavailable_ms or cluster_failure_count is not 0.
    * Or over 1% of the in-share point appends were late. Or over 1% of the appends failed as UNAVAILABLE,
-   * LEADERSHIP_LOST, DISK_FULL or INTERNAL. If within_share is set, late appends count as failed.
+   * LEADERSHIP_LOST, DISK_FULL, FAILED_PRECONDITION or INTERNAL. If within_share is set, late appends count as failed.
    *
    * @generated from field: bool missed_target = 21;
    */
