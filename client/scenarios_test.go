@@ -147,6 +147,35 @@ var sdkScenarios = map[string]func(*scenario){
 		s.update(func() { s.tenants["a2"].storeAppend(newAppend("2")) })
 		requireEqual(s.t, "next offset", worker.receiveBatch().NextOffset, 2)
 	},
+	"silent-node-delays-search": func(s *scenario) {
+		worker := s.startIdleWorker()
+		var silentNodeID atomic.Uint32 // The first that receives a search.
+		var isProbed atomic.Bool
+		searchEnds := make(chan bool, 1000)
+		s.setUnaryHook(func(ctx context.Context, nodeID uint32, request any) error {
+			_, isSearch := request.(*fairlogv1.GetConsumerLagRequest)
+			if isSearch {
+				silentNodeID.CompareAndSwap(0, nodeID)
+			}
+			if nodeID != silentNodeID.Load() {
+				return nil
+			}
+			if _, isProbe := request.(*fairlogv1.GetRoutesRequest); isProbe {
+				isProbed.Store(true)
+			}
+			if <-ctx.Done(); isSearch {
+				searchEnds <- isProbed.Load()
+			}
+			return ctx.Err()
+		})
+		// The Go driver's SilenceTimeout is as long as an attempt.
+		if wasProbed := <-searchEnds; !wasProbed && driverCommand != "" {
+			s.t.Error("the search has waited for its timeout, expected a probe of its node before")
+		}
+		s.setUnaryHook(nil)
+		s.addTenantWithRecord("a2", 2)
+		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a2")
+	},
 	"new-tenants-starve-tail": func(s *scenario) {
 		// Each stream serves only its first tenant, and is then restarted for its last one.
 		s.setTailHook(func(request *fairlogv1.TailRequest, stream fairlogv1.LogService_TailServer) error {

@@ -59,6 +59,7 @@ export class Dispatcher {
           if (delayMs) await delayCall(call, delayMs);
           if (!call.tenant) {
             node = await this.router.locateAnyNode(call);
+            this.router.watchCall(call, node);
             return await send(call, node);
           }
           node = this.router.findCachedLeader(call) ?? (await this.router.locateLeader(call));

@@ -281,13 +281,20 @@ export class Router {
     const startTime = performance.now();
     const controller = new AbortController();
     const probe = node.fetchRoutes([], true, controller.signal);
-    const message = `node ${node.address} is silent, and no longer leads the tenant's group`;
+    const message = `node ${node.address} is silent, and another node has replaced it`;
     let answer = await waitForFirst([probe], PROBE_MARGIN_MS);
+    let hasLookup = false;
     while (node.calls.size > 0 && node.responseTime < startTime) {
       for (const call of node.calls) {
         const route = this.routes.get(call.tenant);
-        if (route?.group === call.route.group && (route.group.leader ?? node) === node) void this.startSearch(route);
-        else call.abortAttempt(createUnknownFailure(Reason.CONNECTION_LOST, message));
+        if (!call.tenant && this.preferredNode === node) {
+          if (!hasLookup) void this.queryAnyNode([], true); // It makes the first node that answers the preferred one.
+          hasLookup = true;
+        } else if (route && route.group === call.route.group && (route.group.leader ?? node) === node) {
+          void this.startSearch(route);
+        } else {
+          call.abortAttempt(createUnknownFailure(Reason.CONNECTION_LOST, message));
+        }
       }
       if (answer) break;
       answer = await waitForFirst([probe], POLL_INTERVAL_MS);

@@ -75,6 +75,7 @@ class Dispatcher:
                             await asyncio.sleep(delay)
                         if not call.tenant:
                             node = await router.locate_any_node()
+                            router.watch_call(call, node)
                             return await send(call, node)
                         call.route, node = await router.locate_leader(call.tenant)
                         call.tenant_id = call.tenant_id or call.route.tenant_id

@@ -254,11 +254,14 @@ class Router:
         """Search for the successors of `node` while it does not answer. Silence alone ends no attempt."""
         start_time, probe = asyncio.get_running_loop().time(), self._session.start_task(node.fetch_routes([]))
         await asyncio.wait([probe], timeout=PROBE_MARGIN)
-        message = f"node {node.address} is silent, and no longer leads the tenant's group"
+        message = f"node {node.address} is silent, and another node has replaced it"
+        lookup = None  # It makes the first node that answers the preferred one.
         while node.calls and node.response_time < start_time:
             for call in node.calls:
                 route = self.routes.get(call.tenant)
-                if not route or route.group is not call.route.group or route.group.leader not in (node, None):
+                if not call.tenant and self._preferred_node is node:
+                    lookup = lookup or self._session.start_task(self._query_any_node([], local_only=True))
+                elif not route or route.group is not call.route.group or route.group.leader not in (node, None):
                     call.abort_attempt(Failure(outcome=UNKNOWN, reason=Reason.CONNECTION_LOST, message=message))
                 else:
                     self.start_search(route)
