@@ -19,7 +19,7 @@ Simulated outages for 100 MB, in seconds, with links of 200 MB/s and a mean jitt
 | 8 | 6 | 0.5 | 4.1 | 1.5 |
 | 8 | 15 | 0.8 | 5.2 | 2.9 |
 
-**Cost.** On a saturated link, those pages delay other groups' appends. Each copy has one page in flight.
+**Cost.** On a saturated link, those pages delay other groups' appends. Each copy has one page in flight. On a slow link they also [timed out](urgent-pages-time-out-in-their-queue.md).
 
 **Test.** `TestSnapshotThatAQuorumWaitsForIsNotLimitedByTheLinkWindow`.
 

@@ -35,6 +35,7 @@ type call struct {
 	callee       *Peer
 	calleeBootID uint64 // 0 if it was unknown when the call started.
 	isRepeatable bool
+	isPaged      bool // Its response waits for earlier pages, whatever its size.
 
 	// The parts of the response that have arrived.
 	pageID       uint64
@@ -73,6 +74,7 @@ func (s *Set) Call(nodeID uint32, request *peerpb.Request, timeout time.Duration
 	s.calls.pending[request.Id] = &call{
 		startedAt: s.config.Loop.Now(), timeout: timeout, deadline: s.config.Loop.Now() + timeout,
 		done: done, callee: callee, calleeBootID: callee.Status.BootId,
+		isPaged: request.AcceptsParts && request.Method != peerpb.Request_GET_METADATA,
 		isRepeatable: getTransportClass(request.Method) == transport.Bulk || request.Method == peerpb.Request_PREPARE_MOVE ||
 			request.Method == peerpb.Request_PREPARE_REPLICAS,
 	}
@@ -168,7 +170,7 @@ func (s *Set) ExpireCalls(now time.Duration) {
 			first := s.node.sets[0]
 			first.SendStatus(first.GetPeer(p.ID), true)
 		}
-		if now >= pending.deadline || pending.isLost(now) {
+		if now >= pending.deadline && !pending.isBehindEarlierPages(now) || pending.isLost(now) {
 			s.handleResponse(&peerpb.Response{Id: id, Failure: fairlogv1.NewUnknown(fairlogv1.Reason_TIMEOUT, "the node that was called did not answer in time")})
 		}
 	}

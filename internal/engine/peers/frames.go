@@ -164,7 +164,10 @@ func (s *Set) handleEnvelope(p *Peer, envelope *peerpb.Envelope) {
 		callee.runFromControlLoop(func() { callee.handleRequest(p.ID, envelope.Request) })
 	case envelope.Response != nil:
 		caller := s.node.findCaller(envelope.Response.Id)
-		caller.runFromControlLoop(func() { caller.handleResponse(envelope.Response) })
+		caller.runFromControlLoop(func() {
+			caller.recordPart(p.ID, envelope.Response)
+			caller.handleResponse(envelope.Response)
+		})
 	default:
 		s.config.Loop.PauseSiblings()
 		s.config.Host.HandleEnvelope(p.ID, envelope)

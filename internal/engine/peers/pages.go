@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	// pageTimeout is the age from which a page is dropped if its receiver answers no ping.
 	pageTimeout = 10 * time.Second
+	// keepalivePeriod is the time between the empty parts of a page that waits for a backlog. Each restarts its call's timeout.
+	keepalivePeriod = time.Second
 	// Only one large append makes a page of records exceed largePageBytes. Smaller pages never wait for a slow receiver.
 	largePageBytes = 2 << 20
 	// maxPartBytes is small beside the half of a send queue that HasBacklog leaves, so that no part makes the queue drop frames.
@@ -31,8 +34,10 @@ type outgoingPage struct {
 	response  *peerpb.Response
 	sentBytes int
 	queuedAt  time.Duration
-	groupID   uint32
-	isMove    bool
+	// keepaliveAt is the time of the last empty part, or queuedAt.
+	keepaliveAt time.Duration
+	groupID     uint32
+	isMove      bool
 }
 
 func isFetch(method peerpb.Request_Method) bool {
@@ -68,7 +73,8 @@ func (s *Set) hasMemoryForPage(receiverID uint32, isMove bool, response *peerpb.
 func (s *Set) queuePage(p *Peer, groupID uint32, isMove bool, response *peerpb.Response) {
 	s.calls.nextID++
 	response.PageId = s.calls.nextID
-	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: s.config.Loop.Now(), groupID: groupID, isMove: isMove})
+	now := s.config.Loop.Now()
+	p.pages = append(p.pages, outgoingPage{response: response, queuedAt: now, keepaliveAt: now, groupID: groupID, isMove: isMove})
 }
 
 // takePart returns the next part, of up to maxBytes. The last one has the other fields of the response.
@@ -112,9 +118,12 @@ func (s *Set) SendUrgentPages(isUrgent func(groupID uint32) bool) {
 	for _, p := range s.peers {
 		for index := 0; index < len(p.pages); {
 			page := &p.pages[index]
-			if page.isMove || !isUrgent(page.groupID) || s.sender.HasBacklog(p.ID, transport.Bulk) {
+			if page.isMove || !isUrgent(page.groupID) {
 				index++
 				continue
+			}
+			if s.sender.HasBacklog(p.ID, transport.Bulk) {
+				break
 			}
 			part := page.takePart(maxPartBytes)
 			if part.RemainingBytes == 0 {
@@ -123,7 +132,45 @@ func (s *Set) SendUrgentPages(isUrgent func(groupID uint32) bool) {
 			p.Link.AddQuorumBytes(len(part.Data))
 			s.SendEnvelope(p.ID, transport.Bulk, &peerpb.Envelope{Response: part})
 		}
+		if len(p.pages) > 0 && s.sender.HasBacklog(p.ID, transport.Bulk) {
+			s.sendKeepalives(p)
+		}
 	}
+}
+
+// sendKeepalives keeps the calls of p from repeating the requests whose pages wait here, behind the urgent pages of any shard.
+func (s *Set) sendKeepalives(p *Peer) {
+	now := s.config.Loop.Now()
+	for index := range p.pages {
+		if page := &p.pages[index]; now-page.keepaliveAt >= keepalivePeriod {
+			page.keepaliveAt = now
+			s.SendEnvelope(p.ID, transport.Bulk, &peerpb.Envelope{Response: page.takePart(0)})
+		}
+	}
+}
+
+// partArrival describes the last part that a shard has received from a peer. The parts of all shards share one send queue.
+type partArrival struct {
+	arrivedAt     time.Duration // 0 if there is none.
+	callStartedAt time.Duration // 0 if its call had ended.
+}
+
+func (s *Set) recordPart(calleeID uint32, response *peerpb.Response) {
+	if response.PageId == 0 {
+		return
+	}
+	arrival := partArrival{arrivedAt: s.config.Loop.Now()}
+	if pending := s.calls.pending[response.Id]; pending != nil {
+		arrival.callStartedAt = pending.startedAt
+	}
+	s.GetPeer(calleeID).lastPart = arrival
+}
+
+// isBehindEarlierPages reports whether the next part of c can be in its callee's send queue, because that still delivers
+// the pages of calls from before c.deadline. The loops must be paused.
+func (c *call) isBehindEarlierPages(now time.Duration) bool {
+	last := slices.MaxFunc(c.callee.shardPeers, func(a, b *Peer) int { return cmp.Compare(a.lastPart.arrivedAt, b.lastPart.arrivedAt) }).lastPart
+	return c.isPaged && last.arrivedAt > 0 && now-last.arrivedAt < c.timeout/2 && last.callStartedAt < c.deadline
 }
 
 func (p *Peer) dropExpiredPages(now time.Duration) {

@@ -100,6 +100,7 @@ type Peer struct {
 	hasSentFrame bool          // In the running tick.
 	queueProbe   queueProbe
 	pages        []outgoingPage // One for each of the peer's running fetches.
+	lastPart     partArrival
 	outboxes     [transport.ClassCount]outbox
 	// heartbeatResponses wait for this node's next heartbeat tick and share its frame, which halves an idle node's frames.
 	heartbeatResponses []replica.Message
