@@ -13,7 +13,7 @@ Found by models: the first four by reading [the design](../out-of-order-catch-up
 | All groups drained together, so all caused summaries until the end. With headers of 3.5 KB on records of 500 bytes, the follower wrote 6 MB/s of summaries and read 4.5 | The order of the WAL applies only to the blocks from before the drain. Then the groups end one after another | `TestDrainEndsAlthoughSummariesAreAsLargeAsTheirEntries`: not in 60 s; now 41 |
 | During an erasure, only the leader kept the entries of a lagging follower. Beside deletions and moves, a handoff therefore caused a snapshot | Every replica keeps them, unless a member has been silent for 30 s | `TestSuccessorKeepsTheEntriesOfALaggingFollowerDuringAnErasure`: one snapshot |
 
-A buffer can now outlast a confirmed loss of committed entries. So a replica discards the blocks from before a `SkipTerms` (`TestSkippedTermsDiscardTheBuffer`).
+A buffer can now outlast a confirmed loss of committed entries. So a replica discards the blocks from before a `SkipTerms` (`TestSkippedTermsDiscardTheBuffer`). A review found that it needs only `minTermJump`, because the member that skips can start from an earlier term (`TestTermsSkippedFromAnEarlierTermDiscardTheBuffer`).
 
 **Cost.**
 

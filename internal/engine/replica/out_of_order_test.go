@@ -252,3 +252,12 @@ func FuzzDecodeBuffer(f *testing.F) {
 		}
 	})
 }
+
+// The member that skips can have missed the last elections, so the jump from the buffer's term can be below skippedTermCount.
+func TestTermsSkippedFromAnEarlierTermDiscardTheBuffer(t *testing.T) {
+	follower := startBufferingCluster(t).members[3].replica
+	follower.AbstainThrough(follower.GetTerm() - 1 + skippedTermCount)
+	if follower.CanDrainBuffer() || follower.CountBufferedBytes() != 0 {
+		t.Fatalf("buffered bytes = %d, expected 0", follower.CountBufferedBytes())
+	}
+}

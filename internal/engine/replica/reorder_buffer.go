@@ -129,7 +129,7 @@ func (r *Replica) GetDrainRank() uint64 {
 // and those from before a SkipTerms of any member, which the leader's history can lack.
 func (r *Replica) CanDrainBuffer() bool {
 	b := &r.reorder
-	for len(b.blocks) > 0 && (b.blocks[0].last.Index <= r.log.getLastIndex() || r.log.term >= b.blocks[0].last.Term+skippedTermCount) {
+	for len(b.blocks) > 0 && (b.blocks[0].last.Index <= r.log.getLastIndex() || r.log.term >= b.blocks[0].last.Term+minTermJump) {
 		b.removeFirstBlock()
 	}
 	return len(b.blocks) > 0 && b.blocks[0].previous.Index <= r.log.getLastIndex() && r.leaderID != 0 && !r.IsLeader()
