@@ -84,6 +84,10 @@ It now adds that second. `TestShareOutlastsAnElectionThatEndsJustAfterAnAnnounce
 | Keep an over-share window of a quarter of the in-share rate while commits are delayed | Cures the step in the flush time, but 22 to 29 ms at 5 of 16 seeds when tenants double their rates |
 | Count a late commit only if the leader's own disk was late | 4 instead of 15 goodput failures at 12 seeds. Not kept: floods would not give way to a follower's stalls |
 
+## A fourth count
+
+[Draining small backlogs first](overload-after-a-stall-is-tolerated.md#a-second-attempt) took the failing checks of seeds 41 to 43 from 11 to 9. After the disks slow down, the p99 at two of them fell from 38 and 105 ms to 27 and under 17.
+
 ## What remains
 
 - After a step in delay, the baseline takes three probes to follow, and that of imports five. The goodput checks measure the end of that recovery, and pass at seed 1 by a small margin. Variants of the fixes that failed there were not kept.

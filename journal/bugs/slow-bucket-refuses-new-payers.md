@@ -20,8 +20,11 @@ The rule hardly slowed the backlog either: the least window of imports is one ch
 **Fix.** The wait of an upload no longer counts. The archive is behind only once its backlog takes an eighth of the free space.
 No run on processes had shown [a gain of that rule alone](floods-starve-archive-and-sorting.md#the-archives-lag-on-processes). In the simulator, on a long path with one shard, it kept a backlog's growth at 5.5 instead of about 28 MB/s. That is lost.
 
-A starved catch-up, a late compaction and a backlog that fills the disk still lowered the fair rate in the same way. While floods give way, a tenant whose queue has been empty within a second now has 8 times its weight in the fair queue.
+A starved catch-up, a late compaction and a backlog that fills the disk still lowered the fair rate in the same way. While floods give way to those, a tenant whose queue has been empty within a second now has 8 times its weight in the fair queue.
 The floods' total is unchanged, so the background work loses nothing. In the model, a new payer of 1.3 MB/s beside 30 floods gets all of it, with a p99 under 20 ms. It has not run on processes.
+
+**Wrong guess:** that the weight could apply whenever floods give way, also to slow disks. A surge flags those, and `overload.yaml` at a fifth of its load and disks then had a p99 of 90 to 160 ms in the surge's first 4 s, and 35 to 55 in the next 5.
+It has 95 to 114 and 28 to 36 now, and had 84 to 115 and 31 to 34 before the weight. Those are three or four runs each, on four shared cores.
 
 **Cost.** Meanwhile, closed loops so shallow that their queues drain gain on deep ones.
 

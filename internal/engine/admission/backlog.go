@@ -74,10 +74,10 @@ func (t *Tenant) dequeueWaitingPoint(band Band) *Item {
 	return item
 }
 
-// getQueueWeight returns the tenant's weight in the point queue. While floods give way, their rate is no measure of what
-// the disks can store, so a tenant whose queue keeps draining gets more of it. The floods' total stays the same.
+// getQueueWeight returns the tenant's weight in the point queue. While background work is starved, the floods' rate is no
+// measure of what the disks can store, so a tenant whose queue keeps draining gets more of it. Their total stays the same.
 func (t *Tenant) getQueueWeight() float64 {
-	if g := t.group; g.isGivingWay() && g.scheduler.now-t.emptyAt < MaxQueueTime {
+	if g := t.group; g.starvesBackground && g.scheduler.now-t.emptyAt < MaxQueueTime {
 		return fairRateFactor * t.weight
 	}
 	return t.weight
