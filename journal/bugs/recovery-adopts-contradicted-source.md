@@ -9,6 +9,9 @@ but nothing more of the source. After the loss of the other two disks, the recov
 
 **Fix.** Before it adopts an earlier log, the survivor looks in it for the current log's last append. A source that lacks it is not adopted.
 
+That missed a target whose appends are all trimmed or evicted, as those of an idle tenant with an archive are. Another model found that by reading, and showed it only in the simulator.
+The source must now have the boundary at which such a target starts. An unfinished target is still not compared, because the boundary of its skip can have the time of a fence.
+
 | Rejected | Why |
 |---|---|
 | Prefer the log with more committed records | A consistent source can have acknowledged appends that the survivor does not know to be committed, beyond an unfinished target |
@@ -16,4 +19,4 @@ but nothing more of the source. After the loss of the other two disks, the recov
 
 **Cost.** Two reads for each adopted source, and 200 ms for each contradicted one. If one of the two appends is damaged, the longer log is adopted as before.
 
-**Test.** `TestRecoveryAdoptsNoSourceThatItsTargetContradicts`.
+**Test.** `TestRecoveryAdoptsNoSourceThatItsTargetContradicts`, with local, trimmed and evicted appends.

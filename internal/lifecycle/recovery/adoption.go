@@ -58,7 +58,7 @@ func (s *Survivor) FindContradictedSource(adoptions []*metadatapb.AdoptLogs_Adop
 		tenant := s.Metadata.GetTenantByLog(adoption.CurrentLogId)
 		sources, targets := s.GetLogs(adoption.GroupId), s.GetLogs(tenant.GetGroupId())
 		endOffset := targets.GetEndOffset(adoption.CurrentLogId)
-		if adoption.LogId > adoption.CurrentLogId || endOffset <= max(sources.GetStartOffset(adoption.LogId), targets.GetStartOffset(adoption.CurrentLogId)) {
+		if adoption.LogId > adoption.CurrentLogId || endOffset <= sources.GetStartOffset(adoption.LogId) {
 			continue
 		}
 		finish := func(isPrefix bool, err error) {
@@ -70,6 +70,13 @@ func (s *Survivor) FindContradictedSource(adoptions []*metadatapb.AdoptLogs_Adop
 			default:
 				done(0, err)
 			}
+		}
+		if endOffset <= targets.GetStartOffset(adoption.CurrentLogId) { // Its appends are trimmed or evicted.
+			if !s.isComplete(tenant.GroupId, tenant.LogId) { // The boundary of a skip can have the time of a fence.
+				continue
+			}
+			verifyPrefix(sources, adoption.LogId, nil, s.States[tenant.GroupId].Logs[tenant.LogId].GetLocalStart(), finish)
+			return
 		}
 		readAppend(targets, adoption.CurrentLogId, endOffset-1, func(last *record.Append, err error) {
 			if last == nil {

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/hollowmere/fairlog/internal/lifecycle/archiver"
 )
 
 // c retains the source of a first move, lacks its target, and has a part of the target of a second move.
@@ -49,8 +51,18 @@ func TestRecoveryAdoptsNoTargetBeforeItHasCopiedALongerSource(t *testing.T) {
 
 // Node C has led the source, whose uncommitted appends outnumber the committed ones that it has in the target.
 func TestRecoveryAdoptsNoSourceThatItsTargetContradicts(t *testing.T) {
+	for _, state := range []string{"local", "trimmed", "evicted"} {
+		t.Run(state, func(t *testing.T) { runContradictedSourceScript(t, state) })
+	}
+}
+
+// state is that of the target's records.
+func runContradictedSourceScript(t *testing.T, state string) {
 	sizes := makeScriptSettings()
 	sizes.groupCount = targetGroupID
+	if state == "evicted" {
+		sizes.archive = archiver.Options{Interval: archiveInterval, MemoryBytes: 8 * objectBytes}
+	}
 	runScriptWith(t, sizes, func(s *script) {
 		s.moveLeader(s.c)
 		s.c.setIsolated(true)
@@ -71,6 +83,15 @@ func TestRecoveryAdoptsNoSourceThatItsTargetContradicts(t *testing.T) {
 		s.c.setIsolated(false)
 		s.appendRecords(2)
 		s.moveToTargetGroup()
+		startOffset := uint64(0)
+		switch state {
+		case "trimmed":
+			startOffset = s.tenant.endOffset
+			s.trimAt(s.getTenantLeader(), startOffset).expectSuccess()
+			s.advance(time.Second)
+		case "evicted":
+			s.archiveSegments(1)
+		}
 		record, expected := s.c.process.metadata.GetTenant(s.tenant.id), s.tenant.endOffset
 		s.assertTrue(record.GroupId == targetGroupID && s.c.process.getEndOffset(record.LogId) == expected, "node C lacks the target")
 		s.a.stopForGood()
@@ -81,6 +102,6 @@ func TestRecoveryAdoptsNoSourceThatItsTargetContradicts(t *testing.T) {
 		s.recoverLostGroups()
 		s.appendRecords(1)
 		s.expectEpochStart(expected)
-		s.expectReadable(0, expected+1)
+		s.expectReadable(startOffset, expected+1)
 	})
 }
