@@ -25,6 +25,9 @@ const (
 // ErrLocationMissing reports a bucket without the object of PutLocation.
 var ErrLocationMissing = errors.New("the cluster has continued in another copy of it: give this node the new --archive-url")
 
+// ErrLocationRecreated reports a bucket in which an operator has created the object of PutLocation. It can lack any other.
+var ErrLocationRecreated = errors.New("an operator has created the object of the location, so the leaders verify the bucket")
+
 var rootPattern = regexp.MustCompile(`^[0-9a-f]{16}/$`)
 
 // FormatID returns the archive ID for a random number.
@@ -65,10 +68,23 @@ func (a *Archive) PutLocation(nonce uint64) error {
 // CheckLocation returns nil if the object of PutLocation exists, with any content.
 func (a *Archive) CheckLocation(nonce uint64) error {
 	_, err := a.bucket.GetSuffix(a.root+getLocationName(nonce), 1)
+	return a.wrapLocationError(nonce, err)
+}
+
+func (a *Archive) wrapLocationError(nonce uint64, err error) error {
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return fmt.Errorf("the bucket lacks %s%s, so %w", a.root, getLocationName(nonce), ErrLocationMissing)
 	}
 	return err
+}
+
+// CheckOriginalLocation is CheckLocation, but returns ErrLocationRecreated unless a node has written the object.
+func (a *Archive) CheckOriginalLocation(nonce uint64) error {
+	_, err := a.ReadManifest(getLocationName(nonce))
+	if errors.Is(err, ErrCorrupt) {
+		return ErrLocationRecreated
+	}
+	return a.wrapLocationError(nonce, err)
 }
 
 // GetCatalogName returns the name of an upload of the catalog of metadataVersion. A newer catalog has a lower name.
@@ -78,10 +94,30 @@ func GetCatalogName(metadataVersion, nonce uint64) string {
 
 // PutCatalog stores catalog, and returns the names of the catalogs that existed before.
 func (a *Archive) PutCatalog(catalog *archivepb.Catalog, nonce uint64) (earlierNames []string, err error) {
-	if earlierNames, err = a.listDirectory(catalogsDirectory); err == nil {
+	return a.putCatalog(catalog, nonce, 0)
+}
+
+// ReplaceCatalog is PutCatalog for an archive that has had one. If the bucket has none, it needs the location's original
+// object: a restore would take the tenants of an empty bucket for those without an append.
+func (a *Archive) ReplaceCatalog(catalog *archivepb.Catalog, nonce uint64) (earlierNames []string, err error) {
+	return a.putCatalog(catalog, nonce, catalog.Location.GetNonce())
+}
+
+func (a *Archive) putCatalog(catalog *archivepb.Catalog, nonce, checkedLocationNonce uint64) (earlierNames []string, err error) {
+	earlierNames, err = a.listDirectory(catalogsDirectory)
+	if err == nil && len(earlierNames) == 0 && checkedLocationNonce != 0 {
+		err = a.CheckOriginalLocation(checkedLocationNonce)
+	}
+	if err == nil {
 		_, err = a.PutObject(new(Builder), &archivepb.Manifest{Name: GetCatalogName(catalog.MetadataVersion, nonce), Catalog: catalog})
 	}
 	return earlierNames, err
+}
+
+// HasOnlyCatalog reports whether name is the bucket's only catalog.
+func (a *Archive) HasOnlyCatalog(name string) (bool, error) {
+	names, err := a.listDirectory(catalogsDirectory)
+	return slices.Equal(names, []string{name}), err
 }
 
 // listCatalogs lists all base names, although only the first is needed: a single name would not reveal an unordered listing.

@@ -303,7 +303,10 @@ func (g *Group) describeGaps() error {
 	if first == nil {
 		return nil
 	}
-	advice := fmt.Sprintf("copy the missing objects, or save its earlier records and trim it to offset %d", first.chain.gap.EndOffset)
+	// After a recovery or a restore, a trim needs the log epoch.
+	tenant, offset := g.service.config.Metadata.GetTenant(first.log.TenantID), first.chain.gap.EndOffset
+	advice := fmt.Sprintf("copy the missing objects, or save its earlier records and use 'fairlog trim %s %d:%d:%d' to trim it to offset %d",
+		tenant.GetName(), first.log.TenantID, metadata.GetClientLogEpoch(tenant), offset, offset)
 	if first.hasKeyGap() {
 		advice = fmt.Sprintf("its leader uploads the keys again, from format version %d", metadata.FormatVersion5)
 	}

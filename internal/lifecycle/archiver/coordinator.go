@@ -85,14 +85,15 @@ func (c *coordinator) startDueWork(now time.Duration) {
 }
 
 // detectLostCatalog repeats the catalog and the marks of deleted tenants if an outdated copy has replaced the bucket.
+// If that happened during a write, only the copy's catalog beside the new one shows it.
 func (c *coordinator) detectLostCatalog(a *archive.Archive) {
-	expected := c.catalogVersion
-	var actual uint64
+	expected := c.catalogName
+	var isOnlyCatalog bool
 	c.runJob(func() (err error) {
-		actual, err = a.FindCatalogVersion()
+		isOnlyCatalog, err = a.HasOnlyCatalog(expected)
 		return err
 	}, func(err error) {
-		if err == nil && actual < expected {
+		if err == nil && !isOnlyCatalog && !c.isWriting && c.catalogName == expected {
 			c.catalogVersion = 0
 		}
 	})
@@ -116,6 +117,10 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 	catalog, nonce := &archivepb.Catalog{Time: c.config.Loop.UnixNano(),
 		HashSecret: c.config.HashSecret[:]}, c.config.Random.Uint64()
 	var earlierNames []string
+	putCatalog := a.PutCatalog
+	if c.catalog.archivedVersion != 0 { // A node that has seen no catalog has just probed the location.
+		putCatalog = a.ReplaceCatalog
+	}
 	startTime := c.config.Host.GetClusterUnixNano()
 	finish := func(err error) {
 		if c.isWriting = false; err == nil {
@@ -132,7 +137,7 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 		catalog.Provisional = cluster.ArchiveProvisional || cluster.ArchiveId != a.GetID()
 		catalog.Location, catalog.RetiredKeyIds = cluster.ArchiveLocation, cluster.KeyStates.GetRetiredIds()
 		if err = addLostEpochs(a.WithRetries(archive.ScanAttemptCount), c.config.Metadata, catalog); err == nil {
-			earlierNames, err = a.PutCatalog(catalog, nonce)
+			earlierNames, err = putCatalog(catalog, nonce)
 		}
 		return err
 	}, func(err error) {
@@ -140,7 +145,7 @@ func (c *coordinator) writeCatalog(now time.Duration, a *archive.Archive) {
 			c.isWriting = false
 			return
 		}
-		if c.catalogName != "" && !slices.Contains(earlierNames, c.catalogName) { // See detectLostCatalog.
+		if c.catalogName != "" && !slices.Equal(earlierNames, []string{c.catalogName}) { // See detectLostCatalog.
 			c.markedVersion, c.markedNonce = 0, 0
 		}
 		c.group.term.ConfirmReads(func(failure *fairlogv1.Failure) {

@@ -125,6 +125,7 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 	// In the new bucket, the record supersedes that of a change which a recovery of the metadata has lost.
 	isOwnChange := location.GetNextId() != 0 && !location.FollowsUpgrade && s.hasURLOf(location)
 	needsComparison := nonce != 0 && s.announcedLocation != nil && !s.hasURLOf(location) && s.comparedNonce != nonce
+	var isRecreated bool
 	finishProbe := func(isSameBucket bool, err error) {
 		if isBucketFailure(err) {
 			s.nextProbeAt = s.config.Loop.Now() + s.config.Interval/scansPerInterval
@@ -134,6 +135,9 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 		}
 		if errors.Is(err, archive.ErrLocationMissing) || err == nil && !isSameBucket {
 			s.announcedLocation = nil // If a copy brings the object, the use of this bucket is another change.
+		}
+		if isRecreated && s.hasURLOf(location) { // At a new location, restores refuse each tenant until its leader has verified it.
+			s.supersededNonce = nonce
 		}
 		isCurrent := probed == s.getArchive()
 		s.isProbing, s.isAvailable, s.verifiedNonce, s.missingArchiveID = false, err == nil && isCurrent, nonce, ""
@@ -146,7 +150,10 @@ func (s *Service) probeArchive(probed *archive.Archive) {
 		if err := probed.CheckCreated(); err != nil || nonce == 0 {
 			return err
 		}
-		err := probed.CheckLocation(nonce)
+		err := probed.CheckOriginalLocation(nonce)
+		if isRecreated = errors.Is(err, archive.ErrLocationRecreated); isRecreated {
+			err = nil
+		}
 		needsRecord := errors.Is(err, archive.ErrLocationMissing) || err == nil && isOwnChange
 		if needsRecord && recordedNonce != nonce {
 			if putErr := probed.PutURLChange(location); putErr != nil && err != nil {

@@ -128,7 +128,7 @@ type Service struct {
 	// announcedLocation is the cluster's last location with this node's URL, or nil if a later one is in another bucket.
 	// Nodes with different URLs of one bucket thus do not keep replacing it.
 	announcedLocation *metadatapb.ArchiveLocation
-	supersededNonce   uint64 // Of a location that this node must replace. See detectLostChange.
+	supersededNonce   uint64 // Of a location that this node must replace. See detectLostChange and probeArchive.
 	failedAt          time.Duration
 	lastError         error
 
