@@ -34,6 +34,7 @@ type capacity struct {
 	stallingUntil time.Duration // Shortly after the last evenly spaced stalls.
 	queue         queueSeries
 	queuedUntil   time.Duration // Shortly after queue has last grown.
+	longFlushEnd  time.Duration // Of the last flush that missed the latency target.
 	// hasConfirmedOperations is set once flushes have stalled at the measured limit of operations, so that it is not too low.
 	hasConfirmedOperations bool
 	// total is all I/O so far but the urgent reads, which may have a limit of their own. A running flush counts half,
@@ -105,7 +106,10 @@ func (c *capacity) setMeasuredLimit(index int, limit float64) (isLowered bool) {
 // updateCapacity accounts for a flush that ended elapsed after the previous one. Periodic stalls at a known limit end
 // the growth of the budget. Below every known limit, they start a calibration.
 func (s *Scheduler) updateCapacity(now, elapsed, flushTime time.Duration) {
-	c := &s.capacity
+	c, latencyTarget := &s.capacity, delayTargetDivisor*s.window.delayTarget
+	if flushTime >= latencyTarget {
+		c.longFlushEnd = now
+	}
 	if s.calibration.measurement != nil { // It causes the stalls.
 		return
 	}
@@ -115,7 +119,7 @@ func (s *Scheduler) updateCapacity(now, elapsed, flushTime time.Duration) {
 		}
 	}
 	// A disk without a known limit may be shared, and has no grant.
-	byteRate, limit := c.queue.recordFlush(now, flushTime, delayTargetDivisor*s.window.delayTarget, c.total), c.getKnownLimit(byteResource)
+	byteRate, limit := c.queue.recordFlush(now, flushTime, latencyTarget, c.total), c.getKnownLimit(byteResource)
 	if limit > 0 && byteRate > minQueueFraction*limit {
 		c.queuedUntil = now + averagingTime
 		c.setMeasuredLimit(byteResource, min(byteRate, limit))

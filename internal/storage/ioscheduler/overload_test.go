@@ -84,3 +84,30 @@ func TestLongerLatencyAndLongStallsStartNoOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestGraduallyRisingLatencyStartsNoOverload(t *testing.T) {
+	v := volume{byteRate: 125e6, operationRate: 10_000, refillInterval: 100 * time.Millisecond, syncTime: time.Millisecond, paymentRate: 25e6}
+	m := newCalibratedModel(v, v.getLimits())
+	for range 40 {
+		m.syncTime += 10 * time.Millisecond
+		if m.Advance(100 * time.Millisecond); m.scheduler.IsOverloaded(0, false) {
+			t.Fatalf("IsOverloaded = true at a syncTime of %v, expected false", m.syncTime)
+		}
+	}
+}
+
+// The payments keep their rate, as they do while the disk is flagged slow.
+func TestOverloadEndsOnceTheDiskStoresMoreThanItsLoweredLimit(t *testing.T) {
+	v := volume{byteRate: 80e6, operationRate: 3000, refillInterval: 100 * time.Millisecond, syncTime: time.Millisecond, paymentRate: 51e6}
+	m := newCalibratedModel(v, v.getLimits())
+	m.byteRate = 32e6
+	for deadline := m.Now() + 2*time.Second; !m.scheduler.IsOverloaded(0, false); m.Advance(100 * time.Millisecond) {
+		if m.Now() > deadline {
+			t.Fatal("IsOverloaded = false for 2 s on the degraded disk, expected true")
+		}
+	}
+	m.byteRate = 4 * v.byteRate
+	if m.Advance(1500 * time.Millisecond); m.scheduler.IsOverloaded(0, true) {
+		t.Error("IsOverloaded = true 1.5 s after the disk's recovery, expected false")
+	}
+}
