@@ -224,6 +224,40 @@ def test_submit_that_ends_before_its_first_step_fails_the_writer(
     run_with_client(cluster, cancel_submission)
 
 
+@pytest.mark.parametrize("last_call", ["submit", "flush", "close"])
+@pytest.mark.parametrize("start_order", [(0, 1, 2, 3), (3, 2, 1, 0), (1, 3, 0, 2)])
+def test_submissions_in_tasks_keep_the_order_of_their_calls(
+    cluster: LocalCluster, tenant: str, start_order: tuple[int, ...], last_call: str
+) -> None:
+    async def start_submissions(client: fairlog.AsyncClient) -> None:
+        writer, expected = client.create_writer(tenant, max_pending_appends=2), [b"0", b"1", b"2", b"3"]
+        submissions = [writer.submit([record]) for record in expected]
+        tasks = [asyncio.create_task(submissions[index]) for index in start_order]
+        if last_call == "submit":
+            expected.append(b"4")
+            await (await writer.submit([b"4"]))
+        else:
+            await getattr(writer, last_call)()
+        assert all(task.done() and task.result().done() for task in tasks)
+        assert [record.data for record in (await client.read(tenant)).records] == expected
+
+    run_with_client(cluster, start_submissions)
+
+
+def test_submission_that_is_not_awaited_fails_only_close(cluster: LocalCluster, tenant: str) -> None:
+    async def postpone_submission(client: fairlog.AsyncClient) -> None:
+        writer = client.create_writer(tenant)
+        postponed = writer.submit([b"0"])
+        assert (await (await writer.submit([b"1"]))).first_offset == 0
+        await writer.flush()
+        with pytest.raises(fairlog.NotStoredError, match="not awaited before close"):
+            await writer.close()
+        with pytest.raises(fairlog.NotStoredError):
+            await postponed
+
+    run_with_client(cluster, postpone_submission)
+
+
 async def raise_later(error: fairlog.FairlogError) -> None:
     await asyncio.sleep(0)
     raise error

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import heapq
 import inspect
 import itertools
 import math
@@ -69,6 +70,8 @@ class AsyncWriter:
         self._submission_lock = asyncio.Lock()
         self._submission_indexes = itertools.count(1)
         self._unstarted_submissions: OrderedDict[int, weakref.ref[Coroutine[Any, Any, object]]] = OrderedDict()
+        self._turns: list[tuple[int, asyncio.Future[None]]] = []  # A heap by submission index.
+        self._turn_waiter_count = 0  # Includes those that have left `_turns`, until they resume.
         self._progress = asyncio.Event()
         self._delivered_count = 0
 
@@ -109,6 +112,7 @@ class AsyncWriter:
         self._unstarted_submissions.pop(index, None)
         self._dispatcher.bind_loop()
         try:
+            await self._wait_for_turn(index)
             async with self._submission_lock:
                 self._check_submissions(index)
                 if isinstance(append, Exception):
@@ -119,6 +123,27 @@ class AsyncWriter:
         except BaseException as error:
             self._record_submit_error(error)
             raise
+
+    async def _wait_for_turn(self, index: int) -> None:
+        """Let the submissions before `index` go first if their tasks are scheduled, as by `asyncio.as_completed`.
+
+        It waits for no other, because the caller may await that one only afterwards.
+        """
+        if self._turn_waiter_count or next(iter(self._unstarted_submissions), index) < index:
+            loop = asyncio.get_running_loop()
+            turn = loop.create_future()
+            heapq.heappush(self._turns, (index, turn))
+            loop.call_soon(self._grant_turns, index)
+            self._turn_waiter_count += 1
+            try:
+                await turn
+            finally:
+                self._turn_waiter_count -= 1
+
+    def _grant_turns(self, last_index: int) -> None:
+        while self._turns and self._turns[0][0] <= last_index:
+            if not (turn := heapq.heappop(self._turns)[1]).cancelled():
+                turn.set_result(None)
 
     def _check_submissions(self, end_index: float) -> None:
         """Fail the writer if a submission before `end_index` was canceled or dropped before its first step."""
@@ -152,6 +177,7 @@ class AsyncWriter:
     async def flush(self) -> None:
         """Wait for the outcomes of the appends submitted so far, and raise the error of the first that has failed."""
         self._dispatcher.bind_loop()
+        await self._wait_for_turn(next(self._submission_indexes))
         async with self._submission_lock:
             self._check_submissions(math.inf)
             submitted_count = self._delivered_count + len(self._pending)
@@ -162,8 +188,12 @@ class AsyncWriter:
 
     async def close(self) -> None:
         """Refuse further appends, and flush."""
+        index = next(self._submission_indexes)
+        await self._wait_for_turn(index)
         async with self._submission_lock:
             self._check_submissions(math.inf)
+            if next(iter(self._unstarted_submissions), index) < index:
+                self._record_submit_error(asyncio.CancelledError("submit was not awaited before close"))
             self._refusal = self._refusal or _WRITER_CLOSED
         await self.flush()
 
