@@ -93,6 +93,7 @@ type mockNode struct {
 	server   *grpc.Server
 	isPaused bool // Protected by cluster.mutex.
 
+	isUnlisted   bool // In all routes, like a node that has not been added yet. Protected by cluster.mutex.
 	omitsLeaders bool // From its routes, like a node that is cut off from its peers. Protected by cluster.mutex.
 
 	frozenTenants map[string]*mockTenant // If set, the source of its routes. Protected by cluster.mutex.
@@ -359,7 +360,9 @@ func (n *mockNode) GetRoutes(ctx context.Context, request *fairlogv1.GetRoutesRe
 	m.update(func() {
 		m.eventCounts["GetRoutes"]++
 		for _, node := range m.nodes[1:] {
-			response.Nodes = append(response.Nodes, &fairlogv1.GetRoutesResponse_Node{Id: node.id, GrpcAddress: node.address})
+			if !node.isUnlisted {
+				response.Nodes = append(response.Nodes, &fairlogv1.GetRoutesResponse_Node{Id: node.id, GrpcAddress: node.address})
+			}
 		}
 		for groupID, leader := range m.leaders {
 			if n.omitsLeaders {

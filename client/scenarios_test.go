@@ -147,7 +147,7 @@ var sdkScenarios = map[string]func(*scenario){
 		s.update(func() { s.tenants["a2"].storeAppend(newAppend("2")) })
 		requireEqual(s.t, "next offset", worker.receiveBatch().NextOffset, 2)
 	},
-	"silent-node-delays-search": func(s *scenario) {
+	"silent-node-delays-search/probe": func(s *scenario) {
 		worker := s.startIdleWorker()
 		var silentNodeID atomic.Uint32 // The first that receives a search.
 		var isProbed atomic.Bool
@@ -311,7 +311,7 @@ var sdkScenarios = map[string]func(*scenario){
 		s.startAppend(0, newAppend("1")).requireOutcomes("NOT_STORED UNAUTHENTICATED")
 	},
 	"first-endpoint-refusal-is-final/other service": func(s *scenario) {
-		s.driver = startDriver(s.t, s.startOtherServer(status.Error(codes.Unimplemented, "unknown service")), s.nodes[3].address)
+		s.driver = startDriver(s.t, s.startOtherServer(errUnknownService), s.nodes[3].address)
 		s.retryUntilAccepted(func() driverCall { return s.startAppend(0, newAppend("1")) }, new(fairlogv1.AppendResponse))
 	},
 	"first-endpoint-refusal-is-final/other cluster": func(s *scenario) {
@@ -320,7 +320,7 @@ var sdkScenarios = map[string]func(*scenario){
 		s.retryUntilAccepted(s.startWorker, new(fairlogv1.TailResponse))
 	},
 	"first-endpoint-refusal-is-final/slow lookup": func(s *scenario) {
-		s.driver = startDriver(s.t, s.startOtherServer(status.Error(codes.Unimplemented, "unknown service")), s.nodes[3].address)
+		s.driver = startDriver(s.t, s.startOtherServer(errUnknownService), s.nodes[3].address)
 		s.retryUntilAccepted(func() driverCall { return s.startAppend(0, newAppend("1")) }, new(fairlogv1.AppendResponse))
 		s.setUnaryHook(func(ctx context.Context, _ uint32, request any) error {
 			if lookup, _ := request.(*fairlogv1.GetRoutesRequest); len(lookup.GetTenants()) > 0 {
@@ -338,20 +338,42 @@ var sdkScenarios = map[string]func(*scenario){
 		s.startAppend(0, newAppend("1")).requireOutcomes("NOT_STORED UNAUTHENTICATED")
 	},
 	"other-service-at-node-address/append": func(s *scenario) {
-		restoreAddress := s.misdirectLeader()
+		restoreAddress := s.misdirectLeader(errUnknownService)
 		call := s.startAppend(0, newAppend("1"))
 		restoreAddress()
 		call.requireOutcomes("stored")
 	},
 	"other-service-at-node-address/worker": func(s *scenario) {
 		s.update(func() { s.tenants["a"].storeAppend(newAppend("1")) })
-		restoreAddress := s.misdirectLeader()
+		restoreAddress := s.misdirectLeader(errUnknownService)
 		worker := s.startWorker()
 		restoreAddress()
 		worker.receiveBatch()
 	},
+	"other-service-at-node-address/refused append": func(s *scenario) {
+		restoreAddress := s.misdirectLeader(status.Error(codes.Unauthenticated, "unknown key"))
+		call := s.startAppend(0, newAppend("1"))
+		restoreAddress()
+		call.requireOutcomes("stored")
+	},
+	"other-service-at-node-address/refused worker": func(s *scenario) {
+		s.update(func() { s.tenants["a"].storeAppend(newAppend("1")) })
+		restoreAddress := s.misdirectLeader(status.Error(codes.PermissionDenied, "access denied"))
+		worker := s.startWorker()
+		restoreAddress()
+		worker.receiveBatch()
+	},
+	"other-service-at-node-address/refusing proxy": func(s *scenario) {
+		s.storeAppend("1")
+		err, tail := status.Error(codes.Unauthenticated, "the token has expired"), s.startTail("a")
+		tail.receiveBatch()
+		s.setUnaryHook(func(context.Context, uint32, any) error { return err })
+		s.setTailHook(func(*fairlogv1.TailRequest, fairlogv1.LogService_TailServer) error { return err })
+		s.setLeader(1, 2)
+		requireEqual(s.t, "reason", tail.receiveReply(new(fairlogv1.TailResponse)).GetReason(), fairlogv1.Reason_UNAUTHENTICATED)
+	},
 	"other-service-at-node-address/endpoint": func(s *scenario) {
-		s.driver = startDriver(s.t, s.nodes[3].address, s.startOtherServer(status.Error(codes.Unimplemented, "unknown service")))
+		s.driver = startDriver(s.t, s.nodes[3].address, s.startOtherServer(errUnknownService))
 		worker := s.startIdleWorker()
 		s.nodes[3].server.Stop()
 		s.addClaimedTenant(func() {})
@@ -367,6 +389,38 @@ var sdkScenarios = map[string]func(*scenario){
 		if failure := s.startWorker().receiveReply(new(fairlogv1.TailResponse)); failure == nil || sdk.IsTransient(failure.Reason) {
 			s.t.Errorf("the worker ended with %v, expected a final refusal", failure)
 		}
+	},
+	"sdks-miss-added-nodes": func(s *scenario) {
+		if driverCommand == "" {
+			s.t.Skip("the Go SDK needs minutes, which TestClientFindsANodeThatWasAddedBesideItsLeader simulates")
+		}
+		s.update(func() { s.nodes[2].isUnlisted = true })
+		s.storeAppend("1")
+		tail := s.startTail("a")
+		tail.receiveBatch()
+		s.update(func() { s.nodes[2].isUnlisted = false })
+		s.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+			if lookup, isLookup := request.(*fairlogv1.GetRoutesRequest); isLookup && len(lookup.Tenants) > 0 {
+				s.update(func() { s.eventCounts["lookups"]++ })
+			}
+			return nil
+		})
+		for _, count := range []int{1, 2} { // The second lookup shows that the first has ended.
+			s.waitUntil("the client has looked its route up again", func() bool { return s.eventCounts["lookups"] >= count })
+		}
+		s.storeAppend("2")
+		tail.receiveBatch()
+		s.leaveOnlyNode2()
+		s.storeAppend("3")
+		requireEqual(s.t, "next offset", tail.receiveBatch().NextOffset, 3)
+	},
+	"silent-node-delays-search/long attempt": func(s *scenario) {
+		// With attempts of 600 s, only the detection of the silence can end a search.
+		s.driver = startDriverWithEnvironment(s.t, []string{"FAIRLOG_TEST_ATTEMPT_TIMEOUT=600"}, s.nodes[3].address)
+		worker := s.startIdleWorker()
+		s.update(func() { s.nodes[3].isPaused = true })
+		s.addTenantWithRecord("a2", 1)
+		requireEqual(s.t, "tenant", worker.receiveBatch().Tenant, "a2")
 	},
 	"close-leaves-process-running": func(s *scenario) {
 		silent := listenLocally(s.t, "127.0.0.1:0") // The kernel completes its handshakes.
@@ -485,6 +539,8 @@ func TestSDKScenarios(t *testing.T) {
 	}
 }
 
+var errUnknownService = status.Error(codes.Unimplemented, "unknown service")
+
 var errTokenRevoked = newStatusError(fairlogv1.NewRefusal(fairlogv1.Reason_UNAUTHENTICATED, "the token is revoked"))
 
 // scenario is a mock cluster, and a driver whose default endpoint is node 3.
@@ -593,13 +649,13 @@ func (s *scenario) startOtherServer(err error) string {
 	return other.nodes[1].address
 }
 
-// misdirectLeader gives node 1 an address that leads to a gRPC server without services. restoreAddress waits until that
+// misdirectLeader gives node 1 an address that leads to a gRPC server that answers with err. restoreAddress waits until that
 // server has refused a call, and then directs new connections to the node, as the update of a name does.
-func (s *scenario) misdirectLeader() (restoreAddress func()) {
+func (s *scenario) misdirectLeader(err error) (restoreAddress func()) {
 	other, relay, nodeAddress := listenLocally(s.t, "127.0.0.1:0"), listenLocally(s.t, "127.0.0.1:0"), s.nodes[1].address
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		s.update(func() { s.eventCounts["other service"]++ })
-		return status.Error(codes.Unimplemented, "unknown service")
+		return err
 	}), grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
 	go func() { _ = server.Serve(other) }()
 	s.t.Cleanup(func() { server.Stop(); _ = relay.Close() })

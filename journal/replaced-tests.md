@@ -1009,3 +1009,14 @@ which `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` asserts. No 
 
 `TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` was an expected failure, in which eight silent groups and an available one shared one `groupQueues`. Each leading node now has its own.
 `TestGroupsOfASilentNodeDelayNoOtherNodesGroup` has 32 silent groups at one node, and the available one at another. It no longer covers eight groups that stop answering at a node which still serves a ninth. No second model has checked this.
+
+## A second model's review of the SDKs' and the forwarded tails' tests
+
+| Test | Verdict |
+|---|---|
+| The rows `other-service-at-node-address`, and "a tail and a worker await onError" | Each fails with the earlier Go or TypeScript code, except `earlier release`, which guards unchanged behavior |
+| `test_idle_connection_closes_without_a_collection` | The expected failure, now required to pass in every version of grpcio |
+| `test_canceled_uploads_interrupt_no_operation` | It replaced a measurement of the heap, and stopped covering reads when uploads began to use `_start_read`. It now checks those too. With 800 uploads of each outcome, the heap did not grow beyond its noise in grpcio 1.62 and 1.83 |
+| `TestSearchBesideAnUnavailableTenantListsNoOtherAgain`, `TestHTTPTailResumesTheLargestSelection` | Stricter than the expected failures that they replace |
+| `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` | The same condition, now required |
+| `TestGroupsOfASilentNodeDelayNoOtherNodesGroup` | Weaker than the expected failure that it replaces, as its entry says. That case is still a known issue, so its test is restored as `TestSilentGroupsDelayNoOtherGroupOfTheirNode` |

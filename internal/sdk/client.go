@@ -27,9 +27,10 @@ type Client struct {
 	cancel    context.CancelFunc
 	tenants   tenantCache
 
-	isForwarder bool                        // See NewForwarder.
-	clusterID   atomic.Pointer[string]      // Nil until a node has named it.
-	sendRegions atomic.Pointer[sendRegions] // Nil until a client of one tenant has written to a polled stream.
+	isForwarder   bool                           // See NewForwarder.
+	clusterID     atomic.Pointer[string]         // Nil until a node has named it.
+	refusingNodes atomic.Pointer[map[*node]bool] // See convertBareRefusal. The map needs mutex.
+	sendRegions   atomic.Pointer[sendRegions]    // Nil until a client of one tenant has written to a polled stream.
 
 	_           cpu.CacheLinePad // Every append reads the fields above, and every batch writes those below.
 	undelivered sync.WaitGroup   // Calls whose results have not been delivered.
@@ -60,6 +61,7 @@ type Client struct {
 	nodesByID         map[uint32]*node
 	preferredNode     *node // Serves the calls of anyTenant while it is up.
 	nextDiscoveryTime time.Duration
+	refreshSource     *node  // Nil unless a refreshTopology is waiting.
 	lastNodeError     string // Why the last node was marked down.
 }
 

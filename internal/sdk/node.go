@@ -173,7 +173,7 @@ func (c *Client) getDialOptions(node *node, lane lane) []grpc.DialOption {
 		transportCredentials = meteredCredentials{transportCredentials, func() { node.recordProgress(time.Since(c.startTime)) }}
 		options = append(options, grpc.WithStatsHandler(headerHandler{}))
 	}
-	return slices.Concat(options, []grpc.DialOption{
+	return slices.Concat(options, c.getRefusalInterceptors(node), []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		c.getDialerOption(node.address),
 		grpc.WithPerRPCCredentials(callCredentials{c, node}),

@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,8 @@ const (
 	// maxHintCount is the number of hints that a call follows unverified. After that it waits for a
 	// leader search, which ends cycles of stale hints.
 	maxHintCount = 2
+	// minRefreshDelay is long, because a client that only appends needs a new connection for each refreshTopology.
+	minRefreshDelay = 150 * time.Second
 )
 
 // lookupKind selects how a node answers a route lookup. The kinds have separate queues, so that a name
@@ -69,6 +72,7 @@ func (c *Client) routeCall(call *call) *node {
 		waitInList(&tenant.waitingCalls, call)
 		c.requestResolution(tenant, lookupLocal)
 	case c.checkWithBackoff(tenant.group.leader):
+		c.scheduleRefresh(tenant.group.leader)
 		return tenant.group.leader
 	case call.skipsSearch:
 		c.finishCall(call, LeaderUnknown, nil)
@@ -234,6 +238,32 @@ func (c *Client) applyTopology(response *fairlogv1.GetRoutesResponse) {
 			c.groups[described.Id] = cached
 		}
 		cached.replicaNodeIDs = described.ReplicaNodeIds
+	}
+}
+
+// scheduleRefresh has the client ask the node of its latest call for the current nodes. A steady leader gives no other
+// cause for a lookup, so all other known nodes could have been replaced by the time that it fails.
+func (c *Client) scheduleRefresh(source *node) {
+	if c.refreshSource == nil {
+		go c.refreshTopology()
+	}
+	c.refreshSource = source
+}
+
+func (c *Client) refreshTopology() {
+	c.sleep(minRefreshDelay + rand.N(minRefreshDelay)) // Clients that start together must not connect together again.
+	c.lock()
+	source := c.refreshSource
+	isDown := source.isDown
+	c.refreshSource = nil
+	c.mutex.Unlock()
+	if isDown {
+		return
+	}
+	if response, err := c.requestRoutes(source, laneLookup, lookupTimeout, nil); err == nil {
+		c.lock()
+		defer c.mutex.Unlock()
+		c.applyTopology(response)
 	}
 }
 

@@ -410,6 +410,7 @@ func (s *appendStream) applyResults(results []*fairlogv1.AppendResult) {
 		c.wakeStream(s)
 	}
 	s.hasResult, s.resultTime = true, c.now
+	c.scheduleRefresh(s.node) // An append through the inbox is not routed.
 }
 
 // isInTransit reports whether the node keeps receiving the stream, and has not been seen to reach a call in flight.

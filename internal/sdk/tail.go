@@ -466,6 +466,7 @@ func (t *tail) checkNodes() {
 		c.lock()
 		isDown := node.isDown
 		c.probeIfSilent(node, laneMain)
+		c.scheduleRefresh(node)
 		c.mutex.Unlock()
 		if isDown {
 			t.endStream(stream, NewError(newSilenceFailure(node)))

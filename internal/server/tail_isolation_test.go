@@ -16,6 +16,7 @@ import (
 	"github.com/hollowmere/fairlog/internal/platform/fairpool"
 	"github.com/hollowmere/fairlog/internal/server/auth"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
 func TestTailThatCatchesUpLeavesItsTenantsBurstFree(t *testing.T) {
@@ -228,6 +229,24 @@ func TestGroupsOfASilentNodeDelayNoOtherNodesGroup(t *testing.T) {
 			t.Errorf("servedCount = %d, expected 1", servedCount.Load())
 		}
 	})
+}
+
+func TestSilentGroupsDelayNoOtherGroupOfTheirNode(t *testing.T) {
+	isServed := false
+	synctest.Test(t, func(*testing.T) {
+		readEnds := map[string]chan struct{}{"available": make(chan struct{}), "unavailable": make(chan struct{})}
+		close(readEnds["available"])
+		defer close(readEnds["unavailable"])
+		queues, servedCount := newGroupQueues(readEnds)
+		for index := range uint32(8 * minWorkersPerGroup) {
+			queues.tryAddPosition(groupQueueKey{groupID: index % 8}, &tailPosition{name: "unavailable"})
+		}
+		synctest.Wait()
+		queues.tryAddPosition(groupQueueKey{groupID: 8}, &tailPosition{name: "available"})
+		synctest.Wait()
+		isServed = servedCount.Load() == 1
+	})
+	knownissue.ExpectFailure(t, "tail-with-deadline-stalls-on-one-group", !isServed, "the available group is served = %t, expected true", isServed)
 }
 
 func TestUnansweredTailReadsAtOneLeaderLeaveForwardedReadsFree(t *testing.T) {

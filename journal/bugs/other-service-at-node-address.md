@@ -14,4 +14,8 @@ Without that, a tail would have retried at the other server for ever.
 
 **Cost.** A client whose only endpoint is another service fails at its timeout instead of at once. The error says that the server is not a fairlog node.
 
-**Not covered.** A server that answers `UNAUTHENTICATED` or `PERMISSION_DENIED` without a `Failure` looks like a proxy that refuses the token, so that answer stays final.
+**Second fix.** A server that refuses every call with `UNAUTHENTICATED` or `PERMISSION_DENIED`, as with an interceptor, still ended the writers, tails and workers of all SDKs. Another model showed that on three nodes.
+A proxy that refuses the token gives the same answer, but at every node. So a refusal without a `Failure` at a node's address counts as a lost connection, until a second address gives one with no successful unary call between.
+The rows `refused append` and `refused worker` fail without it, and `refusing proxy` checks that a tail still ends. It costs the Go SDK an interceptor for each call.
+
+**Limit.** Two such servers at once, or one at the address of a cluster's only node, can be taken for a proxy.

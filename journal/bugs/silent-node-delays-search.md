@@ -10,4 +10,4 @@
 
 **Cost.** A probe for each search that takes over 0.2 s.
 
-**Test.** A row of `sdkScenarios`. With the mock, it takes 2.2 s instead of 6.8 s.
+**Test.** Two rows of `sdkScenarios`. `probe` takes 2.2 s instead of 6.8 s, and checks only that the node is probed. A reviewing model added `long attempt`, which ends only if the call moves.

@@ -51,6 +51,12 @@ def test_canceled_uploads_interrupt_no_operation(
 ) -> None:
     """grpc.aio frees the native memory of an operation only if it succeeds."""
     errors: list[BaseException] = []
+    reads: list[asyncio.Task[bytes]] = []
+    start_read = _upload._Exchange._start_read
+
+    def record_read(exchange: _upload._Exchange) -> asyncio.Task[bytes]:
+        reads.append(start_read(exchange))
+        return reads[-1]
 
     def record_errors(name: str) -> None:
         operation = getattr(grpc.aio._call.StreamStreamCall, name)
@@ -79,10 +85,12 @@ def test_canceled_uploads_interrupt_no_operation(
             await asyncio.gather(*tasks)
 
     monkeypatch.setattr(_upload, "MAX_CANCELLATION_DELAY", 60, raising=False)
+    monkeypatch.setattr(_upload._Exchange, "_start_read", record_read)
     record_errors("read")
     record_errors("write")
     asyncio.run(cancel_uploads())
     assert errors == []
+    assert {read.cancelled() for read in reads} == {False}
 
 
 def test_ended_tail_cancels_no_task_during_a_read(

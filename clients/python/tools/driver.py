@@ -243,7 +243,8 @@ async def serve_requests() -> None:
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(MAX_LINE_BYTES)
     loop.set_exception_handler(exit_on_exception)
     await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
-    client = fairlog.AsyncClient(os.environ["FAIRLOG_ENDPOINTS"].split(","), token=read_token)
+    retry = fairlog.RetryPolicy(attempt_timeout=float(os.environ.get("FAIRLOG_TEST_ATTEMPT_TIMEOUT", "0")) or None)
+    client = fairlog.AsyncClient(os.environ["FAIRLOG_ENDPOINTS"].split(","), token=read_token, retry=retry)
     async with asyncio.TaskGroup() as calls, client:
         async for line in reader:
             calls.create_task(DriverCall(client, json.loads(line)).run_method())

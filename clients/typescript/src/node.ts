@@ -56,6 +56,10 @@ export class Session {
   /** Empty until a node has named it. */
   clusterId = "";
   isClosed = false;
+  /** Of the addresses that the cluster advertises. */
+  nodeCount = 0;
+  /** Have refused the token without a `Failure` since the last unary success. */
+  readonly refusingNodes = new Set<Node>();
 
   constructor(
     private readonly getToken: () => string,
@@ -163,6 +167,7 @@ export class Node {
       (error, message) => {
         if (error) return response.reject(new AttemptError(this.convertError(lane, error), token));
         this.responseTime = performance.now();
+        this.session.refusingNodes.clear();
         response.resolve(message as MessageShape<Output>);
       },
     );
@@ -222,9 +227,17 @@ export class Node {
 
   /** Returns the failure of an RPC on `lane`. If another service has the address, the node is unreachable. */
   private convertError(lane: Lane, status: grpc.StatusObject): Failure {
+    const failure = findFailure(status);
+    if (failure) return failure;
     // A node of an earlier release only lacks a method.
-    if (status.code !== grpc.status.UNIMPLEMENTED || status.details.includes("unknown method")) {
-      return findFailure(status);
+    let isUnreachable = status.code === grpc.status.UNIMPLEMENTED && !status.details.includes("unknown method");
+    if (this.id && (status.code === grpc.status.UNAUTHENTICATED || status.code === grpc.status.PERMISSION_DENIED)) {
+      // A proxy would refuse the token at a second node too.
+      isUnreachable = this.session.refusingNodes.add(this).size < Math.min(2, this.session.nodeCount);
+    }
+    if (!isUnreachable) {
+      const reason = REASONS_BY_CODE[status.code] ?? Reason.CONNECTION_LOST;
+      return createUnknownFailure(reason, status.details || grpc.status[status.code]);
     }
     // The next channel looks the name up again, which can lead to the node by then.
     const channel = this.channels.get(lane);
@@ -279,8 +292,8 @@ function describeMethod<Input extends DescMessage, Output extends DescMessage>(m
   ] as const;
 }
 
-/** Returns the `Failure` in the details of `status`. Without one, the outcome is unknown. */
-function findFailure(status: grpc.StatusObject): Failure {
+/** Returns the `Failure` in the details of `status`. */
+function findFailure(status: grpc.StatusObject): Failure | undefined {
   for (const details of status.metadata.get("grpc-status-details-bin")) {
     // Reading the one field of google.rpc.Status saves a dependency.
     const reader = new BinaryReader(details as Buffer);
@@ -298,6 +311,5 @@ function findFailure(status: grpc.StatusObject): Failure {
       // Malformed details state no outcome.
     }
   }
-  const reason = REASONS_BY_CODE[status.code] ?? Reason.CONNECTION_LOST;
-  return createUnknownFailure(reason, status.details || grpc.status[status.code]);
+  return undefined;
 }

@@ -15,6 +15,8 @@ const PROBE_DELAY_MS = 200; // A node with unanswered calls is probed after this
 const PROBE_MARGIN_MS = 50; // A probe is overdue after this time.
 const POLL_INTERVAL_MS = 10;
 const SEARCH_TIMEOUT_MS = 2000; // The route is then looked up again, because the replicas may all have been replaced.
+// Of the topology, while there are calls. A steady leader gives no other cause for a lookup.
+const REFRESH_INTERVAL_MS = 5000;
 
 interface Group {
   id: number;
@@ -45,6 +47,7 @@ export class Router {
   /** By `localOnly`, so that a name which needs the metadata group's quorum does not delay the others. */
   private readonly lastLookups = new Map<boolean, Lookup>();
   private preferredNode?: Node;
+  private refreshTime = 0;
 
   constructor(
     private readonly session: Session,
@@ -197,12 +200,14 @@ export class Router {
 
   /** Caches the nodes and groups of `response`. A known leader is kept. */
   private applyTopology(response: GetRoutesResponse): void {
+    this.refreshTime ||= performance.now() + REFRESH_INTERVAL_MS;
     this.session.clusterId = response.clusterId || this.session.clusterId;
     for (const { id, grpcAddress } of response.nodes) {
       const node = this.addNode(grpcAddress);
       node.id = id;
       this.nodesById.set(id, node);
     }
+    this.session.nodeCount = new Set(response.nodes.map((node) => node.grpcAddress)).size;
     for (const { id, leaderNodeId, replicaNodeIds } of response.groups) {
       const group = this.groups.get(id) ?? { id, replicas: [], leader: this.nodesById.get(leaderNodeId) };
       group.replicas = replicaNodeIds.flatMap((nodeId) => this.nodesById.get(nodeId) ?? []);
@@ -266,6 +271,7 @@ export class Router {
     node.isWatched = true;
     let delayMs = PROBE_DELAY_MS;
     while (node.calls.size > 0) {
+      void this.refreshTopology(node);
       await sleep(delayMs, undefined, { ref: false });
       delayMs = node.responseTime + PROBE_DELAY_MS - performance.now();
       if (delayMs <= 0 && node.calls.size > 0) {
@@ -274,6 +280,15 @@ export class Router {
       }
     }
     node.isWatched = false;
+  }
+
+  /** Asks `node` for the current nodes, if that is due and it has a call. */
+  private async refreshTopology(node: Node): Promise<void> {
+    const [call] = node.calls;
+    if (!call || performance.now() < this.refreshTime) return;
+    this.refreshTime = performance.now() + REFRESH_INTERVAL_MS;
+    const response = await node.fetchRoutes(call.tenant ? [call.tenant] : [], true, new AbortController().signal);
+    if (!(response instanceof AttemptError)) this.applyTopology(response);
   }
 
   /** Searches for the successors of `node` while it does not answer. Silence alone ends no attempt. */

@@ -160,7 +160,8 @@ function readToken(): string {
   return FAIRLOG_CLUSTER_FILE ? JSON.parse(readFileSync(FAIRLOG_CLUSTER_FILE, "utf8")).admin_token : FAIRLOG_TOKEN;
 }
 
-const client = new fairlog.Client({ endpoints: FAIRLOG_ENDPOINTS.split(","), token: readToken });
+const attemptTimeoutMs = Number(process.env.FAIRLOG_TEST_ATTEMPT_TIMEOUT) * 1000 || undefined;
+const client = new fairlog.Client({ endpoints: FAIRLOG_ENDPOINTS.split(","), token: readToken, attemptTimeoutMs });
 createInterface(process.stdin)
   .on("line", (text) => void runMethod(client, JSON.parse(text)))
   .on("close", () => void client.close());

@@ -54,8 +54,13 @@ def is_other_service(error: grpc.aio.AioRpcError) -> bool:
     return error.code() == grpc.StatusCode.UNIMPLEMENTED and "unknown method" not in (error.details() or "")
 
 
-def find_failure(error: grpc.aio.AioRpcError) -> Failure:
-    """Return the `Failure` in the status details of `error`. Without one, the outcome is unknown."""
+def is_bare_refusal(error: grpc.aio.AioRpcError) -> bool:
+    """Report whether the token was refused without a `Failure`, as by a proxy or another service."""
+    is_refusal = error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
+    return is_refusal and not _parse_failure(error)
+
+
+def _parse_failure(error: grpc.aio.AioRpcError) -> Failure | None:
     for name, value in error.trailing_metadata() or ():
         if name == "grpc-status-details-bin":
             # Reading the one field of google.rpc.Status saves two dependencies.
@@ -64,6 +69,13 @@ def find_failure(error: grpc.aio.AioRpcError) -> Failure:
                 field, failure = fields[index], Failure()
                 if field.field_number == STATUS_DETAILS_FIELD and Any.FromString(field.data).Unpack(failure):
                     return failure
+    return None
+
+
+def find_failure(error: grpc.aio.AioRpcError) -> Failure:
+    """Return the `Failure` in the status details of `error`. Without one, the outcome is unknown."""
+    if failure := _parse_failure(error):
+        return failure
     reason = _REASONS_BY_CODE.get(error.code(), Reason.CONNECTION_LOST)
     return Failure(outcome=UNKNOWN, reason=reason, message=error.details() or error.code().name)
 

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from fairlog._call import AttemptError, Call, find_failure, is_other_service
+from fairlog._call import AttemptError, Call, find_failure, is_bare_refusal, is_other_service
 from fairlog._errors import create_refusal
 from fairlog._fork import fork_guard
 from fairlog._tasks import start_task
@@ -79,6 +79,8 @@ class Session:
     get_token: Callable[[], str]
     credentials: grpc.ChannelCredentials | None
     cluster_id: str = ""  # Empty until a node has named it.
+    node_count: int = 0  # Of the addresses that the cluster advertises.
+    refusing_nodes: set["Node"] = field(default_factory=set)  # Have given a bare refusal since the last unary success.
     tasks: set[asyncio.Task[Any]] = field(default_factory=set)
 
     def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
@@ -153,7 +155,11 @@ class Node:
 
     def convert_error(self, lane: Lane, error: grpc.aio.AioRpcError) -> Failure:
         """Return the failure of an RPC on `lane`. If another service has the address, the node is unreachable."""
-        if not is_other_service(error):
+        is_unreachable = is_other_service(error)
+        if self.id and is_bare_refusal(error):  # A proxy would refuse the token at a second node too.
+            self.session.refusing_nodes.add(self)
+            is_unreachable = len(self.session.refusing_nodes) < min(2, self.session.node_count)
+        if not is_unreachable:
             return find_failure(error)
         if lane not in self._redials or self._redials[lane].done():
             self._redials[lane] = self.session.start_task(self._discard_channel(lane))
@@ -198,6 +204,7 @@ class Node:
         except grpc.aio.AioRpcError as error:
             raise AttemptError(self.convert_error(lane, error), token) from None
         self.record_response()
+        self.session.refusing_nodes.clear()
         return response
 
     async def fetch_routes(self, tenants: list[str], *, local_only: bool = True) -> GetRoutesResponse | AttemptError:

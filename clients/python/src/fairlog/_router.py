@@ -19,6 +19,7 @@ PROBE_DELAY = 0.2  # A node with unanswered calls is probed after this silence.
 PROBE_MARGIN = 0.05  # A probe is overdue after this time.
 POLL_INTERVAL = 0.01
 SEARCH_TIMEOUT = 2.0  # The route is then looked up again, because the replicas may all have been replaced.
+REFRESH_INTERVAL = 5.0  # Of the topology, while there are calls. A steady leader gives no other cause for a lookup.
 
 
 @dataclass(eq=False, slots=True)
@@ -62,6 +63,7 @@ class Router:
         # By local_only, so that a name which needs the metadata group's quorum does not delay the others.
         self._next_lookups: dict[bool, _Lookup] = {}
         self._lookup_locks = {True: asyncio.Lock(), False: asyncio.Lock()}
+        self._refresh_time = 0.0
 
     async def locate_any_node(self) -> Node:
         """Return the preferred node once the cluster has answered a lookup, or raise `AttemptError`."""
@@ -155,12 +157,14 @@ class Router:
 
     def _apply_topology(self, response: GetRoutesResponse) -> None:
         """Cache the nodes and groups of `response`. A known leader is kept."""
+        self._refresh_time = self._refresh_time or asyncio.get_running_loop().time() + REFRESH_INTERVAL
         self._session.cluster_id = response.cluster_id or self._session.cluster_id
         for node in response.nodes:
             if node.grpc_address not in self.nodes:
                 self.nodes[node.grpc_address] = Node(self._session, node.grpc_address)
             self.nodes[node.grpc_address].id = node.id
             self._nodes_by_id[node.id] = self.nodes[node.grpc_address]
+        self._session.node_count = len({node.grpc_address for node in response.nodes})
         for described in response.groups:
             if described.id not in self._groups:
                 self._groups[described.id] = Group(described.id, leader=self._nodes_by_id.get(described.leader_node_id))
@@ -244,11 +248,23 @@ class Router:
         loop = asyncio.get_running_loop()
         delay = PROBE_DELAY
         while node.calls:
+            self._refresh_topology(node)
             await asyncio.sleep(delay)
             delay = node.response_time + PROBE_DELAY - loop.time()
             if delay <= 0 and node.calls:
                 await self._probe_node(node)
                 delay = PROBE_DELAY
+
+    def _refresh_topology(self, node: Node) -> None:
+        """Ask `node` for the current nodes, if that is due. It must have a call."""
+
+        async def apply_routes(tenant: str) -> None:
+            if isinstance(response := await node.fetch_routes([tenant] if tenant else []), GetRoutesResponse):
+                self._apply_topology(response)
+
+        if (now := asyncio.get_running_loop().time()) >= self._refresh_time:
+            self._refresh_time = now + REFRESH_INTERVAL
+            self._session.start_task(apply_routes(next(iter(node.calls)).tenant))
 
     async def _probe_node(self, node: Node) -> None:
         """Search for the successors of `node` while it does not answer. Silence alone ends no attempt."""
