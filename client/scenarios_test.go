@@ -497,6 +497,31 @@ var sdkScenarios = map[string]func(*scenario){
 		})
 		s.startWorker().receiveBatch()
 	},
+	"replaced-worker-fences-successor/creation follows an election": func(s *scenario) {
+		s.addTenantWithRecord("a2", 2)
+		s.update(func() {
+			s.usesMarkers, s.leaders[2] = true, 0
+			s.tenants["a"].storeAppend(newAppend("1"))
+			s.tenants["a2"].consumer = &fairlogv1.Consumer{Generation: 1}
+		})
+		endElection := sync.OnceFunc(func() {
+			time.Sleep(300 * time.Millisecond)
+			s.update(func() {
+				if s.leaders[2] = 2; s.tenants["a"].consumer != nil {
+					s.t.Error("the consumer of a was created before that of a2 was read")
+				}
+			})
+		})
+		s.setUnaryHook(func(_ context.Context, _ uint32, request any) error {
+			if read, isRead := request.(*fairlogv1.GetConsumerLagRequest); isRead && len(read.Tenants) > 0 {
+				endElection()
+			}
+			return nil
+		})
+		worker := s.startWorker()
+		tenants := map[string]bool{worker.receiveBatch().Tenant: true, worker.receiveBatch().Tenant: true}
+		requireEqual(s.t, "tenants", tenants, map[string]bool{"a": true, "a2": true})
+	},
 	"consumer-misses-discarded-records": func(s *scenario) {
 		s.storeAppend("1")
 		s.update(func() { s.tenants["a"].consumer = &fairlogv1.Consumer{Generation: 1, DiscardedOffset: new(uint64)} })

@@ -17,6 +17,8 @@ const (
 	fullSearchPeriod = 120
 	// searchLeaderTimeoutMs limits the wait of a search's page for leaders. The tenants of the others are read concurrently.
 	searchLeaderTimeoutMs = 250
+	// electionTimeoutMs is how long the tenants without the consumer wait for those that the first search could not read.
+	electionTimeoutMs = 3000
 )
 
 // tailDiscovery finds the positions that a TailRequest does not state, on its own goroutine.
@@ -29,6 +31,10 @@ type tailDiscovery struct {
 	unreadIDs map[string]uint64
 	// startTenant runs on the tail's goroutine for each tenant that is found.
 	startTenant func(Consumer) error
+	// isHolding is set from a first search with failures until releaseHeldTenants. A replaced worker that finds a
+	// consumer which its successor has created must see that it has lost its tenants, or it would take that one over.
+	isHolding     bool
+	heldConsumers []Consumer // Only the tail's goroutine uses them.
 
 	searchCount int
 	marker      uint64 // GetConsumerLagRequest.SinceMarker of the next search.
@@ -74,10 +80,33 @@ func (d *tailDiscovery) run() {
 	if err == nil && len(requestedIDs) > 0 {
 		err = d.applyNamedRead(d.readByName(requestedIDs, searchLeaderTimeoutMs))
 	}
+	if err == nil && d.isHolding {
+		err = d.releaseHeldTenants()
+	}
 	if err == nil {
 		err = d.repeatSearches()
 	}
 	t.postAction(func() error { t.backgroundCount--; return err })
+}
+
+// releaseHeldTenants starts the tenants that the first search could not read, and then those that lack the consumer.
+func (d *tailDiscovery) releaseHeldTenants() error {
+	if d.isHolding = false; len(d.unreadIDs) > 0 {
+		if err := d.applyNamedRead(d.readByName(maps.Clone(d.unreadIDs), electionTimeoutMs)); endsDiscovery(err) {
+			return err
+		}
+	}
+	d.tail.postAction(func() error {
+		held := d.heldConsumers
+		d.heldConsumers = nil
+		return d.startTenants(held)
+	})
+	return nil
+}
+
+// endsDiscovery takes the error of a search other than the first, or nil.
+func endsDiscovery(err error) bool {
+	return err != nil && (!IsTransient(GetFailure(err).Reason) || errors.Is(err, ErrClosed))
 }
 
 // repeatSearches runs at most one read by name beside the searches, because it can wait for seconds.
@@ -101,7 +130,7 @@ func (d *tailDiscovery) repeatSearches() error {
 		case <-d.tail.ctx.Done():
 			return nil
 		}
-		if err != nil && (!IsTransient(GetFailure(err).Reason) || errors.Is(err, ErrClosed)) {
+		if endsDiscovery(err) {
 			return err
 		}
 	}
@@ -168,8 +197,19 @@ func (d *tailDiscovery) searchSelection() error {
 			d.unreadIDs[name] = tenantID
 		}
 	}
-	if isComplete := d.marker == 0; isComplete || len(pages.Consumers) > 0 {
-		d.tail.postAction(func() error { return d.startTenants(d.filterNewTenants(pages.ConsumerLagResult, isComplete)) })
+	d.isHolding = d.searchCount == 1 && d.consumer != "" && len(pages.failedIDs) > 0
+	if isComplete, isHolding := d.marker == 0, d.isHolding; isComplete || len(pages.Consumers) > 0 {
+		d.tail.postAction(func() error {
+			var started []Consumer
+			for _, consumer := range d.filterNewTenants(pages.ConsumerLagResult, isComplete) {
+				if isHolding && consumer.Generation == 0 {
+					d.heldConsumers = append(d.heldConsumers, consumer)
+				} else {
+					started = append(started, consumer)
+				}
+			}
+			return d.startTenants(started)
+		})
 	}
 	d.marker = pages.nextMarker
 	return nil

@@ -16,6 +16,9 @@ A tenant that was created in a stopped group followed within 0.6 s of its first 
 
 **Rejected.** A listing without consumers, and a read for each group. A worker must [start its takeovers before it creates a consumer](replaced-worker-fences-successor.md), which needs one result for all available groups.
 
-**Cost.** During an outage, the first search and one in each minute take 250 ms for each 1,000 tenants. A tenant whose leader needs longer is read by name, in one call with those of a stopped group, so it can start 3 s late for each 1,000 of them, and after the creation of other consumers.
+**Cost.** During an outage, the first search and one in each minute take 250 ms for each 1,000 tenants. A tenant whose leader needs longer is read by name, in one call with those of a stopped group, so it can start 3 s late for each 1,000 of them.
+
+**Regression.** A reviewing model paused the leader of a worker's only tenant, created another tenant, and started a successor. That created the new tenant's consumer before its takeover, so the replaced worker took it over, and the successor exited: in 3 of 20 rounds on real nodes, and in none of 20 after this fix.
+After a first search with failures, the tenants without the consumer now wait for one read of the failed ones: up to 3 s for each 1,000. Those with the consumer start at once. The row `creation follows an election` shows it.
 
 **Tests.** Two rows of `sdkScenarios`, `TestSearchBesideAnUnavailableTenantListsNoOtherAgain`, `TestLagPageWaitsOnlyForItsLeaderTimeout` and `TestTailFindsNewTenantsBesideASilentGroup`.

@@ -11,13 +11,17 @@ const DISCOVERY_INTERVAL_MS = 500;
 const FULL_SEARCH_PERIOD = 120; // One of this many searches lists all tenants, so that deleted ones are forgotten.
 // A page waits no longer for leaders. The tenants of the others are read concurrently.
 const SEARCH_LEADER_TIMEOUT_MS = 250;
+// How long the tenants without the consumer wait for those that the first search could not read. A replaced worker that
+// finds a consumer which its successor has created must see that it has lost its tenants, or it would take that over.
+const ELECTION_TIMEOUT_MS = 3000;
 
 type DiscoveryEvent = Consumer | FairlogError;
 
+const hasConsumer = (event: DiscoveryEvent): boolean => "generation" in event && event.generation > 0n;
+
 /** Puts the existing consumers first. */
 function sortEvents(events: DiscoveryEvent[]): DiscoveryEvent[] {
-  const exists = (event: DiscoveryEvent): boolean => "generation" in event && event.generation > 0n;
-  return [...events.filter(exists), ...events.filter((event) => !exists(event))];
+  return [...events.filter(hasConsumer), ...events.filter((event) => !hasConsumer(event))];
 }
 
 export class Discovery {
@@ -59,7 +63,9 @@ export class Discovery {
   async *generateTenants(limits: CallOptions & { signal: AbortSignal }): AsyncGenerator<DiscoveryEvent> {
     const { signal } = limits;
     const namedIds = new Map(this.unreadIds);
-    yield* await this.searchSelection(limits);
+    const events = await this.searchSelection(limits);
+    const isHolding = Boolean(this.options.consumer) && [...this.unreadIds.values()].some(Boolean);
+    yield* isHolding ? events.filter(hasConsumer) : events;
     if (namedIds.size > 0) {
       yield* this.applyNamedRead(namedIds, await this.readByName(namedIds, limits, SEARCH_LEADER_TIMEOUT_MS));
     }
@@ -68,6 +74,12 @@ export class Discovery {
       if (!isTransient || signal.aborted || this.dispatcher.session.isClosed) throw error;
       return [];
     };
+    if (isHolding && this.unreadIds.size > 0) {
+      const requestedIds = new Map(this.unreadIds);
+      const result = this.readByName(requestedIds, limits, ELECTION_TIMEOUT_MS);
+      yield* await result.then((lag) => this.applyNamedRead(requestedIds, lag), ignoreTemporaryFailure);
+    }
+    if (isHolding) yield* events.filter((event) => !hasConsumer(event));
     // It can wait for seconds, so the searches continue meanwhile.
     let read: { requestedIds: Map<string, bigint>; result: Promise<ConsumerLag>; isDone: boolean } | undefined;
     while (this.hasWork()) {

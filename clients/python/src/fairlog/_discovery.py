@@ -11,6 +11,9 @@ from fairlog._types import Consumer, Position, RetryPolicy, TailOptions
 DISCOVERY_INTERVAL = 0.5
 FULL_SEARCH_PERIOD = 120  # One of this many searches lists all tenants, so that deleted ones are forgotten.
 SEARCH_LEADER_TIMEOUT_MS = 250  # A page waits no longer for leaders. The tenants of the others are read concurrently.
+# How long the tenants without the consumer wait for those that the first search could not read. A replaced worker that
+# finds a consumer which its successor has created must see that it has lost its tenants, or it would take that over.
+ELECTION_TIMEOUT_MS = 3000
 
 _Events = list[Consumer | FairlogError]
 _NamedRead = tuple[dict[str, int], ConsumerLag | FairlogError]  # With the requested part of `_unread_ids`.
@@ -46,12 +49,23 @@ class Discovery:
     async def generate_tenants(self) -> AsyncIterator[Consumer | FairlogError]:
         """Yield each tenant once, or the error that ends it. A temporary failure is raised only in the first search."""
         named_ids, reader = dict(self._unread_ids), None
-        for event in _sort_events(await self._search_selection()):
-            yield event
+        events, held = _sort_events(await self._search_selection()), []
+        is_holding = bool(self._selection.name) and any(self._unread_ids.values())
+        for event in events:
+            if is_holding and not getattr(event, "generation", 0):
+                held.append(event)
+            else:
+                yield event
         if named_ids:
             read = await self._read_by_name(named_ids, SEARCH_LEADER_TIMEOUT_MS)
             for event in _sort_events(self._apply_named_read(read)):
                 yield event
+        if is_holding and self._unread_ids:
+            with self._ignore_temporary_failure():
+                read = await self._read_by_name(dict(self._unread_ids), ELECTION_TIMEOUT_MS)
+                held = _sort_events(self._apply_named_read(read)) + held
+        for event in held:
+            yield event
         try:
             while self.has_work():
                 if self._unread_ids and not reader:  # It can wait for seconds, so the searches continue meanwhile.
