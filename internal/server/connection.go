@@ -29,9 +29,8 @@ var errUnauthenticatedBytes = errors.New("connection sent too many bytes without
 // limit a new one replaces it: the oldest that was refused, or else the oldest from the same address
 // that waits for its handshake, or else the oldest of all.
 type connectionTable struct {
-	maxCount       int
-	maxUnsentBytes int                  // Of each socket.
-	anonymous      *tenantlimit.Account // Pays for the reads of a connection without a payer.
+	maxCount  int
+	anonymous *tenantlimit.Account // Pays for the reads of a connection without a payer.
 	// retainsPages keeps each pageReader from dropping its page. Only tests set it.
 	retainsPages atomic.Bool
 	// shortenedPageCount counts the pages that a lack of tenantlimit.ResponseBytes has limited to less than defaultReadBytes.

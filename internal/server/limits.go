@@ -51,7 +51,6 @@ func (s *Server) createLimits() error {
 			"max_connections", connectionCount, "memory_limit", options.Memory.TotalBytes, "descriptor_limit", descriptors.Cur)
 	}
 	s.connections = &connectionTable{maxCount: connectionCount + max(connectionCount/spareSocketDivisor, minSpareSockets)}
-	s.connections.maxUnsentBytes = min(options.Memory.TotalBytes/unsentDivisor, math.MaxInt32)
 	growDescriptorTable(min(2*s.connections.maxCount, int(min(descriptors.Cur, math.MaxInt32))))
 	s.limiter = tenantlimit.New(tenantlimit.Options{
 		Shards: options.Shards, GetShardIndex: options.Engine.GetShardIndex, Metadata: options.Metadata,

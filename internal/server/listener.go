@@ -139,7 +139,7 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		case <-l.wakeup:
 			l.account.AwaitWork(l.closed, l.handshakeWork)
 			if next := l.dequeueConnection(); next != nil {
-				next.limitUnsentBytes(l.table.maxUnsentBytes)
+				next.limitUnsentBytes()
 				return next, nil
 			}
 		case err := <-l.acceptErrors:

@@ -46,6 +46,7 @@ func (s *Server) runMemoryChecks(process ProcessMemory) {
 
 // checkMemory divides headroomBytes, which can be negative, and returns the memory that the sockets had. They yield before the pools
 // do, and leave half of it to garbage, so that one tenant's sockets take neither the pools nor the processors from the others.
+// Connections and calls keep their capacities: idle ones never end, so below their usage the node would refuse every new one.
 func (s *Server) checkMemory(headroomBytes int) (socketBytes int) {
 	sockets, socketBytes := s.connections.measureSockets()
 	minSocketBytes := s.options.Memory.TotalBytes / socketDivisor
@@ -53,8 +54,6 @@ func (s *Server) checkMemory(headroomBytes int) (socketBytes int) {
 		s.abortConnections(selectExcessSockets(sockets, excessBytes))
 	}
 	headroomBytes -= min(socketBytes, minSocketBytes)
-	s.limiter.LimitGrowth(tenantlimit.Connections, headroomBytes/connectionBytes)
-	s.limiter.LimitGrowth(tenantlimit.Calls, headroomBytes/callBytes)
 	for _, resource := range tenantlimit.ByteResources {
 		s.limiter.LimitGrowth(resource, headroomBytes)
 	}

@@ -10,9 +10,8 @@ import (
 
 func TestPoolsShrinkWithoutHeadroomAndRecover(t *testing.T) {
 	f := startFixture(t)
-	resources := append([]tenantlimit.Resource{tenantlimit.Connections, tenantlimit.Calls}, tenantlimit.ByteResources[:]...)
 	listCapacities := func(divisor int) (capacities []int) {
-		for _, resource := range resources {
+		for _, resource := range tenantlimit.ByteResources {
 			capacities = append(capacities, f.leader.getCapacity(resource)/divisor)
 		}
 		return capacities
@@ -28,6 +27,24 @@ func TestPoolsShrinkWithoutHeadroomAndRecover(t *testing.T) {
 	f.leader.checkMemory(1 << 40)
 	if actual := listCapacities(1); !slices.Equal(actual, full) {
 		t.Errorf("capacities with headroom = %v, expected %v", actual, full)
+	}
+}
+
+// Idle tails of other tenants hold half of the pool.
+func TestConnectionsAndCallsAreAdmittedBesideIdleOnesWithoutHeadroom(t *testing.T) {
+	f := startFixture(t)
+	idle, active := f.leader.limiter.GetAccount(1001), f.leader.limiter.GetAccount(1002)
+	for _, resource := range []tenantlimit.Resource{tenantlimit.Connections, tenantlimit.Calls} {
+		if failure := idle.TryAcquire(resource, f.leader.getCapacity(resource)/2); failure != nil {
+			t.Fatal(failure)
+		}
+		f.leader.checkMemory(-1 << 20)
+		for index := range 4 {
+			if failure := active.TryAcquire(resource, 1); failure != nil {
+				t.Errorf("reservation %d of resource %d = %v, expected no failure", index, resource, failure)
+			}
+		}
+		f.leader.checkMemory(1 << 40)
 	}
 }
 

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// unsentDivisor gives the most data that a socket queues for a client that does not read, as a part of the memory limit.
-	unsentDivisor = 1024
+	// maxUnsentBytes is the most data that a socket queues for a client that does not read. It does not grow with the memory
+	// limit, because the number of connections does.
+	maxUnsentBytes = connectionBytes
 	// abortLogInterval is the least time between two log lines about aborted connections.
 	abortLogInterval = 10 * time.Second
 )
@@ -41,9 +42,9 @@ func (c *connection) controlSocket(use func(descriptor int)) {
 }
 
 // limitUnsentBytes leaves the data in flight unlimited, so it does not slow a distant client.
-func (c *connection) limitUnsentBytes(maxBytes int) {
+func (c *connection) limitUnsentBytes() {
 	c.controlSocket(func(descriptor int) {
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxBytes)
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	})
 }
 

@@ -10,19 +10,23 @@ import (
 
 	"github.com/hollowmere/fairlog/internal/platform/memorylimit"
 	"github.com/hollowmere/fairlog/internal/server/tenantlimit"
+	"github.com/hollowmere/fairlog/internal/tools/knownissue"
 )
 
-// Nothing reads the accepted sockets, as if their tenant were in debt.
-func TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom(t *testing.T) {
-	const floodCount, messageBytes, minSocketBytes, maxUnsentBytes = 16, 32 << 10, 128 << 10, 64 << 10
-	s := &Server{
-		options:     Options{Logger: slog.New(slog.DiscardHandler), Memory: memorylimit.Plan{TotalBytes: socketDivisor * minSocketBytes}},
-		connections: &connectionTable{maxCount: 100, maxUnsentBytes: maxUnsentBytes},
+const unreadSocketCount, unreadSocketBytes, minTestSocketBytes = 16, 32 << 10, 128 << 10
+
+// startUnreadServer returns a Server whose sockets may hold minTestSocketBytes without headroom. Nothing reads them, as if their
+// tenant were in debt. connect returns once sizeBytes have arrived.
+func startUnreadServer(t *testing.T) (s *Server, connect func(payer *tenantlimit.Account, sizeBytes int) *connection) {
+	t.Helper()
+	s = &Server{
+		options:     Options{Logger: slog.New(slog.DiscardHandler), Memory: memorylimit.Plan{TotalBytes: socketDivisor * minTestSocketBytes}},
+		connections: &connectionTable{maxCount: 100},
 		limiter:     tenantlimit.New(tenantlimit.Options{CoreCount: 8}), stopped: t.Context(),
 	}
 	listener := s.newPacedListener(must(net.Listen("tcp", "127.0.0.1:0")))
-	defer func() { _ = listener.Close() }()
-	connect := func(payer *tenantlimit.Account, sizeBytes int) *connection {
+	t.Cleanup(func() { _ = listener.Close() })
+	return s, func(payer *tenantlimit.Account, sizeBytes int) *connection {
 		client := must(net.Dial("tcp", listener.Addr().String()))
 		accepted := must(listener.Accept()).(*connection)
 		t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
@@ -33,22 +37,46 @@ func TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom(t *testing.T) {
 		}
 		return accepted
 	}
+}
+
+func TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom(t *testing.T) {
+	const floodBytes = unreadSocketCount * unreadSocketBytes
+	s, connect := startUnreadServer(t)
 	other, flooder := connect(new(tenantlimit.Account), 100), new(tenantlimit.Account)
-	for range floodCount {
-		connect(flooder, messageBytes)
+	for range unreadSocketCount {
+		connect(flooder, unreadSocketBytes)
 	}
-	if actual := s.checkMemory(1 << 30); actual < floodCount*messageBytes || s.connections.getCount() != floodCount+1 {
-		t.Fatalf("with headroom, %d sockets have %d bytes, expected %d with at least %d", s.connections.getCount(), actual, floodCount+1, floodCount*messageBytes)
+	if actual := s.checkMemory(1 << 30); actual < floodBytes || s.connections.getCount() != unreadSocketCount+1 {
+		t.Fatalf("with headroom, %d sockets have %d bytes, expected %d with at least %d", s.connections.getCount(), actual, unreadSocketCount+1, floodBytes)
 	}
 	s.checkMemory(0)
-	if _, actual := s.connections.measureSockets(); actual > minSocketBytes || other.isRemoved {
-		t.Errorf("without headroom, the sockets have %d bytes and the other tenant's is closed = %t, expected at most %d and false", actual, other.isRemoved, minSocketBytes)
+	if _, actual := s.connections.measureSockets(); actual > minTestSocketBytes || other.isRemoved {
+		t.Errorf("without headroom, the sockets have %d bytes and the other tenant's is closed = %t, expected at most %d and false", actual, other.isRemoved, minTestSocketBytes)
 	}
-	actual := 0
-	other.controlSocket(func(descriptor int) {
-		actual = must(unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT))
-	})
-	if actual != maxUnsentBytes {
-		t.Errorf("limit of unsent bytes = %d, expected %d", actual, maxUnsentBytes)
+}
+
+func TestSocketsStayWithinTheHeadroomBetweenChecks(t *testing.T) {
+	s, connect := startUnreadServer(t)
+	s.checkMemory(0)
+	flooder := new(tenantlimit.Account)
+	for range unreadSocketCount {
+		connect(flooder, unreadSocketBytes)
+	}
+	_, actual := s.connections.measureSockets()
+	knownissue.ExpectFailure(t, "socket-buffers-outside-memory-limit", actual > minTestSocketBytes,
+		"before the next check, the sockets have %d bytes, expected at most %d", actual, minTestSocketBytes)
+}
+
+func TestUnsentBytesOfAllSocketsFitTheMemoryOfConnections(t *testing.T) {
+	f := startFixture(t)
+	must(f.leader.log.Append(f.admin, newAppend("alpha", "key", "record")))
+	table, unsentBytes := f.leader.connections, 0
+	for _, accepted := range table.listConnections() {
+		accepted.controlSocket(func(descriptor int) {
+			unsentBytes = max(unsentBytes, must(unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)))
+		})
+	}
+	if expected := f.leader.options.Memory.GetMaxConnectionBytes(); unsentBytes == 0 || table.maxCount*unsentBytes > expected {
+		t.Errorf("%d sockets may have %d unsent bytes each, expected 1 to %d in all", table.maxCount, unsentBytes, expected)
 	}
 }
