@@ -5,7 +5,7 @@ The parts of the memory plan add up to 27/32 of `--memory-limit`, and the Go run
 
 ## Design
 
-A node measures its headroom: the runtime's limit, less the last collection's live heap, the stacks, the runtime's own memory, the WAL's pages and 1/32 for garbage. Each pool may grow by that much, and the sockets get half of it.
+A node measures its headroom: the runtime's limit, less the last collection's live heap, the stacks, the runtime's own memory, the WAL's pages and 1/32 for garbage. Each pool of bytes may grow by that much, and the sockets get half of it.
 A node with ample headroom behaves as before.
 
 | Alternative | Why not |
@@ -17,7 +17,7 @@ A node with ample headroom behaves as before.
 | Read the cgroup's counter of socket memory | It does not name the tenant |
 | An interval of 100 times the last check's duration, built first | On starved processors the duration includes the wait for one, so the checks become rare when they matter |
 
-Only the last was built.
+Only the last was built. The first version also [shrank the pools of connections and calls](bugs/imports-refuse-neighbors-calls.md), and let each socket [queue 1/1,024 of the limit](bugs/imports-reset-slow-readers.md). The runs below are of that version.
 
 ## Runs
 
@@ -46,5 +46,5 @@ In such cgroups, all 81 behaviors of `neighbor` at 1 GiB, and 13 at 256 MiB with
 
 ## Cost
 
-At 30,000 appends/s of 700 bytes and a limit of 512 MiB, three alternating runs took 88.2, 88.0 and 88.2 µs of CPU for each before, and 87.4, 88.1 and 87.1 after. The effect of the limit on unsent data on large reads was not measured.
+At 30,000 appends/s of 700 bytes and a limit of 512 MiB, three alternating runs took 88.2, 88.0 and 88.2 µs of CPU for each before, and 87.4, 88.1 and 87.1 after. The limit on unsent data [does not slow large reads](bugs/imports-reset-slow-readers.md) on loopback.
 An append reads its pool's capacity with an atomic load. A check makes one system call for each socket, in an interval of at least 50 µs for each.

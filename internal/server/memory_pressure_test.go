@@ -49,20 +49,19 @@ func TestConnectionsAndCallsAreAdmittedBesideIdleOnesWithoutHeadroom(t *testing.
 }
 
 // mockProcess has headroom only without its peers' sockets.
-type mockProcess struct{ socketBytes atomic.Int64 }
+type mockProcess struct{ peerBytes, socketBytes atomic.Int64 }
 
-func (*mockProcess) MeasurePeerSockets() int        { return 1 << 30 }
+func (p *mockProcess) MeasurePeerSockets() int      { return int(p.peerBytes.Load()) }
 func (*mockProcess) ReadHeadroomBytes() int         { return 1 << 29 }
 func (p *mockProcess) SetSocketBytes(sizeBytes int) { p.socketBytes.Store(int64(sizeBytes)) }
 
 func TestSocketsOfPeersLowerTheHeadroomAndTheRuntimeLimit(t *testing.T) {
-	f, process := startFixture(t), new(mockProcess)
+	process := new(mockProcess)
+	f := startFixture(t, func(options *Options) { options.Process = process })
 	expected := f.leader.getCapacity(tenantlimit.BulkBytes) / 4
-	go f.leader.runMemoryChecks(process)
+	process.peerBytes.Store(1 << 30)
 	f.waitUntil("the sockets count against the runtime's limit", func() bool { return process.socketBytes.Load() >= 1<<30 })
-	if actual := f.leader.getCapacity(tenantlimit.BulkBytes); actual != expected {
-		t.Errorf("capacity of bulk_bytes = %d, expected %d", actual, expected)
-	}
+	f.waitUntil("bulk_bytes has a quarter of its capacity", func() bool { return f.leader.getCapacity(tenantlimit.BulkBytes) == expected })
 }
 
 func TestExcessSocketsAreThoseOfTheLargestPayers(t *testing.T) {

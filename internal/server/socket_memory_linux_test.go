@@ -55,6 +55,18 @@ func TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom(t *testing.T) {
 	}
 }
 
+func TestUnsentBytesCountAsSocketMemory(t *testing.T) {
+	s, connect := startUnreadServer(t)
+	accepted, data, actual := connect(new(tenantlimit.Account), 0), make([]byte, maxUnsentBytes), 0
+	for index := 0; index < 10_000 && actual < maxUnsentBytes/2; index++ {
+		accepted.controlSocket(func(descriptor int) { _, _ = unix.Write(descriptor, data) }) // A full socket returns EAGAIN.
+		_, actual = s.connections.measureSockets()
+	}
+	if actual < maxUnsentBytes/2 {
+		t.Errorf("the socket of a client that does not read has %d bytes, expected at least %d", actual, maxUnsentBytes/2)
+	}
+}
+
 func TestSocketsStayWithinTheHeadroomBetweenChecks(t *testing.T) {
 	s, connect := startUnreadServer(t)
 	s.checkMemory(0)

@@ -14,7 +14,8 @@ The peer transport's sockets count too, and are never reset: a node that caught 
 **Cost.** A system call for each socket and check. On a node that is short of memory, a flood's connections are reset.
 
 **Open.** Sockets can fill between two checks, and the heap then needs a collection to shrink. With appends of 1 MB, they had 124 MiB for a moment, and the node 246 MiB in all. A heap that is full of garbage at that moment would exceed the limit.
+`TestSocketsStayWithinTheHeadroomBetweenChecks` is expected to fail.
 No cgroup of version 2 was available, so the sums are of version 1's separate counters.
 
-**Tests.** `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom`, `TestExcessSocketsAreThoseOfTheLargestPayers`, `TestSocketBuffersLowerTheRuntimeLimit`, `TestSocketsOfPeersLowerTheHeadroomAndTheRuntimeLimit`, `TestUnreadBytesCountAsSocketMemory`.
+**Tests.** `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom`, `TestExcessSocketsAreThoseOfTheLargestPayers`, `TestSocketBuffersLowerTheRuntimeLimit`, `TestSocketsOfPeersLowerTheHeadroomAndTheRuntimeLimit`, `TestUnreadBytesCountAsSocketMemory`, `TestUnsentBytesCountAsSocketMemory`.
 They replace an expected failure that asked for a fixed `SO_RCVBUF` of 64 KiB, which would limit an import to 3 MB/s at a round trip of 20 ms.
