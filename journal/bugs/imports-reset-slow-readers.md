@@ -9,8 +9,20 @@ The build before that limit reset none.
 
 **Fix.** A socket queues 64 KiB, the memory that the plan has for a connection. The same case, and one with 250 readers, then had no reset.
 
-**Cost.** A page stays in the node until its client has taken more of it. In single runs of 10 s beside the imports, 250 such readers completed 500 reads, and 718 with no limit on unsent data. The imports completed 34 appends, and 66.
-Fast readers are not slower on loopback: in two runs of 3 s, four readers of 4 MB pages completed 786 and 797 reads, and 767 and 774 with no limit. No distant reader was measured. 32 KiB slowed the slow readers further.
+**Cost.** A page keeps its part of `response_bytes` until its client has taken more of it, so hundreds of slow readers delay each other and large reads. Each cell has the completed reads of one run on loopback.
+
+| Load | Readers | No limit on unsent data | 1/1,024 | 64 KiB |
+|---|---|---|---|---|
+| 1 GiB, 200 slow readers, 7 s | Slow | 400 | 400 | 400 |
+| | Two fast ones, of 16 MB | 242 | 243 | 125 |
+| 1 GiB, 600 slow readers, 12 importing tenants, 10 s | Slow | 1,469 | 1,265, and 108 resets | 642 |
+| | Two fast ones, of 16 MB | 183 | 144 | 29 |
+| 256 MiB, 250 slow readers, 4 importing tenants, 10 s | Slow | 718 | Not run | 500 |
+
+Without a limit, the second load had 814 MiB of anonymous memory, beside which its 600 responses of 670 KB do not fit in 1 GiB.
+Fast readers alone are not slower: in two runs of 3 s, four readers of 4 MB pages completed 786 and 797 reads, and 767 and 774 with no limit. No distant reader was measured. 32 KiB slowed the slow readers further.
+
+A limit that follows the recent minimum of the headroom would keep the speed of the first load. It was not built: queued data cannot be taken back, so the first import would still cause resets.
 
 **Remaining.** The minimum covers half of a node's connections at 64 KiB each. More stalled readers than that can still be reset while the node has no headroom.
 
