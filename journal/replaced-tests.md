@@ -296,7 +296,7 @@ A model that had written none of those three changes reviewed them. The verdicts
 A model that had not written the change of `TestRetryOfAForwardedTailHoldsNoForwardedReadWithoutALeader` reviewed it. The verdict is model-labelled.
 
 The test was wrong: it required the remote watch that [polled the replicas](bugs/leaderless-tails-poll-replicas.md). The replacement failed with that watch, without a retry, and with a leaked forwarded read.
-But it was **looser:** it passed if the second read held a forwarded read during its search. The reviewer made it require a third read and no remote watch until then, and that mutation fails. No second model has checked this.
+But it was **looser:** it passed if the second read held a forwarded read during its search. The reviewer made it require a third read and no remote watch until then, and that mutation fails. Another model read that, and finds it stricter.
 
 ## Nine reproduction scripts with an outdated setup
 
@@ -316,7 +316,7 @@ Each corrected script shows its bug on 77f9a9b, and passes on this release. Each
 | [Ages after a move](bugs/upgrade-move-resets-ages.md) | As strict | **Looser:** its group had an elapsed clock, so it passed if a group without one exports no ages, which is the bug's trigger. The added `TestGroupWithoutAnElapsedClockExportsAgesAfterTheUpgrade` fails then |
 | [The audit of `confirm-disk`](bugs/confirm-disk-not-audited.md) | **Looser:** the recovery's own entry has the same token, so it passed without any `confirm_disk` entry. A copy that requires that operation fails then | Stricter, because it counts that operation's entries at both nodes: no start entry |
 
-No second model has checked the added test.
+Another model confirmed that the added test fails with that mutation.
 
 ## The reverse copy of a bucket
 
@@ -976,20 +976,25 @@ The verdicts are model-labelled, by a model that wrote none of these changes. Th
 A second model read the three rows of "Rare failures in repeated runs" that are marked weaker, and accepts them: each changes a budget of the harness or a seed, and no assertion.
 It also ran `TestCatchUpFromACongestedDiskIsReportedAsStarvedAndEnds` with its former final read, which fails after 60 s on the limited disks. That read now covers twice the records.
 
-## A reproduction whose copy became faster
+## A reproduction that no longer copied a snapshot
 
 The script for a stream index that expires during a catch-up compared each stream's version with that of the log's first records, which it assumed to follow a trim.
-The copy now has the records from offset 0 before that trim, so the recovered log has versions 1 and 2 of each stream, and the script reported the correct version 2 as wrong.
-A copy that compares with each stream's last record passed in three of three runs. It no longer reaches the expiry that it was written for, which `TestRecoveryAfterASkipDiscardsTheFloorsOfLostRecords` does. No second model has checked this.
+It then reported the correct version 2 as wrong, because the recovered log started at offset 0. A first copy compared with each stream's last record, and passed, but also with the fix removed.
+
+A second model found the cause: [an erasure](../docs/storage.md#erasure) now keeps the WAL until a follower has been silent for 30 s, so node 3 copied no snapshot. The copy now has the original checks again.
+It waits for the deletion of that WAL, and fails its setup without a snapshot or the trim. It reports the bug in 2c5a5ba7 (145 of 1,000 streams) and with the fix removed (124, and none in the control). It passes with the fix.
 
 ## A change of keys beside a paused node
 
 With pauses of up to 600 ms, `TestRecoveryWithTheCurrentKeyFileKeepsARetirement` failed in one of ten runs: `key retire` was committed, a node had not confirmed it, and the command rightly exited with 3.
-`checkCommand` now repeats such a command, as its message advises, for up to a minute and only where success is expected. A node that never confirms still fails the test. No second model has checked this.
+`checkCommand` now repeats such a command, as its message advises, for up to a minute and only where success is expected. A node that never confirms still fails the test.
+
+A second model read it: as strict for the keys, because a repetition needs the same exit code and text. It would hide a first attempt that is never confirmed,
+but `TestLeaderRefusesARetiredKeyThatAStaleNodeForwards` requires that only the stale node is unconfirmed in one attempt.
 
 ## The scripts at seeds 31 to 34
 
-Each of these failed by its setup or by the model. No assertion has changed, and no second model has checked them.
+Each of these failed by its setup or by the model. No assertion has changed.
 
 | Script | Cause | Change |
 |---|---|---|
@@ -1000,15 +1005,20 @@ Each of these failed by its setup or by the model. No assertion has changed, and
 | `TestPartHasTheDateOfItsKeyHorizon` | A segment got the change instead of a pack | It checks the date in either |
 | `TestTargetOfALostMoveAfterALostRecoveryKeepsItsRecords` | The periodic audit ran between a new epoch and its first segment, when a restore is documented to fail | The audit accepts a refusal in that state, and nothing else |
 
+A second model read them. Its verdicts are model-labelled. The reassignments, the format version and the redirection wait only for a precondition, and are as strict. So is the horizon's date, which is checked in the packs first.
+The last wait of the erasures is **weaker** for the time of a disk's erasure, which that script is not about. The audit is **weaker** in that it checks nothing else of such a tenant until a replica has recorded the segment.
+
 ## Socket buffers
 
 The expected failure `TestReceiveBufferOfAConnectionFitsItsMemory` asked for a receive buffer of at most 64 KiB on each socket. The [fix](bugs/socket-buffers-outside-memory-limit.md) bounds their sum instead,
-which `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` asserts. No second model has checked this.
+which `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` asserts.
+A second model read it: it asserts the property that the bug broke, with real sockets, and that another tenant keeps its connection. **Weaker** in that it calls the check itself, so it does not show that the check runs in time.
 
 ## A silent node's groups in a forwarded tail
 
 `TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` was an expected failure, in which eight silent groups and an available one shared one `groupQueues`. Each leading node now has its own.
-`TestGroupsOfASilentNodeDelayNoOtherNodesGroup` has 32 silent groups at one node, and the available one at another. It no longer covers eight groups that stop answering at a node which still serves a ninth. No second model has checked this.
+`TestGroupsOfASilentNodeDelayNoOtherNodesGroup` has 32 silent groups at one node, and the available one at another. It no longer covers eight groups that stop answering at a node which still serves a ninth.
+A second model found that **weaker**, and the case is an expected failure again.
 
 ## A second model's review of the SDKs' and the forwarded tails' tests
 
