@@ -1030,3 +1030,8 @@ A second model found that **weaker**, and the case is an expected failure again.
 | `TestSearchBesideAnUnavailableTenantListsNoOtherAgain`, `TestHTTPTailResumesTheLargestSelection` | Stricter than the expected failures that they replace |
 | `TestGroupGetsAWorkerWhileHalfOfTheCallsAreInUse` | The same condition, now required |
 | `TestGroupsOfASilentNodeDelayNoOtherNodesGroup` | Weaker than the expected failure that it replaces, as its entry says. That case is still a known issue, so its test is restored as `TestSilentGroupsDelayNoOtherGroupOfTheirNode` |
+
+## The buffer's checkpoint, urgent pages and batches of keys
+
+A second model has read the tests of 8cf80e54, 7e9dae9a, b89da4d8 and e2371fcb. They replace and delete none. Two calls of `ExportBatch` and one mock follow new signatures, and the simulator's
+model gains an optional header. **All are as strict as before.** The simulator's `HasBacklog` is always false, so only unit tests cover [pages that wait for a send queue](bugs/urgent-pages-time-out-in-their-queue.md).
