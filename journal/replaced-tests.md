@@ -1035,3 +1035,12 @@ A second model found that **weaker**, and the case is an expected failure again.
 
 A second model has read the tests of 8cf80e54, 7e9dae9a, b89da4d8 and e2371fcb. They replace and delete none. Two calls of `ExportBatch` and one mock follow new signatures, and the simulator's
 model gains an optional header. **All are as strict as before.** The simulator's `HasBacklog` is always false, so only unit tests cover [pages that wait for a send queue](bugs/urgent-pages-time-out-in-their-queue.md).
+
+## Degraded disks and new payers
+
+A model that did not write these changes has checked them. Both are stricter than before.
+
+| Test | Change |
+|---|---|
+| `TestDiskThatFallsFarBelowThePaymentsIsOverloaded` | The expected failure is an assertion, within 2 s instead of 5, and it checks the budget |
+| `TestNewPayerBesideFloodsKeepsItsRateWhileBackgroundWorkIsStarved` | The expected failure is an assertion with the same goodput, and it checks the latency |

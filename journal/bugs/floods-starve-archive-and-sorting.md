@@ -145,3 +145,7 @@ Three nodes on four shared cores had modelled disks of 100 MB/s and an archive i
 - A backlog behind a bucket that is merely too slow slows only floods and imports.
 - A new leader measures its backlog anew. If saturated disks make the leaders change every few seconds, no throttle starts.
 - If an upload hangs on the node for another cause, the rate falls to the guaranteed rates for up to a few minutes before the node gives up.
+
+**On kernel-throttled disks.** A second model gave 48 skewed tenants 12 MB/s on disks of 25 MB/s, with an archive interval of 2 s. The archive's lag of 53940893 grew for the whole run, to 62 s, and nothing was refused.
+With the throttle, it peaked at 49 s and was back at 2 s after 71 s. The rate fell to the guaranteed rates, and the tenants got 5 of their 12 MB/s.
+A throttled tenant's share falls with its rate. So it stays over its share after the throttle's end, for as long as background work fills the disk: over 60 s in one run. The status then names no cause.
