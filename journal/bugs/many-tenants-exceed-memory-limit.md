@@ -17,10 +17,14 @@ The state was later [halved, and borrows from the key index](../many-tenants.md#
 **Beside full pools,** 45,000 tenants still got nodes of 512 MiB killed. A tenant takes up to 8.5 KB on a node that leads and archives it, and all else needs more than 128 MiB.
 The pools now [shrink to what the process has left](../memory-pressure.md), the limit starts at 192 MiB, and each further shard lowers it.
 
-**Open.** A restore, a drain, a lower limit or an earlier release can put a node above its number. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
+**Restores and drains** bypassed the check. The leader now checks a restored tenant like a created one, and a drain against the placement that it would produce. An unfinished restore can still be continued.
+A removal and a new node's first start are not checked, because a dead node's replicas must be rebuilt.
+
+**Open.** Those two, a lower limit or an earlier release can put a node above its number. So can a command that is proposed while a drain is uncommitted. The balancer does not know the limit, so it can plan a move that is refused. A node that the leader has not heard since its own start is not checked.
 The caches do not shrink with the pools, and the offset index's 72 bytes for each log in each table have no bound. No run at the tenant limit lasted over two minutes, or had a full cache of streams.
 
 **Tests.** `TestConcurrentCreationsStayWithinEachNodesTenantLimit`, `TestMoveStaysWithinTheTargetsTenantLimit`, `TestAutomaticMovesStartAsFarAsTheTargetsTenantLimitAllows`.
-`TestShardsLowerTheTenantLimit` and `TestPoolsShrinkWithoutHeadroomAndRecover` cover the second fix. `TestDrainStaysWithinTheTargetsTenantLimit` is expected to fail.
+`TestShardsLowerTheTenantLimit` and `TestPoolsShrinkWithoutHeadroomAndRecover` cover the second fix. `TestDrainStaysWithinTheTargetsTenantLimit` and `TestRestoreStaysWithinEachNodesTenantLimit` cover the third.
+`TestTenantLimitDoesNotPreventADeadNodesRemoval` requires the removal, and its check of the limit is expected to fail.
 
-**Cost.** Below 974 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes, and no tenant moves to it.
+**Cost.** Below 974 MiB, three nodes no longer hold 100,000 tenants, even idle ones. Beside a node at its limit, a creation must name a group on other nodes, no tenant moves to it, and none is restored.

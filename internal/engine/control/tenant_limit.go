@@ -43,6 +43,15 @@ func (l *metadataLeadership) ReserveMove(tenant *metadatapb.Tenant, groupID uint
 	return l.reserveTenantCounts(addedCounts)
 }
 
+// ReserveDrain implements metasync.Leader.
+func (l *metadataLeadership) ReserveDrain(nodeID uint32) (release func(), failure *fairlogv1.Failure) {
+	addedCounts := l.node.metadata.CountTenantsAddedByDrain(nodeID)
+	for targetID := range addedCounts {
+		addedCounts[targetID] += l.proposedTenantCounts[nodeID]
+	}
+	return l.reserveTenantCounts(addedCounts)
+}
+
 // reserveTenantCounts counts addedCounts, by node ID, until release is called, unless a node would exceed its limit.
 func (l *metadataLeadership) reserveTenantCounts(addedCounts map[uint32]int) (release func(), failure *fairlogv1.Failure) {
 	n := l.node

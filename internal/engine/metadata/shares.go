@@ -236,11 +236,40 @@ func (s *State) CountTenants() int {
 func (s *State) CountTenantsByNode() map[uint32]int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	return s.shares.countTenantsByNode()
+}
+
+func (t shareTable) countTenantsByNode() map[uint32]int {
 	counts := map[uint32]int{}
-	for _, group := range s.shares {
+	for _, group := range t {
 		for _, node := range group.nodes {
 			counts[node.nodeID] = int(node.tenantCount)
 		}
 	}
 	return counts
+}
+
+// CountTenantsAddedByDrain returns, by node ID, how much a drain of nodeID would raise CountTenantsByNode.
+// The result is empty if the drain would fail or has no effect.
+func (s *State) CountTenantsAddedByDrain(nodeID uint32) map[uint32]int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	addedCounts, layout := map[uint32]int{}, s.buildLayout()
+	if node := findNode(s.nodes, nodeID); node == nil || node.Lifecycle != metadatapb.Node_ACTIVE || layout.DrainNode(nodeID) != nil {
+		return addedCounts
+	}
+	groups := make([]*metadatapb.Group, len(layout.Groups))
+	for groupID, placed := range layout.Groups {
+		groups[groupID] = new(metadatapb.Group)
+		for _, placedID := range placed.Nodes { // A node ID serves as a replica ID, of which rebuild reads only that part.
+			groups[groupID].DesiredReplicas = append(groups[groupID].DesiredReplicas, uint64(placedID))
+		}
+	}
+	previousCounts := s.shares.countTenantsByNode()
+	for targetID, count := range s.shares.rebuild(groups, s.movingTenants).countTenantsByNode() {
+		if count > previousCounts[targetID] {
+			addedCounts[targetID] = count - previousCounts[targetID]
+		}
+	}
+	return addedCounts
 }

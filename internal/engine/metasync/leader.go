@@ -35,6 +35,8 @@ type Leader interface {
 	ReserveTenants(requests []*fairlogv1.CreateTenantRequest) (release func(), failure *fairlogv1.Failure)
 	// ReserveMove is ReserveTenants for the nodes that a move to groupID adds. tenant may be nil.
 	ReserveMove(tenant *metadatapb.Tenant, groupID uint32) (release func(), failure *fairlogv1.Failure)
+	// ReserveDrain is ReserveTenants for the nodes that get the replicas of nodeID.
+	ReserveDrain(nodeID uint32) (release func(), failure *fairlogv1.Failure)
 	// FindCatalogTime returns the next command's catalog_time, or 0.
 	FindCatalogTime() int64
 }
@@ -77,6 +79,10 @@ func (c *Cache) commitChange(l Leader, command *metadatapb.Command, data []byte,
 		failure = c.state.CheckGroupAddition()
 	} else if failure == nil && command.GetCreateTenants() != nil {
 		releaseTenants, failure = l.ReserveTenants(command.GetCreateTenants().Tenants)
+	} else if restore := command.GetStartRestore(); failure == nil && restore != nil {
+		releaseTenants, failure = l.ReserveTenants([]*fairlogv1.CreateTenantRequest{{Name: restore.Tenant.GetName()}})
+	} else if drain := command.GetDrainNode(); failure == nil && drain != nil { // Not a removal: a dead node's replicas must be rebuilt.
+		releaseTenants, failure = l.ReserveDrain(drain.NodeId)
 	} else if move := command.GetMoveTenant(); failure == nil && move != nil {
 		releaseTenants, failure = l.ReserveMove(c.state.GetTenantByName(move.Name), move.GroupId)
 	} else if failure == nil && command.GetStartMoves() != nil {
