@@ -1044,3 +1044,11 @@ A model that did not write these changes has checked them. Both are stricter tha
 |---|---|
 | `TestDiskThatFallsFarBelowThePaymentsIsOverloaded` | The expected failure is an assertion, within 2 s instead of 5, and it checks the budget |
 | `TestNewPayerBesideFloodsKeepsItsRateWhileBackgroundWorkIsStarved` | The expected failure is an assertion with the same goodput, and it checks the latency |
+
+## Frames between valid requests, and the tenant limit of drains
+
+| Test | Change |
+|---|---|
+| `TestFramesBetweenValidRequestsOfATokenForAllTenantsAreCharged` | Replaces the expected failure `TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged`. It has the same work between real calls, adds streams, and requires that the tenant pays all of it |
+| `TestSmallLocalReadCostsOneCall` | The same limits. Its setup excludes the connection's socket reads and frames, for which the tenant did not pay before |
+| `TestDrainStaysWithinTheTargetsTenantLimit` | The same condition, now required. It adds a drain that just fits |

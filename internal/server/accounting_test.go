@@ -279,6 +279,9 @@ func TestSmallLocalReadCostsOneCall(t *testing.T) {
 	account := f.getLeaderAccount("alpha")
 	read := func() { must(f.leader.log.Read(f.admin, &fairlogv1.ReadRequest{Tenant: "alpha"})) }
 	read() // It pays for the handshake.
+	for _, c := range f.leader.connections.listConnections() {
+		c.unattributed.addWork(-time.Hour) // The tenant then pays for no socket read or frame, whose number varies.
+	}
 	initialWork := account.GetTotalWork()
 	for range readCount {
 		read()

@@ -61,7 +61,7 @@ func (s *Server) admitCaller(ctx context.Context, header callHeader, c *caller, 
 		c.connection.unattributed.payer.Store(s.limiter.GetUnattributedAccount())
 	}
 	if !c.account.IsShared() { // The shared account has paid for the headers of an HTTP request.
-		c.addAllowance(callAllowance, 0)
+		c.attributeWork(c.account, callAllowance, 0)
 	}
 	s.payForCall(c, work, header.isMultiplexed)
 	if c.NodeID != 0 {
@@ -185,8 +185,8 @@ func (s *Server) selectWaitEnd(source *connection) <-chan struct{} {
 func (s *Server) chargeTenant(ctx context.Context, tenantID uint64) *fairlogv1.Failure {
 	c := getCaller(ctx)
 	if c.account.IsShared() {
-		c.addAllowance(callAllowance, 0)
 		account := s.limiter.GetAccount(tenantID)
+		c.attributeWork(account, callAllowance, 0)
 		if failure := account.TryAcquire(tenantlimit.Calls, 1); failure != nil {
 			c.countRefusal(account, failure)
 			return failure

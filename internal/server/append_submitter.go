@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,9 @@ type submission struct {
 	syncFailure     *fairlogv1.Failure // Of that update.
 	tokenFailure    *fairlogv1.Failure // Refuses every append.
 	attributedBytes int                // Of the appends that name a valid tenant.
+
+	// payer pays for the socket reads and frames. It is the tenant of a random one of attributedBytes.
+	payer *tenantlimit.Account
 }
 
 func newAppendSubmitter(ctx context.Context, stream *appendStream) *appendSubmitter {
@@ -106,8 +110,8 @@ func (s *appendSubmitter) startSubmission(message *pinnedMessage) submission {
 func (s *appendSubmitter) finishSubmission(batch *submission) {
 	s.request.Reset()
 	if batch.attributedBytes > 0 {
-		s.stream.caller.addAllowance(messageAllowance, batch.attributedBytes)
-		batch.attributedBytes = 0
+		s.stream.caller.attributeWork(batch.payer, messageAllowance, batch.attributedBytes)
+		batch.payer, batch.attributedBytes = nil, 0
 	}
 	if batch.message != nil {
 		batch.message.referenceCount.Add(batch.referenceCount)
@@ -133,6 +137,9 @@ func (s *appendSubmitter) addAppend(batch *submission, encoded *encodedAppend) {
 	tenant, failure := s.findTenant(encoded, batch.metadataVersion)
 	if c := s.stream.caller; failure == nil {
 		batch.attributedBytes += len(encoded.data)
+		if batch.payer != tenant.account && (batch.payer == nil || rand.IntN(batch.attributedBytes+1) < len(encoded.data)) {
+			batch.payer = tenant.account
+		}
 	} else if c.account.IsShared() {
 		c.connection.unattributed.addWork(tenantlimit.AppendWork + tenantlimit.RefusalWork + encoded.estimateWork())
 	}

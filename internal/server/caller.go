@@ -193,7 +193,7 @@ func (c *caller) requireClusterScope(scopes auth.Scopes) *fairlogv1.Failure {
 		return fairlogv1.NewRefusal(fairlogv1.Reason_PERMISSION_DENIED, "token is for one tenant, and this request needs a token for all tenants")
 	}
 	if c.HasScope(scopes) { // An operator does not wait behind the connections that it may have to end.
-		c.addAllowance(callAllowance, 0)
+		c.attributeWork(c.account, callAllowance, 0)
 	}
 	return c.requireScope(scopes)
 }

@@ -44,20 +44,6 @@ func TestHandshakeOutlastsAFloodFromItsAddress(t *testing.T) {
 	knownissue.ExpectFailure(t, "handshakes-behind-one-address", !isStarted, "the first socket is among 1,000 handshakes = %t, expected true", isStarted)
 }
 
-// Each valid call, for which its tenant pays tenantlimit.CallWork, is followed by frames that take three times as long.
-func TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged(t *testing.T) {
-	payer := startFixture(t).leader.limiter.GetUnattributedAccount()
-	var meter unattributedMeter
-	meter.payer.Store(payer)
-	for range 1000 {
-		meter.addAllowance(callAllowance, 0)
-		meter.addWork(3 * tenantlimit.CallWork)
-		meter.awaitExcess(t.Context().Done())
-	}
-	actual := payer.GetTotalWork()
-	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected most of %v", actual, 3000*tenantlimit.CallWork)
-}
-
 func TestFloodAboveTwoPartsDoesNotStopAPooledConnection(t *testing.T) {
 	f := startFixture(t)
 	flooder := f.getLeaderAccount("alpha")
@@ -79,4 +65,17 @@ func TestFloodAboveTwoPartsDoesNotStopAPooledConnection(t *testing.T) {
 		}
 	})
 	knownissue.ExpectFailure(t, "pooled-flood-above-two-parts", isStopped, "the connection waits = %t, expected false", isStopped)
+}
+
+func TestFramesOfShortConnectionsOfATokenForAllTenantsAreCharged(t *testing.T) {
+	const connectionCount = 100
+	payer := tenantlimit.New(tenantlimit.Options{CoreCount: 1000}).GetUnattributedAccount()
+	for range connectionCount {
+		var meter unattributedMeter
+		meter.payer.Store(payer)
+		meter.addWork(maxFreeWork)
+		meter.awaitExcess(t.Context().Done())
+	}
+	actual := payer.GetTotalWork()
+	knownissue.ExpectFailure(t, "all-tenant-streams-not-paced", actual == 0, "charged work = %v, expected most of %v", actual, connectionCount*maxFreeWork)
 }

@@ -134,7 +134,7 @@ func (s *Server) readRecords(ctx context.Context, request *fairlogv1.ReadRequest
 		return &page{ReadResponse: &fairlogv1.ReadResponse{ArchiveSkipped: new(true)}}, nil
 	}
 	if failure == nil {
-		getCaller(ctx).addPageAllowance(estimatePageWork(result.Records))
+		getCaller(ctx).attributePageWork(result.account, estimatePageWork(result.Records))
 		if !result.isForwarded && !result.isArchived { // The price of the call covers one local read.
 			result.account.ChargeWork(-tenantlimit.CallWork)
 		}

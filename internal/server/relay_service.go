@@ -80,7 +80,6 @@ func (r *relayStream) receiveRequests(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.caller.addAllowance(messageAllowance, sizeBytes)
 		data, err := messages.appendBytes(nil, sizeBytes)
 		request := new(relaypb.RelayRequest)
 		if err = cmp.Or(err, request.UnmarshalVT(data)); err != nil {
@@ -193,7 +192,7 @@ func (r *relayStream) takeEndedIDs() []uint64 {
 }
 
 func (r *relayStream) sendResponse(call relaypb.RelayService_RelayServer) error {
-	response, work := &relaypb.RelayResponse{EndedIds: r.takeEndedIDs()}, tenantlimit.CallWork
+	response := &relaypb.RelayResponse{EndedIds: r.takeEndedIDs()}
 	defer r.deliveries.releaseBatch()
 	for _, chunk := range r.deliveries.takeBatch() {
 		messages := make([]relaypb.RelayResponse_Delivery, len(chunk.deliveries))
@@ -206,15 +205,12 @@ func (r *relayStream) sendResponse(call relaypb.RelayService_RelayServer) error 
 			}
 			messages[index].Id, messages[index].Appends = source.id, replaceTimesByDates(delivered)
 			response.Deliveries = append(response.Deliveries, &messages[index])
-			deliveryWork := tenantlimit.AppendWork + time.Duration(len(delivered.stored))*tenantlimit.ByteWork
-			source.chargeWork(source.payer, deliveryWork)
-			work += deliveryWork
+			source.chargeWork(source.payer, tenantlimit.AppendWork+time.Duration(len(delivered.stored))*tenantlimit.ByteWork)
 		}
 	}
 	if failure := r.server.checkStream(r.caller); failure != nil {
 		return newStatusError(failure)
 	}
-	r.caller.addPageAllowance(work)
 	return call.Send(response)
 }
 

@@ -222,7 +222,7 @@ func (r *requestReceiver) receiveBytes(source io.Reader, maxBytes int, memory *r
 		}
 		data, receivedBytes = piece[:byteCount], receivedBytes+byteCount
 		if memory != nil && !memory.account.IsShared() {
-			r.caller.addAllowance(0, byteCount)
+			r.caller.attributeWork(memory.account, 0, byteCount)
 		}
 	}
 	if r.stopYielding(); memory != nil {

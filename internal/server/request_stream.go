@@ -181,8 +181,8 @@ func (s *requestStream) RecvMsg(request any) error {
 	if err != nil {
 		return cmp.Or(newStatusError(receiver.finish(nil)), err)
 	}
-	if s.isClientStream {
-		s.caller.addAllowance(0, sizeBytes)
+	if s.isClientStream && s.caller.isOperator() {
+		s.caller.attributeWork(s.account, 0, sizeBytes)
 	}
 	s.memory = newMessageMemory(s.account, sizeBytes)
 	data, failure := receiver.receiveBytes(messages, sizeBytes, s.memory)

@@ -377,7 +377,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 	position.logEpoch, position.offset, position.isRemote = result.LogEpoch, result.NextOffset, result.isForwarded
 	position.isArchived, position.mayForward, position.byName, position.followsStart = result.isArchived, result.isForwarded, nil, false
 	pageWork := estimatePageWork(result.Records)
-	t.caller.addPageAllowance(pageWork)
+	frameWork := t.caller.attributePageWork(payer, pageWork)
 	if payer != t.caller.account {
 		payer.ChargeWork(pageWork)
 	}
@@ -397,7 +397,7 @@ func (t *tailStream) servePosition(position *tailPosition) error {
 			queuePosition = t.enqueuePosition
 		}
 		// A tail that catches up would otherwise keep its tenant in debt, which delays the tenant's appends.
-		time.AfterFunc(payer.GetRefillTime(pageWork), func() { queuePosition(position) })
+		time.AfterFunc(payer.GetRefillTime(pageWork+frameWork), func() { queuePosition(position) })
 	} else {
 		position.hasReadToEnd = true
 		t.watchPosition(position)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -164,7 +165,9 @@ func (t *tailStream) advancePositions(builder *batchBuilder) {
 		sent.subscription.chargeWork(position.payer, pageWork)
 		batchWork += pageWork
 	}
-	t.caller.addPageAllowance(tenantlimit.CallWork + batchWork)
+	if pageCount := len(builder.pages); pageCount > 0 { // On average, each page pays an equal part.
+		t.caller.attributePageWork(builder.pages[rand.IntN(pageCount)].position.payer, tenantlimit.CallWork+batchWork)
+	}
 }
 
 // batchBuilder converts deliveries to responses, each with consecutive appends of one tenant. It reuses its messages.

@@ -70,3 +70,51 @@ func TestValidRequestsOfATokenForAllTenantsAreNotPaced(t *testing.T) {
 		t.Errorf("work for which the connection could wait = %v, expected 0", actual)
 	}
 }
+
+// Each valid request follows frames that are within its allowance.
+func TestFramesBetweenValidRequestsOfATokenForAllTenantsAreCharged(t *testing.T) {
+	const requestCount, frameWork = 300, messageAllowance - tenantlimit.SocketReadWork
+	for _, method := range []string{"Append", "AppendStream"} {
+		t.Run(method, func(t *testing.T) {
+			f := startFixture(t)
+			stream := must(f.leader.log.AppendStream(f.admin))
+			sendBatch(stream, newAppend("alpha", "first", "x"))
+			tenant, unattributed := f.getLeaderAccount("alpha"), f.leader.limiter.GetUnattributedAccount()
+			work := frameWork
+			if method == "Append" {
+				work = 3 * tenantlimit.CallWork
+			}
+			connections := slices.DeleteFunc(f.leader.connections.listConnections(), func(c *connection) bool { return c.unattributed.payer.Load() == nil })
+			for index := range requestCount {
+				for _, c := range connections {
+					c.chargeWork(f.leader.limiter.GetAccount(0), work)
+				}
+				if request := newAppend("alpha", fmt.Sprint("key-", index), "x"); method == "Append" {
+					must(f.leader.log.Append(f.admin, request))
+				} else {
+					sendBatch(stream, request)
+				}
+			}
+			if actual := tenant.GetTotalWork(); actual < requestCount*work {
+				t.Errorf("the tenant's work = %v beside %v unattributed, expected at least %v", actual, unattributed.GetTotalWork(), requestCount*work)
+			}
+		})
+	}
+}
+
+// The refused requests of a tenant in debt cost it no wait, so they must not pay for frames.
+func TestRequestsOfATenantFarInDebtPayForNoFrames(t *testing.T) {
+	f := startFixture(t)
+	tenant, payer := f.getLeaderAccount("alpha"), f.leader.limiter.GetUnattributedAccount()
+	tenant.ChargeWork(24 * time.Hour)
+	var meter unattributedMeter
+	meter.payer.Store(payer)
+	for range 100 {
+		meter.addWork(3 * tenantlimit.CallWork)
+		meter.attributeWork(tenant, callAllowance)
+	}
+	meter.awaitExcess(t.Context().Done())
+	if actual, expected := payer.GetTotalWork(), 300*tenantlimit.CallWork-maxFreeWork; actual != expected {
+		t.Errorf("unattributed work = %v, expected %v", actual, expected)
+	}
+}

@@ -172,7 +172,7 @@ func (s *Server) receiveChunks(c *caller, messages *messageReader, upload *attem
 		if message.Header != nil || len(chunk) == 0 || len(chunk) > fairlogv1.MaxChunkBytes {
 			return newInvalidArgument("each UploadRequest after the first must have only a chunk of 1 to %d bytes", fairlogv1.MaxChunkBytes)
 		}
-		c.addAllowance(messageAllowance, len(chunk))
+		c.attributeWork(c.account, messageAllowance, len(chunk))
 		receivedBytes += len(chunk)
 		if grantedBytes := min(int(upload.grantedBytes.Load()), bodyBytes); receivedBytes > grantedBytes {
 			return newInvalidArgument("the client sent %d bytes of the body, above granted_bytes %d", receivedBytes, grantedBytes)

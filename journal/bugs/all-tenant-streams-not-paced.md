@@ -35,6 +35,21 @@ A reviewer showed that all three pass without the charge for invalid appends and
 
 **Cost.** A few atomic operations for each socket read and message. Valid appends on an offending connection wait with it.
 
-**Open.** A valid request's allowance is more than its tenant pays: 400 µs for a call, 100 µs for a message and 20 ns for a byte. So a flood that is mixed with enough valid requests is not paced.
-A smaller allowance would pace a gateway that sends one append in each packet. Each new connection also gets the 20 ms again. Neither was measured.
-`TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged` is expected to fail.
+## Frames between valid requests
+
+**Cause.** Nobody paid for the work that an allowance covered: 400 µs for a call, 100 µs for a message and 20 ns for a byte. So a flood that was mixed with enough valid requests was not paced.
+
+**Fix.** The request's tenant pays for that work, as it does on its own connection. For a message of several tenants, the tenant of a random byte pays. A tenant that is over 250 ms in debt pays nothing more,
+so its refused requests cover no frames. Allowances are no longer saved for later.
+
+**Rejected by reasoning.** A smaller allowance would pace a gateway that sends one append in each packet, and so all of its tenants. So would an allowance only for tenants without any debt.
+
+**Result.** On 4 cores of a busy machine, 8 connections sent 12 `WINDOW_UPDATE` frames after each append of one tenant. They got 14,206 and 16,529 appends/s before, and 9,349 and 9,351 after, which is that tenant's part of the cores.
+Without those frames, 50 tenants in messages of 64 appends got 223,000 to 358,000 before and 197,000 to 334,000 after, in five alternating runs. That noise hides a cost of up to about 10%.
+
+**Tests.** `TestFramesBetweenValidRequestsOfATokenForAllTenantsAreCharged`, `TestRequestsOfATenantFarInDebtPayForNoFrames`.
+
+**Cost.** One tenant gets no more unary calls or single-append messages through such a token than through its own. Invalid requests on a shared connection can raise the price of a valid one by its allowance.
+
+**Open.** Each new connection gets the 20 ms again. Charging them to the handshakes when it closes would let many closing connections stop all new ones, and without them a gateway's first reads would wait behind a flood. Neither was built.
+`TestFramesOfShortConnectionsOfATokenForAllTenantsAreCharged` is expected to fail.

@@ -132,11 +132,14 @@ func (a *Account) AwaitDecoding(canceled <-chan struct{}, work time.Duration) {
 	}
 }
 
+// CanPayMultiplexed reports whether the tenant's delay is at most maxMultiplexedDelay.
+func (a *Account) CanPayMultiplexed() bool { return a.meter.getDelay() <= maxMultiplexedDelay }
+
 // AwaitMultiplexed is AwaitWork for a connection that other tenants use too. The tenant's calls wait for themselves, so the
 // connection never waits for its debt. Above maxMultiplexedDelay, as with a flood of frames or of calls that end before
 // they start, the unattributed account pays and paces the connection.
 func (a *Account) AwaitMultiplexed(canceled <-chan struct{}, work time.Duration) {
-	if a.meter.getDelay() <= maxMultiplexedDelay {
+	if a.CanPayMultiplexed() {
 		a.ChargeWork(work)
 	} else {
 		a.limiter.unattributed.AwaitWork(canceled, work)
@@ -145,7 +148,7 @@ func (a *Account) AwaitMultiplexed(canceled <-chan struct{}, work time.Duration)
 
 // ChargeMultiplexed is AwaitMultiplexed without the wait.
 func (a *Account) ChargeMultiplexed(work time.Duration) {
-	if a.meter.getDelay() <= maxMultiplexedDelay {
+	if a.CanPayMultiplexed() {
 		a.ChargeWork(work)
 	} else {
 		a.limiter.unattributed.ChargeWork(work)
