@@ -1014,6 +1014,17 @@ The expected failure `TestReceiveBufferOfAConnectionFitsItsMemory` asked for a r
 which `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` asserts.
 A second model read it: it asserts the property that the bug broke, with real sockets, and that another tenant keeps its connection. **Weaker** in that it calls the check itself, so it does not show that the check runs in time.
 
+A third model agrees (model-labelled): the old test asked for a bound at all times. The expected failure `TestSocketsStayWithinTheHeadroomBetweenChecks` now covers the difference.
+Of 11 mutations of the pools' and sockets' code, the tests missed two: not counting a socket's send queue, and not starting the checks. Both now fail a test.
+
+No other model has checked these later changes:
+
+| Test | Change |
+|---|---|
+| `TestPoolsShrinkWithoutHeadroomAndRecover` | It no longer expects connections and calls to shrink, which was [a bug](bugs/imports-refuse-neighbors-calls.md) |
+| `TestSocketsOfPeersLowerTheHeadroomAndTheRuntimeLimit` | The server starts the checks, not the test |
+| `TestUnreadSocketsAreClosedWhenTheirBuffersExceedTheHeadroom` | Its assertion on unsent bytes has moved to `TestUnsentBytesOfAllSocketsFitTheMemoryOfConnections` |
+
 ## A silent node's groups in a forwarded tail
 
 `TestFirstAttemptsOfEightGroupsDelayNoOtherGroup` was an expected failure, in which eight silent groups and an available one shared one `groupQueues`. Each leading node now has its own.
