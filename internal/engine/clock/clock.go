@@ -46,6 +46,7 @@ type Clock struct {
 	agreedSince  time.Duration // The last jump of agreedOffset.
 
 	confirmedDuration time.Duration
+	backwardStep      time.Duration
 
 	lastCommitTime int64
 }
@@ -83,6 +84,9 @@ func (c *Clock) GetAnnouncedTime() int64 {
 // GetConfirmedDuration returns for how long the wall clocks have agreed with the cluster's time, up to now.
 func (c *Clock) GetConfirmedDuration() time.Duration { return c.confirmedDuration }
 
+// GetBackwardStep returns by how much the cluster's time is behind the latest one that this process has trusted.
+func (c *Clock) GetBackwardStep() time.Duration { return c.backwardStep }
+
 // GetSkew returns this node's wall clock minus GetTrustedTime.
 func (c *Clock) GetSkew() time.Duration {
 	return time.Duration(c.source.UnixNano() - c.GetTrustedTime())
@@ -106,6 +110,7 @@ func (c *Clock) Update(isOnlyNode bool) {
 	now := c.source.Now()
 	ownOffset := time.Duration(c.source.UnixNano()) - now
 	maps.DeleteFunc(c.peers, func(_ uint32, peer peerReading) bool { return now-peer.receivedAt > maxReadingAge })
+	wasTrusted, highestOffset := c.isTrusted, c.trustedOffset+c.backwardStep
 	c.followPeers(ownOffset)
 	agreedOffset, isAgreed := c.findAgreedOffset(ownOffset, isOnlyNode)
 	if !c.isTrusted {
@@ -113,6 +118,9 @@ func (c *Clock) Update(isOnlyNode bool) {
 	}
 	if c.confirmedDuration = 0; isAgreed {
 		c.followAgreement(now, agreedOffset)
+	}
+	if wasTrusted {
+		c.backwardStep = max(highestOffset-c.trustedOffset, 0)
 	}
 	offset := c.trustedOffset
 	if isAgreed && !c.isSettled {

@@ -110,8 +110,10 @@ func (t *tenant) measureHorizonExcess(log *groupstate.Log) time.Duration {
 func (t *tenant) proposeKeyHorizon(horizon int64) {
 	log, date := t.getApplied(), t.estimateDate(horizon)
 	// The commit times and the earlier date can each be from clocks that were behind, so date must precede neither.
-	// The elapsed clock replaces an earlier date that does not exist.
-	earlierStep := t.leadership.measureTimeLag()
+	// Without an earlier date, the evidence is the elapsed clock, which omits outages, and the time that the cluster had
+	// at the log's last commit or since this node's start.
+	lastCommitStep := time.Duration(log.Timeline.Cuts.FindDate(log.LastTime) - t.estimateDate(log.LastTime+1))
+	earlierStep := max(t.leadership.measureTimeLag(), lastCommitStep, t.set.clock.GetBackwardStep())
 	if log.KeyHorizon != 0 {
 		earlierStep = t.measureHorizonExcess(log)
 	}

@@ -391,16 +391,42 @@ func TestKeyOfATrimmedAppendOutlivesWrongClocks(t *testing.T) {
 }
 
 func TestClocksThatAreBehindTwiceAfterAnOutageReviveNoKey(t *testing.T) {
+	for _, restartsNodes := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsNodes=", restartsNodes), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.useTenantWithRetention()
+				s.stopAllNodesFor(7 * dayDuration)
+				s.setAllClocks(-2 * dayDuration)
+				s.skipWithWrongClocks(time.Hour)
+				old := s.newPayment()
+				s.store(old)
+				s.skipIdleTime(24 * time.Hour)
+				faultDuration := 2 * time.Hour
+				if restartsNodes { // The commit time of a retained record is then the only evidence of the right time.
+					s.skipWithWrongClocks(50 * time.Minute)
+					s.appendRecords(1)
+					s.setAllClocks(-2 * dayDuration)
+					s.restartAllNodes()
+					faultDuration = 30 * time.Minute
+				}
+				s.setAllClocks(-2 * dayDuration)
+				s.skipWithWrongClocks(faultDuration)
+				s.submitTo(s.getTenantLeader(), old).expectSuccess() // The idempotency check fails a second copy.
+				s.skipIdleTime(time.Hour)
+				s.expectOnlyOldKeyExpired(old)
+			})
+		})
+	}
+}
+
+func TestClocksThatAreBehindFromAnOutageUntilAnExpiryReviveNoKey(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.useTenantWithRetention()
-		s.stopAllNodesFor(7 * dayDuration)
 		s.setAllClocks(-2 * dayDuration)
-		s.skipWithWrongClocks(time.Hour)
+		s.stopAllNodesFor(7 * dayDuration)
 		old := s.newPayment()
 		s.store(old)
-		s.skipIdleTime(24 * time.Hour)
-		s.setAllClocks(-2 * dayDuration)
-		s.skipWithWrongClocks(2 * time.Hour)
+		s.skipWithWrongClocks(26 * time.Hour)
 		s.expectSecondCopy("clocks-behind-twice-store-key-again", old)
 	})
 }
