@@ -10,5 +10,18 @@
 
 **Test.** `TestCopyWithASnapshotButWithoutItsRecordsIsQuarantined`.
 
-**Cost and limit.** A new kind of WAL record. Earlier programs would take it for damage, so it is written only from format version 3, and a copy from before that is not covered.
-No test shows that, because this program can no longer write such a WAL.
+**Cost.** A new kind of WAL record. Earlier programs would take it for damage, so it is written only from format version 3.
+
+## Copies from before format version 3
+
+Their WAL lacks that record, so the replay cannot tell such a copy from a crash between a snapshot and the next checkpoint. The rollback detection can: only the copy has lost writes.
+A replica that replays a snapshot below format version 3 is flagged, also in later checkpoints. If its disk counts as old when it starts, the directory is quarantined. It starts only once its peers have answered, so they can refill it.
+
+**Rejected.** Quarantining without evidence of a rollback: the test's crashed node then loses an intact directory, and two such nodes a group's majority.
+Quarantining every old disk from before format version 3 would refill those that a catch-up repairs. Comparing end offsets misses a snapshot that brings only keys, and was not built.
+
+**Cost.** A consistent old copy that was taken between a snapshot and the next checkpoint is refilled too.
+
+**Limit.** The copy must be detected as old, like [any restored disk](false-confirmation.md), and this release must be the first to start on it. An earlier one leaves a checkpoint that hides the snapshot.
+
+**Test.** `TestSnapshotFromBeforeFormatVersion3QuarantinesOnlyAnOldDisk`. It uses a consistent copy, because this program always writes the record. No directory of an earlier release was tried.

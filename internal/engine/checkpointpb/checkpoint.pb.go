@@ -205,8 +205,10 @@ type Group struct {
 	// The replica had applied this value of the elapsed clock, and has since counted at least that many nanoseconds.
 	ObservedElapsed int64 `protobuf:"varint,5,opt,name=observed_elapsed,json=observedElapsed,proto3" json:"observed_elapsed,omitempty"`
 	CountedTime     int64 `protobuf:"varint,6,opt,name=counted_time,json=countedTime,proto3" json:"counted_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replica has replayed a snapshot from before format version 3, and has not started since.
+	HasUnverifiedSnapshot bool `protobuf:"varint,7,opt,name=has_unverified_snapshot,json=hasUnverifiedSnapshot,proto3" json:"has_unverified_snapshot,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -279,6 +281,13 @@ func (x *Group) GetCountedTime() int64 {
 		return x.CountedTime
 	}
 	return 0
+}
+
+func (x *Group) GetHasUnverifiedSnapshot() bool {
+	if x != nil {
+		return x.HasUnverifiedSnapshot
+	}
+	return false
 }
 
 // Shard is the section that one shard writes and reads.
@@ -482,7 +491,7 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\romitted_trims\x18\t \x03(\v2\x1f.fairlog.checkpoint.OmittedTrimR\fomittedTrims\"B\n" +
 	"\vOmittedTrim\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xdd\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x95\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vshard_index\x18\x02 \x01(\rR\n" +
@@ -490,7 +499,8 @@ const file_internal_engine_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x10may_be_recreated\x18\x03 \x01(\bR\x0emayBeRecreated\x12+\n" +
 	"\x11recovery_progress\x18\x04 \x01(\fR\x10recoveryProgress\x12)\n" +
 	"\x10observed_elapsed\x18\x05 \x01(\x03R\x0fobservedElapsed\x12!\n" +
-	"\fcounted_time\x18\x06 \x01(\x03R\vcountedTime\"\x8f\x01\n" +
+	"\fcounted_time\x18\x06 \x01(\x03R\vcountedTime\x126\n" +
+	"\x17has_unverified_snapshot\x18\a \x01(\bR\x15hasUnverifiedSnapshot\"\x8f\x01\n" +
 	"\x05Shard\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.fairlog.checkpoint.ReplicaR\breplicas\x12#\n" +
 	"\rretained_logs\x18\x02 \x01(\fR\fretainedLogs\x12(\n" +

@@ -100,6 +100,7 @@ func (m *Group) CloneVT() *Group {
 	r.MayBeRecreated = m.MayBeRecreated
 	r.ObservedElapsed = m.ObservedElapsed
 	r.CountedTime = m.CountedTime
+	r.HasUnverifiedSnapshot = m.HasUnverifiedSnapshot
 	if rhs := m.RecoveryProgress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -383,6 +384,16 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnverifiedSnapshot {
+		i--
+		if m.HasUnverifiedSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.CountedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedTime))
@@ -740,6 +751,9 @@ func (m *Group) SizeVT() (n int) {
 	}
 	if m.CountedTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedTime))
+	}
+	if m.HasUnverifiedSnapshot {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1376,6 +1390,26 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnverifiedSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnverifiedSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2647,6 +2681,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnverifiedSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnverifiedSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

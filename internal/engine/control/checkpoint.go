@@ -37,6 +37,7 @@ func (n *Node) CaptureState() storage.Capture {
 	for _, g := range n.groups {
 		row := &checkpointpb.Group{
 			Id: g.ID, ShardIndex: uint32(n.GetShardIndex(g.ID)), MayBeRecreated: g.mayBeRecreated, RecoveryProgress: g.findRecoveryProgress().Encode(nil),
+			HasUnverifiedSnapshot: g.hasUnverifiedSnapshot,
 		}
 		if observation := g.State.GetOldestObservation(); observation.Elapsed != 0 {
 			row.ObservedElapsed, row.CountedTime = observation.Elapsed, int64(n.loop.Now()-observation.ObservedAt)
@@ -135,6 +136,7 @@ func (n *Node) restoreSections(checkpoint *checkpointpb.Checkpoint) error {
 			return fmt.Errorf("the group table has an invalid row for group %d in shard %d", row.Id, row.ShardIndex)
 		}
 		g, progress := n.addGroupToShard(row.Id, int(row.ShardIndex)), codec.NewReader(row.RecoveryProgress)
+		g.hasUnverifiedSnapshot = row.HasUnverifiedSnapshot
 		if g.mayBeRecreated, g.recoveryProgress = row.MayBeRecreated, recovery.DecodeProgress(&progress); progress.Err() != nil {
 			return fmt.Errorf("group %d: recovery progress: %w", g.ID, progress.Err())
 		}

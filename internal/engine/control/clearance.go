@@ -56,7 +56,10 @@ func (h clearanceHost) MayBeRecreated(groupID uint32) bool {
 }
 
 func (h clearanceHost) HandleStart(groupID uint32) {
-	if g := h.groupsByID[groupID]; g.IsFirstChoice(0) {
+	g := h.groupsByID[groupID]
+	if err := g.checkReplayedSnapshot(); err != nil {
+		h.stop(err)
+	} else if g.IsFirstChoice(0) {
 		g.Replica.Campaign()
 	}
 }

@@ -47,6 +47,9 @@ type group struct {
 	mayBeRecreated   bool
 	recoveryProgress *recovery.Progress // Of the last recovery, also from an earlier boot, or nil.
 	recoveryError    error              // Of the step that it repeats.
+
+	// hasUnverifiedSnapshot is set from the replay of a snapshot that has no RecordSnapshotCopied until the replica's start.
+	hasUnverifiedSnapshot bool
 }
 
 // GetShardIndex implements nodeapi.Engine.

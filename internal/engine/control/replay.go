@@ -75,5 +75,19 @@ func (g *group) replayRecord(record []byte, location wal.Location) error {
 		return fmt.Errorf("%w: group %d: the snapshot at WAL position %d needs a later checkpoint than that at %d: "+
 			"the files were copied at different times", vfs.ErrCorrupt, g.ID, location.Position, n.persistence.checkpointPosition)
 	}
+	if g.ID != metadata.GroupID && location.Position >= n.persistence.checkpointPosition && !n.metadata.HasFormatVersion(metadata.FormatVersion3) {
+		g.hasUnverifiedSnapshot = true
+	}
+	return nil
+}
+
+// checkReplayedSnapshot runs when the replica starts. Below format version 3, no record shows whether the checkpoint has a
+// snapshot's records and keys. It has them after a crash, so only a disk that has lost writes is quarantined.
+func (g *group) checkReplayedSnapshot() error {
+	if g.hasUnverifiedSnapshot && g.node.clearance.HasOldDisk(g.ID) {
+		return fmt.Errorf("%w: group %d: the directory is an old copy from before format version 3, and its checkpoint can lack "+
+			"the records and keys of a snapshot in its WAL", vfs.ErrCorrupt, g.ID)
+	}
+	g.hasUnverifiedSnapshot = false
 	return nil
 }

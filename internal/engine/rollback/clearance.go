@@ -235,6 +235,12 @@ func (s *Clearance) IsRolledBack(groupID uint32) bool {
 	return m != nil && m.stage <= catchingUp && s.countsAsOld(m)
 }
 
+// HasOldDisk is IsRolledBack until the replica's catch-up is durable.
+func (s *Clearance) HasOldDisk(groupID uint32) bool {
+	m := s.findMember(groupID)
+	return m != nil && s.countsAsOld(m)
+}
+
 // countsAsOld reports whether there is evidence that m has lost writes, or the operator assumes it.
 func (s *Clearance) countsAsOld(m *member) bool {
 	diskState := s.getDiskState(m)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairlogv1 "github.com/hollowmere/fairlog/api/fairlog/v1"
+	"github.com/hollowmere/fairlog/internal/engine/metadata"
 	"github.com/hollowmere/fairlog/internal/engine/peers/peerpb"
 	"github.com/hollowmere/fairlog/internal/engine/peers/transport"
 	"github.com/hollowmere/fairlog/internal/storage/vfs"
@@ -107,4 +108,48 @@ func TestCopyWithASnapshotButWithoutItsRecordsIsQuarantined(t *testing.T) {
 
 func TestCopyWithASnapshotButWithoutItsMetadataIsQuarantined(t *testing.T) {
 	runWithCopyOfTwoTimes(t, func(s *script) { s.addTenant(&fairlogv1.CreateTenantRequest{}) })
+}
+
+// A consistent copy stands in for one of two times: without RecordSnapshotCopied, a replay cannot distinguish them.
+func TestSnapshotFromBeforeFormatVersion3QuarantinesOnlyAnOldDisk(t *testing.T) {
+	for name, expectedCount := range map[string]int{"crash": 0, "old copy": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.c.setIsolated(true)
+				s.appendRecords(5)
+				s.advance(3 * time.Second)
+				for _, m := range []*machine{s.a, s.b} {
+					m.process.crash(false) // Its next boot has no entry from before its checkpoint.
+					s.waitFor("the restart", m.isReadyInAllGroups)
+				}
+				s.addTenant(&fairlogv1.CreateTenantRequest{GroupId: scriptGroupID}) // The next checkpoint of c saves the metadata.
+				s.c.setIsolated(false)
+				s.waitFor("the snapshot", func() bool {
+					if s.counts["log: copying a snapshot"] > 0 {
+						s.c.setFormatVersion(metadata.FormatVersion2)
+					}
+					return s.counts["log: copied a snapshot"] > 0
+				})
+				s.advance(20 * time.Millisecond)
+				if expectedCount > 0 {
+					b := s.c.takeBackup()
+					s.appendRecords(1)
+					s.advance(time.Second)
+					s.c.rollBackDisk(b, false)
+					s.c.isDamaged = true
+				}
+				s.c.setIsolated(true)
+				for range 2 { // The second boot starts from a checkpoint after the snapshot.
+					s.c.stopNode(false)
+					s.c.restartNode()
+					s.advance(3 * time.Second)
+				}
+				s.c.setFormatVersion(metadata.MaxFormatVersion)
+				s.c.setIsolated(false)
+				s.waitFor("the catch-up", s.c.isReadyInAllGroups)
+				s.advance(time.Second)
+				s.assertTrue(s.counts["quarantine"] == expectedCount, "quarantine count = %d, expected %d", s.counts["quarantine"], expectedCount)
+			})
+		})
+	}
 }
