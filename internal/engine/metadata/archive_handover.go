@@ -29,6 +29,7 @@ func (s *State) updateArchiveLocation(request *metadatapb.UpdateArchiveLocation)
 	}
 	location := s.archiveLocation.CloneVT()
 	location.Url, location.AwaitsHandover = cmp.Or(location.Url, request.Url), location.AwaitsHandover && !request.HasHandover
+	location.IsHandoverWaived = location.IsHandoverWaived && !request.HasHandover
 	s.archiveLocation = location
 	return nil
 }
@@ -39,5 +40,8 @@ func (s *State) waiveHandover() *fairlogv1.Failure {
 		return newPreconditionFailure("old_bucket_lost is set, but no move of the archive waits for its old bucket: " +
 			"it has finished, or no node has found a copy of the archive at a new --archive-url")
 	}
-	return s.updateArchiveLocation(&metadatapb.UpdateArchiveLocation{Nonce: s.archiveLocation.Nonce, HasHandover: true})
+	location := s.archiveLocation.CloneVT()
+	location.AwaitsHandover, location.IsHandoverWaived = false, s.HasFormatVersion(FormatVersion5)
+	s.archiveLocation = location
+	return nil
 }

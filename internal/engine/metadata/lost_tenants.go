@@ -122,3 +122,19 @@ func (s *State) registerLostTenants(logs []*metadatapb.FoundLog, areSalvaged boo
 		s.topologyVersion.Add(1) // The group's leader must verify the log now.
 	}
 }
+
+// HasLostHistory reports whether the metadata group has been recovered.
+func (s *State) HasLostHistory() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.lostHistoryStartIDs) > 0
+}
+
+// HasEpochSinceRecovery reports whether the current epoch of tenant began after the last recovery of the metadata group.
+// An unverified tenant can have an adopted epoch of the lost history.
+func (s *State) HasEpochSinceRecovery(tenant *metadatapb.Tenant) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.lostHistoryStartIDs) > 0 && tenant.GetSurvivingVersion() == 0 &&
+		GetLogEpoch(tenant) >= slices.Max(s.lostHistoryStartIDs)+skippedIDCount
+}

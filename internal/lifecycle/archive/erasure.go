@@ -20,7 +20,8 @@ const deletedDirectory = "deleted/"
 func getDeletionName(tenantID uint64) string { return fmt.Sprintf("%s%d", deletedDirectory, tenantID) }
 
 // MarkDeleted permits the deletion of a tenant's objects, also of those that arrive later. The newest catalog must
-// lack the tenant. nextID is the metadata's ID counter, which exceeds the tenant's epochs.
+// lack the tenant. nextID is the metadata's ID counter, which exceeds the tenant's epochs. For a revived tenant it is
+// an epoch that follows the revival.
 func (a *Archive) MarkDeleted(tenantID, nextID uint64) error {
 	_, err := a.PutObject(new(Builder), &archivepb.Manifest{Name: getDeletionName(tenantID), Catalog: &archivepb.Catalog{NextId: nextID}})
 	return err
@@ -37,6 +38,17 @@ func (a *Archive) AddMissingMarks(tenantIDs []uint64, nextID uint64) error {
 	return err
 }
 
+// ListMarkedTenantIDs returns the tenants that have the object of MarkDeleted.
+func (a *Archive) ListMarkedTenantIDs() (tenantIDs []uint64, err error) {
+	names, err := a.listDirectory(deletedDirectory)
+	for _, name := range names {
+		if tenantID, err := strconv.ParseUint(strings.TrimPrefix(name, deletedDirectory), 10, 64); err == nil {
+			tenantIDs = append(tenantIDs, tenantID)
+		}
+	}
+	return tenantIDs, err
+}
+
 // IsMarkedDeleted reports whether the object of MarkDeleted exists, with any content.
 func (a *Archive) IsMarkedDeleted(tenantID uint64) (bool, error) {
 	_, err := a.bucket.GetSuffix(a.root+getDeletionName(tenantID), 1)
@@ -47,7 +59,7 @@ func (a *Archive) IsMarkedDeleted(tenantID uint64) (bool, error) {
 }
 
 // IsEpochErased reports whether an erasure can have deleted the tenant's objects of logEpoch. That excludes the epochs which
-// follow a recovery that has undone the deletion, unless the mark is an operator's or from format version 4.
+// follow a recovery that has undone the deletion, once the metadata leader has given the mark a counter that precedes them.
 func (a *Archive) IsEpochErased(tenantID, logEpoch uint64) (bool, error) {
 	manifest, err := a.ReadManifest(getDeletionName(tenantID))
 	if errors.Is(err, objectstore.ErrNotFound) {

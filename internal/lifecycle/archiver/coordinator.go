@@ -38,6 +38,12 @@ type coordinator struct {
 	nextChangeCheckAt time.Duration
 	abandonmentErr    error // Of the last detectLostChange.
 	bucketCopy        *bucketCopy
+
+	isRecordingHandover bool
+	nextHandoverAt      time.Duration
+
+	hasListedRevivals bool
+	revivedTenantIDs  []uint64 // Of the existing tenants whose marks narrowRevivedMark has yet to check.
 }
 
 func (c *coordinator) measureLag() time.Duration {
@@ -68,6 +74,12 @@ func (c *coordinator) startDueWork(now time.Duration) {
 	}
 	if c.isAvailable && !c.isMarking && c.catalogVersion != 0 && c.markedNonce != c.verifiedNonce {
 		c.markEarlierErasures(current)
+	}
+	if c.isAvailable && !c.isMarking {
+		c.advanceRevivals(current)
+	}
+	if state.GetArchiveLocation().GetIsHandoverWaived() && !c.isRecordingHandover && now >= c.nextHandoverAt {
+		c.recordWaivedHandover(current)
 	}
 	if c.confirmation == nil || c.confirmation.scan.LocationNonce != c.verifiedNonce { // Another bucket has other objects.
 		c.confirmation, c.erasure = &erasureConfirmation{scan: archive.VersionScan{LocationNonce: c.verifiedNonce}}, nil

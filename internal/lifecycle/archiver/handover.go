@@ -22,6 +22,8 @@ import (
 //  4. If it cannot access both buckets, the operator copies them. A node with the new URL then finds the handover object
 //     in its bucket, and ends the wait.
 //
+// If an operator states that the earlier bucket is lost, the wait ends at once, and the metadata leader keeps trying step 2.
+//
 // Each step can be repeated, so a crash or a new leader only restarts it. See journal/archive-handover.md.
 
 // maxCopyCount bounds the concurrent steps of a bucketCopy. Each can take the memory of one object.
@@ -174,6 +176,27 @@ func (c *coordinator) advanceCopy() {
 		b.runningCount++
 		c.updateLocation(&metadatapb.UpdateArchiveLocation{Nonce: location.Nonce, HasHandover: true}, func() { b.runningCount-- })
 	}
+}
+
+// recordWaivedHandover makes restores and recoveries refuse a bucket that has returned after it was declared lost.
+// A failure is expected, so it is not reported and pauses no upload.
+func (c *coordinator) recordWaivedHandover(own *archive.Archive) {
+	c.isRecordingHandover = true
+	location := c.config.Metadata.GetArchiveLocation()
+	finish := func() { c.isRecordingHandover, c.nextHandoverAt = false, c.config.Loop.Now()+c.config.Interval }
+	var err error
+	c.config.Loop.Go(func() {
+		var previous *archive.Archive
+		if previous, err = c.openLocation(own, location.Previous); err == nil {
+			err = previous.RecordHandover(location)
+		}
+	}, func() {
+		if err != nil {
+			finish()
+			return
+		}
+		c.updateLocation(&metadatapb.UpdateArchiveLocation{Nonce: location.Nonce, HasHandover: true}, finish)
+	})
 }
 
 // copyNextName takes the last name, so that pendingNames has the entries of only a few directories.

@@ -181,7 +181,24 @@ func TestBucketThatWasWronglyDeclaredLostIsRefusedAfterItsReturn(t *testing.T) {
 		old.isDown = true
 		s.restartWithURL("copy", s.machines...)
 		s.declareOldBucketLost().expectSuccess()
+		s.appendRecords(1)
+		s.expectCompleteRestore()
+		s.restartAllNodes()
 		old.isDown = false
+		s.waitFor("the record in the old bucket", func() bool { return s.isRefusedByRestores(old) })
+		s.waitFor("the end of the attempts", func() bool { return !s.metadata.GetArchiveLocation().IsHandoverWaived })
+		s.appendRecords(1)
+		s.expectCompleteRestore()
+	})
+}
+
+func TestBucketThatWasDeclaredLostIsRefusedWhileNoNodeCanWriteIt(t *testing.T) {
+	runArchiveScript(t, func(s *script) {
+		old := s.separateOldBucket()
+		copyMissingObjects(old, &s.bucket, "")
+		old.isDown = true
+		s.restartWithURL("copy", s.machines...)
+		s.declareOldBucketLost().expectSuccess()
 		s.appendRecords(1)
 		s.expectCompleteRestore()
 		isRefused := s.isRefusedByRestores(old)

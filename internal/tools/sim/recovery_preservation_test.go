@@ -239,6 +239,33 @@ func TestDeletionMarkCoversTheEpochsOfItsTenantUntilItsRevival(t *testing.T) {
 	})
 }
 
+func TestRevivalNarrowsAMarkThatCoversItsEpoch(t *testing.T) {
+	for _, markedNextID := range []uint64{0, 1 << 50} { // Of an operator or format version 4, and of a history with a restore.
+		t.Run(fmt.Sprint("markedNextID=", markedNextID), func(t *testing.T) {
+			runArchiveScript(t, func(s *script) {
+				s.recoverFromC()
+				s.advance(3 * time.Second)
+				old, a := s.c.takeBackup(), s.openBucketView().archive
+				isErased := func(epoch uint64) bool {
+					isErased, err := a.IsEpochErased(s.tenant.id, epoch)
+					mustSucceed(err)
+					return isErased
+				}
+				deletedEpoch := metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id))
+				deletion := &metadatapb.Command_DeleteTenant{DeleteTenant: &fairlogv1.DeleteTenantRequest{Name: s.tenant.request.Name}}
+				s.proposeAt(s.a, &metadatapb.Command{Operation: deletion}).expectSuccess()
+				s.waitFor("the mark", func() bool { return isErased(deletedEpoch) })
+				mustSucceed(a.MarkDeleted(s.tenant.id, markedNextID))
+				s.startRecoveryFromBackup(old)
+				s.appendRecords(1)
+				revivedEpoch := metadata.GetLogEpoch(s.metadata.GetTenant(s.tenant.id))
+				s.waitFor("a mark that excludes the revived epoch", func() bool { return !isErased(revivedEpoch) })
+				s.assertTrue(isErased(deletedEpoch), "the mark excludes epoch %d, which precedes the deletion", deletedEpoch)
+			})
+		})
+	}
+}
+
 // restoreEmptyTenant replaces s.tenant by one whose restore starts before interrupt, and ends after it.
 func (s *script) restoreEmptyTenant(interrupt func()) {
 	const tenantID = 1 << 40

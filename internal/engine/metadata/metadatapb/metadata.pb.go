@@ -3751,8 +3751,10 @@ type ArchiveLocation struct {
 	Previous *ArchiveLocation `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
 	// Set until the bucket of previous has recorded the change, and has been copied. No node uses a bucket meanwhile.
 	AwaitsHandover bool `protobuf:"varint,7,opt,name=awaits_handover,json=awaitsHandover,proto3" json:"awaits_handover,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format version 5: set from an operator's statement that the bucket of previous is lost until it has recorded the change.
+	IsHandoverWaived bool `protobuf:"varint,8,opt,name=is_handover_waived,json=isHandoverWaived,proto3" json:"is_handover_waived,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArchiveLocation) Reset() {
@@ -3834,13 +3836,20 @@ func (x *ArchiveLocation) GetAwaitsHandover() bool {
 	return false
 }
 
+func (x *ArchiveLocation) GetIsHandoverWaived() bool {
+	if x != nil {
+		return x.IsHandoverWaived
+	}
+	return false
+}
+
 // UpdateArchiveLocation changes the cluster's archive_location, if that has nonce. It needs format version 4.
 type UpdateArchiveLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Sets a url that is empty.
 	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	// Clears awaits_handover.
+	// Clears awaits_handover and is_handover_waived.
 	HasHandover   bool `protobuf:"varint,3,opt,name=has_handover,json=hasHandover,proto3" json:"has_handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5304,7 +5313,7 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
 	"\x13replaced_archive_id\x18\x03 \x01(\tR\x11replacedArchiveId\x12=\n" +
 	"\blocation\x18\x04 \x01(\v2!.fairlog.metadata.ArchiveLocationR\blocation\x126\n" +
-	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"\xfe\x01\n" +
+	"\x17replaced_location_nonce\x18\x05 \x01(\x06R\x15replacedLocationNonce\"\xac\x02\n" +
 	"\x0fArchiveLocation\x12\x19\n" +
 	"\burl_hash\x18\x01 \x01(\x06R\aurlHash\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
@@ -5312,7 +5321,8 @@ const file_internal_engine_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0ffollows_upgrade\x18\x04 \x01(\bR\x0efollowsUpgrade\x12\x10\n" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12=\n" +
 	"\bprevious\x18\x06 \x01(\v2!.fairlog.metadata.ArchiveLocationR\bprevious\x12'\n" +
-	"\x0fawaits_handover\x18\a \x01(\bR\x0eawaitsHandover\"b\n" +
+	"\x0fawaits_handover\x18\a \x01(\bR\x0eawaitsHandover\x12,\n" +
+	"\x12is_handover_waived\x18\b \x01(\bR\x10isHandoverWaived\"b\n" +
 	"\x15UpdateArchiveLocation\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +

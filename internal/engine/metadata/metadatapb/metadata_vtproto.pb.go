@@ -1619,6 +1619,7 @@ func (m *ArchiveLocation) CloneVT() *ArchiveLocation {
 	r.Url = m.Url
 	r.Previous = m.Previous.CloneVT()
 	r.AwaitsHandover = m.AwaitsHandover
+	r.IsHandoverWaived = m.IsHandoverWaived
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -6069,6 +6070,16 @@ func (m *ArchiveLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHandoverWaived {
+		i--
+		if m.IsHandoverWaived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.AwaitsHandover {
 		i--
 		if m.AwaitsHandover {
@@ -8655,6 +8666,9 @@ func (m *ArchiveLocation) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AwaitsHandover {
+		n += 2
+	}
+	if m.IsHandoverWaived {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -18875,6 +18889,26 @@ func (m *ArchiveLocation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsHandover = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHandoverWaived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHandoverWaived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30719,6 +30753,26 @@ func (m *ArchiveLocation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsHandover = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHandoverWaived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHandoverWaived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
