@@ -60,7 +60,8 @@ func (r *requestReceiver) reserveAppendMemory(ctx context.Context, account *tena
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(r.caller.server.stopping, cancel)()
-	defer r.startWait(cancel)()
+	pool := account.GetHolder(memory.resource).Pool
+	defer r.startWait(cancel, func() bool { return pool.IsAmongFirstWaiters(ctx, keptWaiterCount) })()
 	if failure := account.Acquire(ctx, memory.resource, memory.sizeBytes); failure != nil {
 		return nil, failure
 	}

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +73,37 @@ func TestLongWaitForMemoryEndsWhenCallsOrConnectionsAreScarce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each tenant holds no memory, and has two waiting appends.
+func TestFirstWaitOfEachIdleTenantOutlastsAShortageOfConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sizeBytes, tenantCount = 16 << 20, keptWaiterCount + 2
+		g := tenantlimit.New(tenantlimit.Options{Metadata: metadata.NewState(), CoreCount: 1, RequestBytes: sizeBytes, CallCount: 100, ConnectionCount: 100})
+		g.GetAccount(2).GetHolder(tenantlimit.BulkBytes).TryAcquire(sizeBytes)
+		g.GetAccount(0).GetHolder(tenantlimit.Connections).TryAcquire(50)
+		receivers, failures := make([]*requestReceiver, 2*tenantCount), make([]*fairlogv1.Failure, 2*tenantCount)
+		var waiters sync.WaitGroup
+		for index := range receivers {
+			receivers[index] = startGatewayReceive(t, g)
+			waiters.Go(func() {
+				var memory *requestMemory
+				memory, failures[index] = receivers[index].reserveAppendMemory(t.Context(), g.GetAccount(uint64(3+index/2)), sizeBytes)
+				memory.release()
+			})
+			synctest.Wait()
+		}
+		time.Sleep(defaultTimeout)
+		for _, receiver := range slices.Backward(receivers) { // A refusal then moves no unchecked append forward.
+			receiver.checkProgress(time.Now(), nil)
+			synctest.Wait()
+		}
+		g.GetAccount(2).Release(tenantlimit.BulkBytes, sizeBytes)
+		waiters.Wait()
+		for index, failure := range failures {
+			if expected := index%2 == 0 && index/2 < keptWaiterCount; (failure == nil) != expected {
+				t.Errorf("append %d of tenant %d: failure = %v, expected memory = %t", index%2, index/2, failure, expected)
+			}
+		}
+	})
 }

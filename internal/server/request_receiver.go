@@ -21,6 +21,9 @@ const maxRemainingReceiveTime = 2 * time.Second
 // maxReceiveTime limits the arrival of a request that makes progress.
 const maxReceiveTime = 10 * time.Minute
 
+// keptWaiterCount is the number of waits for each pool that outlast a shortage of calls or connections.
+const keptWaiterCount = 16
+
 // requestReceiver bounds the time and the memory of one request while it arrives.
 //
 // An append reserves all of its memory first, so that concurrent ones cannot each hold a part and wait for the rest.
@@ -38,6 +41,7 @@ type receiveState struct {
 
 	startTime    time.Time          // Excludes the waits for memory.
 	cancelWait   context.CancelFunc // Nil unless it waits for memory.
+	isWaitKept   func() bool        // Of that wait: whether it is among the first keptWaiterCount.
 	isFinished   bool
 	progressTime time.Time          // When the last piece was complete, or the wait for memory started.
 	failure      *fairlogv1.Failure // Why it must end.
@@ -89,7 +93,7 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 			r.cancelWait()
 		}
 	case r.cancelWait != nil: // The node delays it, not its client.
-		if now.Sub(r.progressTime) >= defaultTimeout && !r.caller.hasHeadroom() {
+		if now.Sub(r.progressTime) >= defaultTimeout && !r.caller.hasHeadroom() && !r.isWaitKept() {
 			r.cancelWait()
 		}
 	case now.Sub(r.progressTime) >= receiveTimeout || now.Sub(r.startTime) >= maxReceiveTime:
@@ -110,16 +114,17 @@ func (r *requestReceiver) checkProgress(now time.Time, tokenFailure *fairlogv1.F
 }
 
 // startWait suspends the timeouts of the request's arrival until endWait is called. The end of the token calls cancel.
-// After defaultTimeout, so does a shortage of calls or connections: a waiting HTTP request keeps both even if its client has left.
-func (r *requestReceiver) startWait(cancel context.CancelFunc) (endWait func()) {
+// After defaultTimeout, so does a shortage of calls or connections, unless isKept returns true: a waiting HTTP request keeps both
+// even if its client has left.
+func (r *requestReceiver) startWait(cancel context.CancelFunc, isKept func() bool) (endWait func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	waitStartTime := time.Now()
-	r.cancelWait, r.progressTime = cancel, waitStartTime
+	r.cancelWait, r.isWaitKept, r.progressTime = cancel, isKept, waitStartTime
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.cancelWait, r.startTime, r.progressTime = nil, r.startTime.Add(time.Since(waitStartTime)), time.Now()
+		r.cancelWait, r.isWaitKept, r.startTime, r.progressTime = nil, nil, r.startTime.Add(time.Since(waitStartTime)), time.Now()
 	}
 }
 

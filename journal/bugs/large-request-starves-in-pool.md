@@ -35,4 +35,4 @@ The timeouts for the request's arrival do not count the wait. The end of its tok
 **Test.** `TestBulkAppendWaitsForMemoryUntilItsDeadline`.
 
 **Cost.** A waiting append holds its call and its `unread_bytes` for longer, and an overload is reported later.
-Such appends [exhausted connections](waiting-appends-exhaust-connections.md), so the wait still ends after 10 s while those or calls are scarce.
+Such appends [exhausted connections](waiting-appends-exhaust-connections.md), so all but a few waits still end after 10 s while those or calls are scarce.

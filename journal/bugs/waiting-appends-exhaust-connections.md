@@ -13,4 +13,14 @@ With its own token, one tenant did that to its own point appends at 5 per second
 
 **Test.** `TestLongWaitForMemoryEndsWhenCallsOrConnectionsAreScarce`.
 
-**Cost.** On such a node, slow uploads can again get a large append refused after 10 s.
+## An idle tenant's only append was refused
+
+**Cause.** That rule also ended the waits that were about to be granted, although a few waiters cannot exhaust anything.
+
+**Fix.** The oldest append of each of the first 16 tenants that hold nothing of the pool keeps waiting. A tenant's further appends, which caused the exhaustion, still end after 10 s.
+
+**Result.** At 512 MiB, beside ten uploads of 13 s each and 450 idle connections of a gateway, 2 of 3 appends of 16 MB were refused after 10 s. Now all 3 are stored, after up to 11.7 s.
+
+**Test.** `TestFirstWaitOfEachIdleTenantOutlastsAShortageOfConnections`.
+
+**Cost.** Up to 16 calls and connections for each of the two pools stay in use during a shortage. Any other append is refused after 10 s on such a node.

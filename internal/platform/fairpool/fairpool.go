@@ -51,6 +51,7 @@ type waitQueue struct {
 
 type waiter struct {
 	amount  int64
+	ctx     context.Context // Of its Acquire, which it identifies.
 	granted chan struct{}
 
 	// What holders have reserved since this became the first newcomer's reservation, and still hold.
@@ -219,7 +220,7 @@ func (h *Holder) Acquire(ctx context.Context, amount int) error {
 		return nil
 	}
 	p := h.Pool
-	added := &waiter{amount: p.limitAmount(amount), granted: make(chan struct{})}
+	added := &waiter{amount: p.limitAmount(amount), ctx: ctx, granted: make(chan struct{})}
 	p.mutex.Lock()
 	h.queue.CompareAndSwap(nil, new(waitQueue))
 	queue := h.queue.Load()
@@ -242,6 +243,19 @@ func (h *Holder) Acquire(ctx context.Context, amount int) error {
 		p.grantWaiters(h)
 		return ctx.Err()
 	}
+}
+
+// IsAmongFirstWaiters reports whether the Acquire with ctx is among the first count that the pool will grant to holders
+// that have nothing. Each holder has at most one of those.
+func (p *Pool) IsAmongFirstWaiters(ctx context.Context, count int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for element := p.newcomers.Front(); element != nil && count > 0; element, count = element.Next(), count-1 {
+		if element.Value.(*Holder).queue.Load().waiters.Front().Value.(*waiter).ctx == ctx {
+			return true
+		}
+	}
+	return false
 }
 
 // Release ends one reservation of amount.
