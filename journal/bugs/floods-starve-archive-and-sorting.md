@@ -149,3 +149,8 @@ Three nodes on four shared cores had modelled disks of 100 MB/s and an archive i
 **On kernel-throttled disks.** A second model gave 48 skewed tenants 12 MB/s on disks of 25 MB/s, with an archive interval of 2 s. The archive's lag of 53940893 grew for the whole run, to 62 s, and nothing was refused.
 With the throttle, it peaked at 49 s and was back at 2 s after 71 s. The rate fell to the guaranteed rates, and the tenants got 5 of their 12 MB/s.
 A throttled tenant's share falls with its rate. So it stays over its share after the throttle's end, for as long as background work fills the disk: over 60 s in one run. The status then names no cause.
+
+## After a throttle
+
+Open, and found by a model that tested the throttle on real processes. After a throttle had ended, its tenants stayed over their shares and were refused while background work filled the disk, for over 60 s in one run.
+The status names no cause then. It was not traced, and has no test.

@@ -9,7 +9,7 @@
 | `hollowmere-modelled`, `million`, `twelve-nodes` | 98.8 at 9% steal time, 54.3, and 19.8 against its own limit of 5 |
 | `many-clients`, `tenant-tokens` | 27.1 and 26.0 for the worst tenant |
 | `dense` with TLS, on a later build | 25.6, and 48.4 for the worst tenant, with [27 of 32 vCPUs busy](../polled-streams.md#what-stands-in-the-way) |
-| `neighbor` with `reconnect`, `stream-denied` or `tails-unread` | 23 to 29. On five machines, 38 of 70 behaviors gave 21 to 93, and forwarded calls 234 |
+| `neighbor` with `reconnect`, `stream-denied` or `tails-unread` | 23 to 29, and [up to 78](../../docs/performance.md#one-tenant-on-2000-connections) with `tokenless-headers`. On five machines, 38 of 70 behaviors gave 21 to 93, and forwarded calls 234 |
 
 **Cause.** A node has [one event loop](../engine.md), a refused call still costs processor time, and garbage collections delay every tenant. In the third row, the generator and the nodes share a saturated host.
 
