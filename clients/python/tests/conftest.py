@@ -23,7 +23,7 @@ def client(cluster: LocalCluster) -> Iterator[fairlog.Client]:
 @pytest.fixture
 def tenant(cluster: LocalCluster) -> str:
     name = f"tenant-{os.urandom(4).hex()}"
-    cluster.run_command("tenant", "create", name)
+    cluster.create_tenant(name)
     return name
 
 

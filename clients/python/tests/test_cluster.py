@@ -28,7 +28,7 @@ def read_log(client: fairlog.Client, tenant: str) -> list[bytes]:
 def test_readme_examples_run() -> None:
     examples = re.findall(r"```python\n(.*?)```", metadata("fairlog")["Description"], re.DOTALL)
     with start_cluster("--nodes", "1", "--groups", "1") as cluster:
-        cluster.run_command("tenant", "create", "payments")
+        cluster.create_tenant("payments")
         token = cluster.run_command("token", "create", "--tenant", "payments")["token"]
         for example in examples:
             program = example.replace("127.0.0.1:7400", cluster.endpoints[0])
@@ -131,7 +131,7 @@ def test_only_calls_without_a_position_follow_a_reused_name(
     writer = client.create_writer(tenant)
     position = writer.submit([b"old"]).result().next_position
     cluster.run_command("tenant", "delete", tenant, "--yes")
-    cluster.run_command("tenant", "create", tenant)
+    cluster.create_tenant(tenant)
     result = client.append(tenant, [b"new", b"new"])
     assert next(client.tail({tenant: 0})).next_position == result.next_position
     with pytest.raises(fairlog.TenantNotFoundError):
@@ -148,7 +148,7 @@ def test_only_calls_without_a_position_follow_a_reused_name(
 def test_new_writer_follows_a_reused_name(cluster: LocalCluster, client: fairlog.Client, tenant: str) -> None:
     client.append(tenant, [b"old"])
     cluster.run_command("tenant", "delete", tenant, "--yes")
-    cluster.run_command("tenant", "create", tenant)
+    cluster.create_tenant(tenant)
     with client.create_writer(tenant) as writer:
         for _ in range(5):
             writer.submit([b"new"])
@@ -196,7 +196,7 @@ def test_single_attempts_continue_with_a_rotated_token(cluster: LocalCluster, te
 
 def test_open_streams_leave_the_previous_cluster_key() -> None:
     with start_cluster("--nodes", "1", "--groups", "1") as cluster:
-        cluster.run_command("tenant", "create", "payments")
+        cluster.create_tenant("payments")
         token, retry = cluster.admin_token, fairlog.RetryPolicy(max_attempts=1)
         with fairlog.Client(cluster.endpoints, token=lambda: token, retry=retry) as client:
             batches = client.tail({"payments": 0})

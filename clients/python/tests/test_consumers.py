@@ -45,7 +45,7 @@ def test_tail_follows_a_consumer_and_new_tenants(cluster: LocalCluster, client: 
         heartbeat = next(batches)
         assert (heartbeat.records, heartbeat.next_position.offset, heartbeat.end_offset) == ([], 4, 4)
         for data in (b"first", b"second"):
-            cluster.run_command("tenant", "create", f"{tenant}-new")
+            cluster.create_tenant(f"{tenant}-new")
             client.append(f"{tenant}-new", [data], streams=["a"])
             assert next(batch.records[0].data for batch in batches if batch.records) == data
             cluster.run_command("tenant", "delete", f"{tenant}-new", "--yes")
@@ -87,7 +87,7 @@ def test_consume_reports_a_commit_that_fails_during_the_last_batch(client: fairl
 def test_consume_commits_many_tenants(cluster: LocalCluster, client: fairlog.Client, tenant: str) -> None:
     names = [f"{tenant}-{index}" for index in range(4)]
     for name in names:
-        cluster.run_command("tenant", "create", name)
+        cluster.create_tenant(name)
         client.append(name, [b"1"])
     handled: list[str] = []
 

@@ -81,7 +81,7 @@ async def cancel_other_tasks() -> None:
 
 def test_client_after_a_fork_works_or_names_the_remedy() -> None:
     with start_cluster("--nodes", "1", "--groups", "1") as cluster:
-        cluster.run_command("tenant", "create", "t")
+        cluster.create_tenant("t")
         command = [sys.executable, "-c", FORKING_PROGRAM, cluster.endpoints[0], cluster.admin_token]
         output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=50).stdout
     refusal, *results, last_refusal = output.splitlines()

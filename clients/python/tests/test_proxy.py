@@ -61,7 +61,7 @@ async def upload_through_proxy(cluster: LocalCluster) -> None:
 
     with contextlib.closing(await asyncio.start_server(relay_connection, "127.0.0.1")) as proxy:
         address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
-        await asyncio.to_thread(cluster.run_command, "tenant", "create", "t")
+        await asyncio.to_thread(cluster.create_tenant, "t")
         await asyncio.to_thread(cluster.run_command, "node", "update", "1", "--grpc-address", address)
         retry = fairlog.RetryPolicy(timeout=30)
         async with fairlog.AsyncClient([address], token=cluster.admin_token, retry=retry) as client:

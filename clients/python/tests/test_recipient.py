@@ -22,7 +22,7 @@ async def create_refused_client(cluster: LocalCluster, expected_text: str) -> tu
     """
     for index in range(30):
         tenant = f"payments-{index}"
-        await asyncio.to_thread(cluster.run_command, "tenant", "create", tenant)
+        await asyncio.to_thread(cluster.create_tenant, tenant)
         await asyncio.to_thread(cluster.run_command, "group", "transfer-leader", "1", "1")
         client = fairlog.AsyncClient(cluster.endpoints[:1], token=cluster.admin_token)
         try:

@@ -57,6 +57,6 @@ def test_read_refuses_a_trimmed_version_and_another_tenant(
     with pytest.raises(fairlog.OffsetTrimmedError):
         client.read_stream(tenant, "a", 1)
     cluster.run_command("tenant", "delete", tenant, "--yes")
-    cluster.run_command("tenant", "create", tenant)
+    cluster.create_tenant(tenant)
     with pytest.raises(fairlog.TenantNotFoundError):
         client.read_stream(tenant, "a", tenant_id=position.tenant_id)

@@ -29,7 +29,7 @@ class Load:
         self.client = client
         self.tenants = [f"tenant-{os.urandom(6).hex()}" for _ in range(tenant_count)]
         for tenant in self.tenants:
-            cluster.run_command("tenant", "create", tenant)
+            cluster.create_tenant(tenant)
         self._choices = random.choices(self.tenants, [1 / rank for rank in range(1, tenant_count + 1)], k=10_000)
         self._padding = os.urandom(RECORD_BYTES - 8)
         self._numbers_by_offset: dict[str, dict[int, int]] = defaultdict(dict)

@@ -13,6 +13,9 @@ from typing import Any
 
 import grpc
 
+EXIT_OUTCOME_UNKNOWN = 3
+MAX_CREATE_ATTEMPTS = 5
+
 
 class LocalCluster:
     def __init__(self, cluster_file: Path) -> None:
@@ -31,6 +34,18 @@ class LocalCluster:
         command = ["fairlog", "--cluster-file", str(self._cluster_file), "--json", *arguments]
         output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
         return json.loads(output.splitlines()[-1]) if output else None
+
+    def create_tenant(self, tenant: str, attempt: int = 1) -> None:
+        """Create `tenant`. An attempt whose outcome an election has left unknown is repeated."""
+        try:
+            self.run_command("tenant", "create", tenant)
+        except subprocess.CalledProcessError as error:
+            if error.returncode == EXIT_OUTCOME_UNKNOWN and attempt < MAX_CREATE_ATTEMPTS:
+                self.create_tenant(tenant, attempt + 1)
+            elif attempt > 1:
+                self.run_command("tenant", "get", tenant)  # Fails unless an earlier attempt has created it.
+            else:
+                raise
 
     def find_leader(self, tenant: str) -> int:
         """Return the ID of the node that leads the group of `tenant`."""

@@ -124,7 +124,7 @@ test("only calls without a position follow a reused name", async () => {
   const writer = client.createWriter(tenant);
   const position = (await (await writer.submit(["old"])).result).nextPosition;
   await cluster.runCommand("tenant", "delete", tenant, "--yes");
-  await cluster.runCommand("tenant", "create", tenant);
+  await cluster.createTenant(tenant);
   const result = await client.append(tenant, ["new", "new"]);
   assert.deepEqual((await receiveBatch(client.tail({ [tenant]: 0 }))).nextPosition, result.nextPosition);
   await assert.rejects(client.read(tenant, position), { name: "TenantNotFoundError" });
@@ -138,7 +138,7 @@ test("only calls without a position follow a reused name", async () => {
 test("a new writer follows a reused name", async () => {
   await client.append(tenant, ["old"]);
   await cluster.runCommand("tenant", "delete", tenant, "--yes");
-  await cluster.runCommand("tenant", "create", tenant);
+  await cluster.createTenant(tenant);
   const writer = client.createWriter(tenant);
   for (let index = 0; index < 5; index++) await writer.submit(["new"]);
   await writer.close();
@@ -317,7 +317,7 @@ test("a read of a stream refuses a trimmed version and another tenant", async ()
   assert.equal((await client.readStream(tenant, "a")).records[0]?.streamVersion, 2n);
   await assert.rejects(client.readStream(tenant, "a", { fromVersion: 1 }), { name: "OffsetTrimmedError" });
   await cluster.runCommand("tenant", "delete", tenant, "--yes");
-  await cluster.runCommand("tenant", "create", tenant);
+  await cluster.createTenant(tenant);
   const { tenantId } = nextPosition;
   await assert.rejects(client.readStream(tenant, "a", { tenantId }), { name: "TenantNotFoundError" });
 });

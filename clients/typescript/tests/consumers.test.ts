@@ -60,7 +60,7 @@ test("a tail follows a consumer and new tenants", async () => {
   const heartbeat = await receiveBatch();
   assert.deepEqual([heartbeat.records, heartbeat.nextPosition.offset, heartbeat.endOffset], [[], 4n, 4n]);
   for (const data of ["first", "second"]) {
-    await cluster.runCommand("tenant", "create", `${tenant}-new`);
+    await cluster.createTenant(`${tenant}-new`);
     await client.append(`${tenant}-new`, [data], { streams: ["a"] });
     let batch = await receiveBatch();
     while (batch.records.length === 0) batch = await receiveBatch();

@@ -20,7 +20,7 @@ test("import and require have the same exports", async () => {
 test("the README's examples print what they state", async (context) => {
   const cluster = await LocalCluster.start("--nodes", "1", "--groups", "1");
   context.after(() => cluster.stop());
-  await cluster.runCommand("tenant", "create", "payments");
+  await cluster.createTenant("payments");
   const { token } = await cluster.runCommand("token", "create", "--tenant", "payments");
   const readme = readFileSync(join(require.resolve("fairlog"), "../../../README.md"), "utf8");
   const examples = readme.match(/(?<=```js\n).*?(?=```)/gs) ?? [];

@@ -10,6 +10,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { ClientOptions } from "fairlog";
 
+const EXIT_OUTCOME_UNKNOWN = 3;
+const MAX_CREATE_ATTEMPTS = 5;
+
 export class LocalCluster {
   /** With the administrator's token. */
   readonly clientOptions: ClientOptions;
@@ -58,10 +61,16 @@ export class LocalCluster {
     return JSON.parse(stdout.trim().split("\n").at(-1) || "null");
   }
 
-  /** Creates a tenant with a random name, and returns the name. */
-  async createTenant(): Promise<string> {
-    const tenant = `tenant-${randomUUID().slice(-12)}`;
-    await this.runCommand("tenant", "create", tenant);
+  /** Creates `tenant`, and returns its name. An attempt whose outcome an election has left unknown is repeated. */
+  async createTenant(tenant = `tenant-${randomUUID().slice(-12)}`, attempt = 1): Promise<string> {
+    try {
+      await this.runCommand("tenant", "create", tenant);
+    } catch (error) {
+      const isUnknown = (error as { code?: unknown }).code === EXIT_OUTCOME_UNKNOWN;
+      if (isUnknown && attempt < MAX_CREATE_ATTEMPTS) return this.createTenant(tenant, attempt + 1);
+      if (attempt === 1) throw error;
+      await this.runCommand("tenant", "get", tenant); // Fails unless an earlier attempt has created it.
+    }
     return tenant;
   }
 
