@@ -64,3 +64,25 @@ These failed only while they had under one core, by their own reports or their d
 `.ci/run` used to run such tests beside minutes of compilation and simulation on every core. It now runs those under `nice`. The effect of that has not been measured.
 
 Nothing failed in the last hour. But the slowest tests of `cmd/fairlog` have only 10 to 25 runs each, so a failure of one run in 50 would probably have been missed there.
+
+## A second round, for the tests after 53940893
+
+A model read each new or changed test outside the models of disks, and repeated it for 45 minutes on 3 to 7 busy cores. "Pauses" are stops of one process for up to 600 ms.
+
+| Tests | Runs of each | Conditions |
+|---|---|---|
+| New ones of `internal/server` | 57 to 1,000, and 41 to 1,000 with the race detector | Those with real time under pauses. `TestFramesBetweenValidRequests…` with `GOMAXPROCS` of 1, 2 and 32 |
+| New ones of `client`, `internal/sdk`, `internal/platform` and `internal/engine/peers` | 160 to 509. Most ran as often with the race detector | `-cpu 1,4`, or pauses |
+| The new scenarios of all SDKs | At least 130 with Go, 24 with Python and 21 with TypeScript | Pauses |
+| Python's new tests | 75 to 150, in three environments | Pauses |
+| TypeScript's `channel` and `consumers` | 37 | Pauses |
+| The whole suites of Python and TypeScript | 16 and 6 | Pauses of up to 400 ms |
+| `cmd/fairlog` | 2 or more, and about 30 of the new test | Pauses |
+
+One run failed: an election left the outcome of `tenant create` unknown in the setup of a TypeScript test. [The helpers now repeat it.](replaced-tests.md#a-tenants-creation-in-the-sdks-tests)
+Other commands of those tests, such as `token create`, and those of the Go tests still have one attempt.
+
+Tests on simulated time were compared instead. All 1,541 simulations had equal fingerprints in two shuffled runs of cd8ea116, and the new tests of `admission` and `ioscheduler` had equal counted coverage in three.
+
+`go test ./...` of be277549 passed on 2 cores in 15 minutes. The longest packages were `internal/tools/sim` with 385 s of its 600, `cmd/fairlog` with 243 s and `admission` with 204 s.
+The simulator's tests took 751 s of processor time in separate processes, and the new or changed ones 90 s of that. None was made cheaper.

@@ -1063,3 +1063,9 @@ A model that did not write these changes has checked them. Both are stricter tha
 | `TestFramesBetweenValidRequestsOfATokenForAllTenantsAreCharged` | Replaces the expected failure `TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged`. It has the same work between real calls, adds streams, and requires that the tenant pays all of it |
 | `TestSmallLocalReadCostsOneCall` | The same limits. Its setup excludes the connection's socket reads and frames, for which the tenant did not pay before |
 | `TestDrainStaysWithinTheTargetsTenantLimit` | The same condition, now required. It adds a drain that just fits |
+
+## A tenant's creation in the SDKs' tests
+
+TypeScript's "consume commits many tenants" failed in 1 of 31 runs under pauses: the metadata group's leader changed during `tenant create`, which correctly exited with 3.
+The Python and TypeScript tests now create tenants through a helper that repeats such an attempt, and accepts a refusal of the repetition only if the tenant exists. No assertion changed.
+Both suites passed with a `fairlog` wrapper that exits with 3 from each first creation, at random before or after it. No second model has checked this change.
