@@ -73,7 +73,7 @@ A model read each new or changed test outside the models of disks, and repeated 
 |---|---|---|
 | New ones of `internal/server` | 57 to 1,000, and 41 to 1,000 with the race detector | Those with real time under pauses. `TestFramesBetweenValidRequests…` with `GOMAXPROCS` of 1, 2 and 32 |
 | New ones of `client`, `internal/sdk`, `internal/platform` and `internal/engine/peers` | 160 to 509. Most ran as often with the race detector | `-cpu 1,4`, or pauses |
-| The new scenarios of all SDKs | At least 130 with Go, 24 with Python and 21 with TypeScript | Pauses |
+| The new scenarios of all SDKs | At least 213 with Go, 71 with Python and 65 with TypeScript | Pauses, or busy loops |
 | Python's new tests | 75 to 150, in three environments | Pauses |
 | TypeScript's `channel` and `consumers` | 37 | Pauses |
 | The whole suites of Python and TypeScript | 16 and 6 | Pauses of up to 400 ms |
