@@ -14,6 +14,7 @@ Each series ran on a new virtual machine with 32 AMD EPYC vCPUs.
 | 84547cac | One run each, as a check of later changes. `overload` (13.2) and `flood-alternating` passed. `production` (17.5) and `hollowmere-modelled` (17.9) missed the worst window's limit at 10 and 14% steal time, and `dense` (12.9) the worst tenant's, with 20.4. Then all of `neighbor` |
 | 64a63229 | Eight behaviors of `neighbor`, in turn with 795034bf. That one had 17 and 50 ms for `tokenless-headers`, and 5 and 2 failed calls for `reconnect` |
 | c68cbaa5 | [The comparison](#the-comparison), in turn with 9fa1c5a. Dragonboat and the roofline did not run again |
+| 1478383c | `production` and `hollowmere-modelled`, three times in turn with 2c5a5ba7. Steal time hit every run. `production` peaked at 3.7 to 4.1 GiB on a node |
 
 No other run was left out or repeated, but for this: with four cores, `append` and `lookup` were slower than on 795034bf in one run. Three more runs each gave 5 to 25 ms on 53940893, and 5 to 20 on a later build with and without Reno and the checks of socket memory, so no change was found to cause it.
 

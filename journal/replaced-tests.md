@@ -1069,3 +1069,8 @@ A model that did not write these changes has checked them. Both are stricter tha
 TypeScript's "consume commits many tenants" failed in 1 of 31 runs under pauses: the metadata group's leader changed during `tenant create`, which correctly exited with 3.
 The Python and TypeScript tests now create tenants through a helper that repeats such an attempt, and accepts a refusal of the repetition only if the tenant exists. No assertion changed.
 Both suites passed with a `fairlog` wrapper that exits with 3 from each first creation, at random before or after it. No second model has checked this change.
+
+## A bucket that was declared lost
+
+`TestBucketThatWasWronglyDeclaredLostIsRefusedAfterItsReturn` was an expected failure. It now restarts all nodes, waits for the record in the old bucket, and requires the refusal.
+The time before a node can write that record is the expected failure `TestBucketThatWasDeclaredLostIsRefusedWhileNoNodeCanWriteIt`.
