@@ -1061,16 +1061,18 @@ A model that did not write these changes has checked them. Both are stricter tha
 | Test | Change |
 |---|---|
 | `TestFramesBetweenValidRequestsOfATokenForAllTenantsAreCharged` | Replaces the expected failure `TestFramesBetweenValidCallsOfATokenForAllTenantsAreCharged`. It has the same work between real calls, adds streams, and requires that the tenant pays all of it |
-| `TestSmallLocalReadCostsOneCall` | The same limits. Its setup excludes the connection's socket reads and frames, for which the tenant did not pay before |
+| `TestSmallLocalReadCostsOneCall` | **Weaker.** Its setup excludes the connection's socket reads and frames, for which the tenant did not pay before. With them, a read is charged 235 µs against the limit of 200, and no test bounds that total |
 | `TestDrainStaysWithinTheTargetsTenantLimit` | The same condition, now required. It adds a drain that just fits |
 
 ## A tenant's creation in the SDKs' tests
 
 TypeScript's "consume commits many tenants" failed in 1 of 31 runs under pauses: the metadata group's leader changed during `tenant create`, which correctly exited with 3.
 The Python and TypeScript tests now create tenants through a helper that repeats such an attempt, and accepts a refusal of the repetition only if the tenant exists. No assertion changed.
-Both suites passed with a `fairlog` wrapper that exits with 3 from each first creation, at random before or after it. No second model has checked this change.
+Both suites passed with a `fairlog` wrapper that exits with 3 from each first creation, at random before or after it. A second model finds it as strict.
 
 ## A bucket that was declared lost
 
 `TestBucketThatWasWronglyDeclaredLostIsRefusedAfterItsReturn` was an expected failure. It now restarts all nodes, waits for the record in the old bucket, and requires the refusal.
 The time before a node can write that record is the expected failure `TestBucketThatWasDeclaredLostIsRefusedWhileNoNodeCanWriteIt`.
+
+A model that wrote none of them finds this test stricter, like those of the frames, the drain, and slow clocks. Of the changed tests of memory checks, that of the shrinking pools is narrower, because a new test requires the opposite for connections and calls. The other two are at least as strict.

@@ -22,3 +22,5 @@ A flag for a bucket that is over an hour old would be needed for most real resto
 **Test.** `TestBucketThatWasWronglyDeclaredLostIsRefusedAfterItsReturn`, which was an expected failure. It now also restarts all nodes, and waits for the record.
 
 **Expected to fail.** `TestBucketThatWasDeclaredLostIsRefusedWhileNoNodeCanWriteIt`.
+
+**Also open,** by a second model's reading: `startArchive` forgets the waiver and the previous location whenever it records a new location, also under the same URL. The old bucket is then never marked. It has no test.

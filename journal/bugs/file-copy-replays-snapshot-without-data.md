@@ -25,3 +25,5 @@ Quarantining every old disk from before format version 3 would refill those that
 **Limit.** The copy must be detected as old, like [any restored disk](false-confirmation.md), and this release must be the first to start on it. An earlier one leaves a checkpoint that hides the snapshot.
 
 **Test.** `TestSnapshotFromBeforeFormatVersion3QuarantinesOnlyAnOldDisk`. It uses a consistent copy, because this program always writes the record. No directory of an earlier release was tried.
+
+**Still open.** A model that read the fix found that only the restart rule checks the flag. `node recover` does not, so it accepts such a copy as the survivor. That was not reproduced, and has no test.
